@@ -65,7 +65,20 @@ and made three calls every 2.5 s. Each found service had a stream, a read every 
 A shared lease needed two new rules. A withdrawal that fails is tried again, since the lease no longer ends with it. And of two announcements of one address, only the later is written.
 The lease grew from 10 s to 20, so that a host which waits 8 s gets two tries. Callers now forget a lapsed host by a timer, where they did at the next listing, so a dead host is listed no longer than before.
 
-**Logins.** A call that gave up after 3 s threw its login away, and etcd hashed the password all the same. The login is now a future that the next call goes on waiting for, and a token is kept until etcd refuses it.
+**Logins.** A call that gave up after 3 s threw its login away, and etcd hashed the password all the same. The login is now a future that the next call goes on waiting for, and a token is [kept for as long as its connection](etcd-client.md#a-client-of-our-own).
 8,000 passwords still take about 800 s of CPU after a restart, unless the tokens are JWTs.
 
     cargo run --release -p oncue-names --example names_fleet -- 1000 6
+
+### What broke it
+
+A second model then tried it on real etcds, with the tests in `crates/names/tests/names/etcd/faults.rs`. Freezing each of three members, killing one, and compacting meanwhile broke nothing. These did, as did [two faults of logins](etcd-client.md#a-client-of-our-own):
+
+| fault | fix |
+|---|---|
+| A restored etcd had a withdrawn key again, on the lease that its process still renewed. It stayed listed for as long as the process ran. A write that is applied late would do the same. | After a withdrawal the process moves its other keys to a new lease. It takes its lease IDs from one random block, to tell its own earlier lease from that of a later host at the address. Watching every withdrawn key for ever was not built, since that has no bound. |
+| A withdrawal that etcd refused held up all those behind it. | A refused withdrawal is dropped, and its key ends with the old lease. |
+| A stream keeps the token that it was opened with. Finding a service after that had expired broke the stream, and reported etcd as unusable for every service. | A stream whose connection has been replaced is opened again before it is asked for more keys. |
+
+Two more were found by reading, and were not reproduced. etcd's present source answers no probe while a watch starts at a revision that does not exist yet, so an idle etcd would look frozen; 3.5.16 still answers. A watch now starts at the last revision that it has seen.
+And a listing that came between the request for a watch and its answer hid that etcd had gone back, which left the watch waiting for a revision far ahead. The answer is now compared with the revision that was asked for.

@@ -57,7 +57,7 @@ references to one handle. A single-threaded runtime is not used, since the threa
 The rise failed `a_round_trip_that_is_claimed_in_order_to_keep_grants_for_longer`, with 19 of a sound caller's 60 calls unanswered. Probation began after 16 wasted grants, and few
 grants of 4 MiB fit the link at once, so a broken peer took several times as long to get there. A wasted grant now counts once for each MiB.
 
-**`interop/` is a workspace of its own.** Ours replaces `tonic-prost-build` with [a stand-in](etcd-client.md), and Cargo will not have both. Building there also showed that depending on
+**`interop/` is a workspace of its own.** Ours once replaced `tonic-prost-build` with [a stand-in](etcd-client.md), and Cargo would not have both. Building there also showed that depending on
 `oncue-names` as the workspace does would have made every user of tonic build etcd's client.
 
 **A wrong guess.** The channel dropped its copy of a request once that was sent, to free tonic's 8 KiB buffer. The body still held the same buffer until the response came.

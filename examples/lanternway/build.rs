@@ -1,9 +1,11 @@
-//! Generates the code for `lanternway.proto`, as any tonic project does.
+//! Generates the code for `lanternway.proto`. `protox` parses it, so that `protoc` is not needed.
+
+use prost::Message;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=lanternway.proto");
-    let descriptors = std::path::Path::new(&std::env::var("OUT_DIR")?).join("lanternway.bin");
-    tonic_prost_build::configure()
-        .file_descriptor_set_path(descriptors)
-        .compile_protos(&["lanternway.proto"], &["."])
+    let descriptors = protox::compile(["lanternway.proto"], ["."])?;
+    let path = std::path::Path::new(&std::env::var("OUT_DIR")?).join("lanternway.bin");
+    std::fs::write(path, descriptors.encode_to_vec())?;
+    Ok(tonic_prost_build::compile_fds(descriptors)?)
 }

@@ -5,10 +5,11 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use etcd_client::Client;
 use parking_lot::Mutex;
 
-use crate::connection::{Connection, Failure};
+use crate::api::{Client, Status};
+use crate::connection::{Connection, SignedToken};
+use crate::failure::Failure;
 use crate::{Error, ErrorKind, EtcdEntry, security};
 
 /// What each endpoint is given for one call, with any connecting and logging in.
@@ -22,6 +23,7 @@ pub struct Etcd {
     silences: AtomicUsize,
     /// At most one for each endpoint: that which answered last, and those that were tried since.
     connections: Mutex<Vec<Arc<Connection>>>,
+    signed_token: SignedToken,
 }
 
 impl Etcd {
@@ -30,7 +32,8 @@ impl Etcd {
         security::check(&entry).map_err(|text| Error { text, kind: ErrorKind::Refused })?;
         // At random, so that a fleet's watches spread over the members.
         let favourite = usize::from(rand::random::<u16>()).into();
-        Ok(Self { entry, favourite, silences: 0.into(), connections: Mutex::default() })
+        let (silences, connections, signed_token) = Default::default();
+        Ok(Self { entry, favourite, silences, connections, signed_token })
     }
 
     /// The settings that it was made with.
@@ -41,7 +44,7 @@ impl Etcd {
     /// Tries each endpoint once, so `request` may run more than once.
     pub fn call<Answer>(
         &self,
-        request: impl AsyncFn(Client) -> Result<Answer, etcd_client::Error>,
+        request: impl AsyncFn(&Client) -> Result<Answer, Status>,
     ) -> Result<Answer, Error> {
         Ok(self.call_any(request)?.0)
     }
@@ -49,7 +52,7 @@ impl Etcd {
     /// It also returns the connection that answered.
     pub(crate) fn call_any<Answer>(
         &self,
-        request: impl AsyncFn(Client) -> Result<Answer, etcd_client::Error>,
+        request: impl AsyncFn(&Client) -> Result<Answer, Status>,
     ) -> Result<(Answer, Arc<Connection>), Error> {
         let (endpoints, mut failures) = (&self.entry.endpoints, Vec::new());
         for number in (self.favourite.load(Relaxed)..).take(endpoints.len()) {
@@ -60,19 +63,21 @@ impl Etcd {
                     self.favourite.store(number % endpoints.len(), Relaxed);
                     return Ok(answered);
                 }
+                Err(failure) if failure.is_of_permission() => {
+                    return Err(Error::of(&[(endpoint, failure)]));
+                }
                 Err(failure) => failures.push((endpoint, failure)),
             }
         }
         Err(Error::of(&failures))
     }
 
-    /// If the kept connection is refused, the rest of the time goes to a new one, which reads the
-    /// credentials again and logs in again. That one rule renews a token that has expired or been
-    /// revoked, which etcd reports in different ways for different calls and versions.
+    /// If the kept connection has broken, or etcd refuses the token, the rest of the time goes to a
+    /// new connection, which reads the credentials again.
     fn call_at<Answer>(
         &self,
         endpoint: &str,
-        request: &impl AsyncFn(Client) -> Result<Answer, etcd_client::Error>,
+        request: &impl AsyncFn(&Client) -> Result<Answer, Status>,
     ) -> Result<(Answer, Arc<Connection>), Failure> {
         let deadline = Instant::now() + CALL_TIME;
         let call = |connection: Arc<Connection>| {
@@ -81,7 +86,9 @@ impl Etcd {
         };
         let (connection, was_kept) = self.connection_to(endpoint)?;
         match call(connection) {
-            Err(failure) if was_kept && Failure::kind(&failure) == ErrorKind::Refused => {
+            Err(failure)
+                if Failure::is_of_token(&failure) || was_kept && failure.is_of_connection() =>
+            {
                 call(self.connection_to(endpoint)?.0)
             }
             result => result,
@@ -94,23 +101,31 @@ impl Etcd {
         if let Some(kept) = connections.iter().find(|it| it.endpoint == endpoint) {
             return Ok((Arc::clone(kept), true));
         }
-        let fresh = Arc::new(Connection::open(endpoint, &self.entry)?);
+        let fresh = Arc::new(Connection::open(endpoint, &self.entry, self.signed_token.clone())?);
         connections.push(Arc::clone(&fresh));
         Ok((fresh, false))
     }
 
-    /// Has the next call start at another member.
+    /// Has the next call start at another member, if that may help.
     ///
     /// A login with a password costs etcd a slow hash, even if its client has stopped waiting. So
-    /// one that has been made, or is under way, is kept until etcd refuses it.
+    /// one that has been made, or is under way, is kept for as long as its connection and its token.
     pub(crate) fn note_failure(&self, connection: &Arc<Connection>, failure: &Failure) {
         let has_login = self.entry.user.is_some() && !connection.has_failed_to_log_in();
-        if !has_login || failure.kind() == ErrorKind::Refused {
+        if failure.is_of_token() && self.is_kept(connection) {
+            *self.signed_token.lock() = None;
+        }
+        if !has_login || failure.is_of_connection() || failure.is_of_token() {
             self.connections.lock().retain(|it| !Arc::ptr_eq(it, connection));
         }
         let number = self.entry.endpoints.iter().position(|it| *it == connection.endpoint);
-        self.favourite.store(number.unwrap_or(0) + 1, Relaxed);
+        self.favourite
+            .store(number.unwrap_or(0) + usize::from(!failure.is_of_permission()), Relaxed);
         self.silences.fetch_add(matches!(failure, Failure::Silence).into(), Relaxed);
+    }
+
+    pub(crate) fn is_kept(&self, connection: &Arc<Connection>) -> bool {
+        self.connections.lock().iter().any(|it| Arc::ptr_eq(it, connection))
     }
 
     /// How often a member has failed to answer in time.

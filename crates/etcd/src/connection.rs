@@ -1,67 +1,63 @@
-//! One connection to one of etcd's members, and what to say when it fails.
+//! One connection to one of etcd's members, and its login.
 
-use std::error::Error as _;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fmt, io};
 
-use etcd_client::Client;
-use futures_util::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
+use futures_util::future::{BoxFuture, FutureExt, Shared};
+use hyper_util::client::legacy::connect::HttpConnector;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::coop::unconstrained;
-use tonic::Code;
+use tonic::Status;
+use tonic::transport::{self, Channel, ClientTlsConfig, Endpoint};
+use tower::{ServiceExt, service_fn};
 
-use crate::{ErrorKind, EtcdEntry, security};
+use crate::api::{Client, Token};
+use crate::failure::Failure;
+use crate::{EtcdEntry, security};
 
 const CONNECT_TIME: Duration = Duration::from_secs(1);
-/// A connection that is silent for so long is pinged, and after as long again it is made anew.
+/// A connection that is silent for so long is pinged, and after as long again it is closed.
 const PING_TIME: Duration = Duration::from_secs(15);
 
-/// Words in an error from etcd or from TLS, and what an operator should do. The first match counts.
-const ADVICE: [(&str, &str); 11] = [
-    ("authentication failed", "check `user` and `password_file`"),
-    ("authentication is not enabled", "run `etcdctl auth enable`, or leave `user` out"),
-    ("user name is empty", "etcd wants a login, so set `user` and `password_file`"),
-    (
-        "permission denied",
-        "grant this user's role `readwrite` on the keys that docs/fleet.md names, with `etcdctl role`",
-    ),
-    ("not valid for name", "call etcd by a name or address that its certificate has"),
-    ("invalid peer certificate", "check that `ca_file` signed etcd's certificate, and its dates"),
-    ("fatal alert", "set `certificate_file` and `private_key_file` to a pair that etcd trusts"),
-    ("KeyMismatch", "set `private_key_file` to the key of `certificate_file`"),
-    ("corrupt message", "check that etcd serves TLS at this port"),
-    ("space exceeded", "run `etcdctl compact`, `etcdctl defrag` and `etcdctl alarm disarm`"),
-    ("", "check that etcd is up, and `endpoints` and any `certificate_file`"),
-];
+/// The last token, if it is a JWT. Only that kind can be used on a new connection: etcd's default
+/// kind names a place in its log, and an etcd that was restored waits silently to get there.
+pub(crate) type SignedToken = Arc<Mutex<Option<Token>>>;
 
 pub(crate) struct Connection {
     pub(crate) endpoint: String,
     /// It outlives a call that gives up on it, so that a slow login is not made twice.
-    client: Shared<BoxFuture<'static, Result<Client, Arc<etcd_client::Error>>>>,
+    client: Shared<BoxFuture<'static, Result<Arc<Client>, Status>>>,
     driver: Driver,
-}
-
-pub(crate) enum Failure {
-    /// The deadline passed.
-    Silence,
-    /// etcd refused, or the connection broke.
-    Etcd(Arc<etcd_client::Error>),
-    /// This machine lacks something. The text says what to do.
-    Local(String),
 }
 
 impl Connection {
     /// Reads the credentials. The first call connects, and logs in if there is a user.
-    pub(crate) fn open(endpoint: &str, entry: &EtcdEntry) -> Result<Self, Failure> {
-        let options = security::options(entry).map_err(Failure::Local)?;
-        // A member that is cut off from the others must fail, and not keep a watch waiting.
-        let options = options.with_connect_timeout(CONNECT_TIME).with_require_leader(true);
-        // etcd cuts off a client that pings it while no call is open.
-        let options =
-            options.with_keep_alive(PING_TIME, PING_TIME).with_keep_alive_while_idle(false);
-        let client = Client::connect([endpoint.to_owned()], Some(options));
-        let client = client.map_err(Arc::new).boxed().shared();
+    pub(crate) fn open(
+        endpoint: &str,
+        entry: &EtcdEntry,
+        signed: SignedToken,
+    ) -> Result<Self, Failure> {
+        let channel = connect(endpoint.into(), security::tls(entry).map_err(Failure::Local)?);
+        let login = security::login(entry).map_err(Failure::Local)?;
+        let client = async move {
+            let mut client =
+                Client::new(channel.await.map_err(|it| Status::from_error(it.into()))?);
+            let kept = signed.lock().clone();
+            if kept.is_some() {
+                // An etcd that has lost its users is open to anyone, and takes any token.
+                client.check_that_logins_are_on().await?;
+                client.token = kept;
+            } else if let Some((user, password)) = login {
+                let token = client.log_in(user, password).await?;
+                let is_jwt = token.as_bytes().split(|&byte| byte == b'.').count() == 3;
+                *signed.lock() = is_jwt.then(|| token.clone());
+                client.token = Some(token);
+            }
+            Ok(Arc::new(client))
+        };
+        let client = client.boxed().shared();
         Ok(Self { endpoint: endpoint.into(), client, driver: Driver::start()? })
     }
 
@@ -73,20 +69,43 @@ impl Connection {
     pub(crate) fn call<Answer>(
         &self,
         deadline: Instant,
-        request: &impl AsyncFn(Client) -> Result<Answer, etcd_client::Error>,
+        request: &impl AsyncFn(&Client) -> Result<Answer, Status>,
     ) -> Result<Answer, Failure> {
-        let client = self.wait(deadline, self.client.clone().map(Ok))?.map_err(Failure::Etcd)?;
-        self.wait(deadline, request(client))
+        let client = self.wait(deadline, self.client.clone())?;
+        self.wait(deadline, request(&client))
     }
 
     /// Blocks this thread until `call` ends or the deadline passes.
     pub(crate) fn wait<Answer>(
         &self,
         deadline: Instant,
-        call: impl Future<Output = Result<Answer, etcd_client::Error>>,
+        call: impl Future<Output = Result<Answer, Status>>,
     ) -> Result<Answer, Failure> {
         self.driver.wait(deadline, call)
     }
+}
+
+/// The channel connects only once. tonic would connect again unnoticed, and take its token to what
+/// may be another etcd by then.
+async fn connect(url: String, tls: Option<ClientTlsConfig>) -> Result<Channel, transport::Error> {
+    let mut endpoint = Endpoint::from_shared(url)?
+        .http2_keep_alive_interval(PING_TIME)
+        .keep_alive_timeout(PING_TIME)
+        // etcd cuts off a client that pings it while no call is open.
+        .keep_alive_while_idle(false);
+    if let Some(tls) = tls {
+        endpoint = endpoint.tls_config(tls.timeout(PING_TIME))?;
+    }
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIME));
+    let mut unused = Some(tcp);
+    let once = service_fn(move |uri| {
+        let tcp = unused.take().ok_or_else(|| io::Error::other("the connection has ended"));
+        async move { Ok::<_, tower::BoxError>(tcp?.oneshot(uri).await?) }
+    });
+    endpoint.connect_with_connector(once).await
 }
 
 /// The thread that moves a connection's bytes. Callers may be inside a tokio runtime of their own,
@@ -104,13 +123,13 @@ impl Driver {
     fn wait<Answer>(
         &self,
         deadline: Instant,
-        call: impl Future<Output = Result<Answer, etcd_client::Error>>,
+        call: impl Future<Output = Result<Answer, Status>>,
     ) -> Result<Answer, Failure> {
         let _context = self.0.as_ref().expect("only dropping takes it").enter();
         // A caller's task must not be made to yield, since its thread is blocked here.
         let call = unconstrained(tokio::time::timeout_at(deadline.into(), call));
         let result = futures_lite::future::block_on(call).map_err(|_| Failure::Silence)?;
-        Ok(result?)
+        result.map_err(Failure::Etcd)
     }
 }
 
@@ -118,62 +137,4 @@ impl Drop for Driver {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
-}
-
-impl From<etcd_client::Error> for Failure {
-    fn from(error: etcd_client::Error) -> Self {
-        Self::Etcd(error.into())
-    }
-}
-
-impl Failure {
-    pub(crate) fn kind(&self) -> ErrorKind {
-        let error = match self {
-            Self::Silence => return ErrorKind::Unavailable,
-            Self::Local(_) => return ErrorKind::Refused,
-            Self::Etcd(error) => &**error,
-        };
-        let of_socket = causes(error).filter_map(|it| it.downcast_ref().map(io::Error::kind));
-        match (of_socket.last(), error) {
-            (Some(io::ErrorKind::ConnectionRefused), _) => ErrorKind::Down,
-            // That is how TLS fails.
-            (Some(io::ErrorKind::InvalidData), _) => ErrorKind::Refused,
-            _ if causes(error).next().is_some() => ErrorKind::Unavailable,
-            (_, etcd_client::Error::GRpcStatus(it)) if it.code() == Code::Unavailable => {
-                ErrorKind::Unavailable
-            }
-            _ => ErrorKind::Refused,
-        }
-    }
-}
-
-impl fmt::Display for Failure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let problem = match self {
-            Self::Local(text) => return formatter.write_str(text),
-            Self::Silence => "no answer in time".into(),
-            Self::Etcd(error) => root_cause(error),
-        };
-        let matching = ADVICE.iter().find(|(words, _)| problem.contains(words));
-        write!(formatter, "{problem}; {}", matching.expect("the last row matches anything").1)
-    }
-}
-
-/// The outer layers say only "transport error".
-fn root_cause(error: &etcd_client::Error) -> String {
-    match (causes(error).last(), error) {
-        (Some(cause), _) => cause.to_string(),
-        (_, etcd_client::Error::GRpcStatus(status)) => status.message().into(),
-        _ => error.to_string(),
-    }
-}
-
-/// An error that etcd itself has sent has none.
-fn causes(error: &etcd_client::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
-    let source = match error {
-        etcd_client::Error::GRpcStatus(status) => status.source(),
-        etcd_client::Error::TransportError(error) => error.source(),
-        _ => None,
-    };
-    std::iter::successors(source, |cause| (*cause).source())
 }

@@ -3,12 +3,16 @@
 //! An [`EtcdEntry`] is only settings. The `client` feature adds a blocking client, which sees to
 //! TLS, logins and members that fail.
 
+#[cfg(feature = "client")]
+pub mod api;
 mod backoff;
 #[cfg(feature = "client")]
 mod client;
 #[cfg(feature = "client")]
 mod connection;
 mod entry;
+#[cfg(feature = "client")]
+mod failure;
 #[cfg(feature = "client")]
 mod security;
 #[cfg(feature = "client")]
@@ -18,8 +22,6 @@ pub use backoff::Backoff;
 #[cfg(feature = "client")]
 pub use client::Etcd;
 pub use entry::EtcdEntry;
-#[cfg(feature = "client")]
-pub use etcd_client as api;
 #[cfg(feature = "client")]
 pub use watch::Watch;
 

@@ -6,8 +6,8 @@ use std::fs::File;
 use std::net::IpAddr;
 use std::path::Path;
 
-use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
 use http::Uri;
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 use crate::EtcdEntry;
 
@@ -58,20 +58,19 @@ fn is_loopback(uri: &Uri) -> bool {
 }
 
 /// The files are read for each connection, so replacing them needs no restart.
-pub(crate) fn options(entry: &EtcdEntry) -> Result<ConnectOptions, String> {
-    let mut options = ConnectOptions::new();
-    if let Some(ca_file) = &entry.ca_file {
-        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read(ca_file)?));
-        if let (Some(certificate), Some(key)) = (&entry.certificate_file, &entry.private_key_file) {
-            tls = tls.identity(Identity::from_pem(read(certificate)?, read_secret(key)?));
-        }
-        options = options.with_tls(tls);
+pub(crate) fn tls(entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> {
+    let Some(ca_file) = &entry.ca_file else { return Ok(None) };
+    let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(ca_file)?));
+    if let (Some(certificate), Some(key)) = (&entry.certificate_file, &entry.private_key_file) {
+        tls = tls.identity(Identity::from_pem(read(certificate)?, read_secret(key)?));
     }
-    if let (Some(user), Some(password_file)) = (&entry.user, &entry.password_file) {
-        let password = read_secret(password_file)?;
-        options = options.with_user(user, password.trim_end_matches(['\r', '\n']));
-    }
-    Ok(options)
+    Ok(Some(tls))
+}
+
+/// The user and the password.
+pub(crate) fn login(entry: &EtcdEntry) -> Result<Option<(String, String)>, String> {
+    let (Some(user), Some(file)) = (&entry.user, &entry.password_file) else { return Ok(None) };
+    Ok(Some((user.clone(), read_secret(file)?.trim_end_matches(['\r', '\n']).into())))
 }
 
 fn read(path: &Path) -> Result<String, String> {

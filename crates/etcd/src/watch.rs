@@ -4,11 +4,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use etcd_client::{Event, WatchOptions, WatchResponse, WatchStream};
 use futures_lite::future::{or, pending};
 
+use crate::api::{Duplex, Event, Keys, Status, WatchRequest, WatchResponse};
 use crate::client::CALL_TIME;
-use crate::connection::{Connection, Failure};
+use crate::connection::Connection;
+use crate::failure::Failure;
 use crate::{Error, Etcd};
 
 /// [`Etcd::watch`] returns this often, whatever its member says.
@@ -18,7 +19,7 @@ const WATCH_TIME: Duration = Duration::from_secs(30);
 /// nothing: etcd may have been compacted or restored.
 pub struct Watch<'a> {
     etcd: &'a Etcd,
-    stream: WatchStream,
+    stream: Duplex<WatchRequest, WatchResponse>,
     connection: Arc<Connection>,
     /// The message that confirmed the first key, until it has been handed over.
     first: Option<WatchResponse>,
@@ -30,15 +31,12 @@ pub struct Watch<'a> {
 }
 
 impl Etcd {
-    /// Opens a stream, with its first key.
-    pub fn open_watch(&self, key: &str, options: &WatchOptions) -> Result<Watch<'_>, Error> {
-        let ((stream, first), connection) = self.call_any(async |mut client| {
-            let mut stream = client.watch(key, Some(options.clone())).await?;
-            // etcd refuses a watch in the stream's first message, and not with a failed call.
-            match stream.message().await? {
-                Some(first) if !first.canceled() => Ok((stream, Some(first))),
-                first => Err(refusal(first.as_ref().map_or("", WatchResponse::cancel_reason))),
-            }
+    /// Opens a stream, and asks for its first keys as [`Watch::add`] does.
+    pub fn open_watch(&self, id: i64, keys: &Keys, from_revision: i64) -> Result<Watch<'_>, Error> {
+        let ((stream, first), connection) = self.call_any(async |client| {
+            let mut stream = client.watch(WatchRequest::create(id, keys, from_revision)).await?;
+            let first = unless_refused(stream.receive().await?)?;
+            Ok((stream, Some(first)))
         })?;
         let (heard_at, silences) = (Instant::now(), self.silences());
         Ok(Watch { etcd: self, stream, connection, first, heard_at, asked_at: None, silences })
@@ -49,17 +47,18 @@ impl Etcd {
     pub fn watch(
         &self,
         key: &str,
-        options: &WatchOptions,
+        from_revision: i64,
         ask_after: Option<Duration>,
         mut take: impl FnMut(&[Event]) -> bool,
     ) -> Result<(), Error> {
-        let mut watch = self.open_watch(key, options)?;
+        let mut watch = self.open_watch(0, &Keys::one(key), from_revision)?;
         let deadline = Instant::now() + WATCH_TIME;
         while let Some(message) = watch.next(deadline, ask_after, pending())? {
-            if message.canceled() {
-                return Err(watch.error(refusal("it fell behind a compaction").into()));
+            if message.is_canceled {
+                let status = Status::out_of_range("the watch fell behind a compaction");
+                return Err(watch.error(Failure::Etcd(status)));
             }
-            if !message.events().is_empty() && !take(message.events()) {
+            if !message.events.is_empty() && !take(&message.events) {
                 break;
             }
         }
@@ -68,15 +67,21 @@ impl Etcd {
 }
 
 impl Watch<'_> {
+    /// Whether calls still use its connection. If not, its token may have expired: etcd then goes on
+    /// sending changes, but refuses more keys.
+    pub fn is_current(&self) -> bool {
+        self.etcd.is_kept(&self.connection)
+    }
+
     /// Asks for more keys. Later messages confirm them, in the order in which they were asked for.
-    pub fn add(&mut self, key: &str, options: WatchOptions) -> Result<(), Error> {
-        let request = self.stream.watch(key, Some(options));
+    pub fn add(&mut self, id: i64, keys: &Keys, from_revision: i64) -> Result<(), Error> {
+        let request = self.stream.send(WatchRequest::create(id, keys, from_revision));
         self.connection.wait(Instant::now() + CALL_TIME, request).map_err(|it| self.error(it))
     }
 
     /// Gives up the keys that were asked for with this id.
     pub fn remove(&mut self, id: i64) -> Result<(), Error> {
-        let request = self.stream.cancel(id);
+        let request = self.stream.send(WatchRequest::cancel(id));
         self.connection.wait(Instant::now() + CALL_TIME, request).map_err(|it| self.error(it))
     }
 
@@ -110,13 +115,7 @@ impl Watch<'_> {
             let answer_due = self.asked_at.map(|asked_at| asked_at + CALL_TIME);
             let due = answer_due.or(ask_after.map(|time| self.heard_at + time));
             let due = due.filter(|&due| due < deadline);
-            let message = async {
-                match self.stream.message().await? {
-                    Some(it) if it.created() && it.canceled() => Err(refusal(it.cancel_reason())),
-                    None => Err(refusal("etcd ended it")),
-                    message => Ok(message),
-                }
-            };
+            let message = async { unless_refused(self.stream.receive().await?).map(Some) };
             match self.connection.wait(due.unwrap_or(deadline), or(message, &mut interruption)) {
                 Ok(Some(message)) => {
                     (self.heard_at, self.asked_at) = (Instant::now(), None);
@@ -128,7 +127,8 @@ impl Watch<'_> {
                 }
                 Err(Failure::Silence) => {
                     let now = *self.asked_at.insert(Instant::now());
-                    self.connection.wait(now + CALL_TIME, self.stream.request_progress())?;
+                    let probe = self.stream.send(WatchRequest::progress());
+                    self.connection.wait(now + CALL_TIME, probe)?;
                 }
                 other => return other,
             }
@@ -141,6 +141,11 @@ impl Watch<'_> {
     }
 }
 
-fn refusal(reason: &str) -> etcd_client::Error {
-    etcd_client::Error::WatchError(reason.into())
+/// etcd refuses keys in a message, and not with a failed call. Its words are the same for a token that
+/// has expired as for a missing permission.
+fn unless_refused(message: WatchResponse) -> Result<WatchResponse, Status> {
+    if message.is_created && message.is_canceled {
+        return Err(Status::unauthenticated(message.cancel_reason));
+    }
+    Ok(message)
 }

@@ -8,10 +8,11 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use oncue::Serving;
-use oncue_etcd::api::{self, Client, Compare, CompareOp, Event, KeyValue, PutOptions, Txn, TxnOp};
+use oncue_etcd::api::{Client, Compare, Event, KeyValue, Keys, Status, Step, Txn};
 
 use super::division::{self, Division, Occasion};
 use super::follow::shards;
+use super::keeper::own_leases;
 use super::watcher::{Listener, Subscription};
 use super::{LEASE_TIME, Lease, Registry};
 use crate::{Error, Shards};
@@ -24,11 +25,11 @@ impl Registry {
         shards: Shards,
         serving: Weak<Serving>,
     ) -> Result<Lease, Error> {
-        let (prefix, is_in_doubt) = (self.prefix(service), Arc::default());
-        let keys = [format!("{prefix}{address}"), format!("{prefix}{}", division::KEY)];
+        let (folder, is_in_doubt) = (self.folder(service), Arc::default());
+        let keys = [format!("{folder}/{address}"), format!("{folder}/{}", division::KEY)];
         let lease = self.keeper.add(Entry {
             key: keys[0].clone(),
-            prefix,
+            folder,
             shards,
             serving,
             is_in_doubt: Arc::clone(&is_in_doubt),
@@ -37,7 +38,8 @@ impl Registry {
             division: Cell::default(),
         });
         for key in keys {
-            self.watcher.add(Subscription::new(key, Alarm(Arc::downgrade(&is_in_doubt))))?;
+            self.watcher
+                .add(Subscription::new(Keys::one(key), Alarm(Arc::downgrade(&is_in_doubt))))?;
         }
         Ok(lease)
     }
@@ -64,7 +66,7 @@ impl Listener for Alarm {
 /// One announcement.
 pub(super) struct Entry {
     pub(super) key: String,
-    prefix: String,
+    folder: String,
     shards: Shards,
     /// It ends with the announcement, which this may outlast for as long as etcd is silent.
     serving: Weak<Serving>,
@@ -91,19 +93,20 @@ impl Entry {
     /// Replaces a key that has been deleted or overwritten, and learns which division is in use.
     pub(super) async fn check(
         &self,
-        client: &mut Client,
+        client: &Client,
         lease: i64,
         occasion: Occasion,
-    ) -> Result<(), api::Error> {
+    ) -> Result<(), Status> {
         self.is_in_doubt.store(false, SeqCst);
         self.checked_on.set(None);
-        let found = client.get(&*self.key, None).await?;
-        if self.has_written.get() && found.kvs().iter().any(|it| self.is_sound(it, lease)) {
+        let found = client.get(Keys::one(&self.key)).await?;
+        if self.has_written.get() && found.pairs.iter().any(|it| self.is_sound(it, lease)) {
             self.settle(client, Occasion::Routine).await?;
         } else {
             // The first look keeps callers with the division that was here before this host.
             self.settle(client, Occasion::Returning).await?;
-            client.put(&*self.key, encode(&self.shards), on(lease)).await?;
+            let write = Step::put(&self.key, encode(&self.shards), Some(lease));
+            client.txn(Txn::new([], [write])).await?;
             self.settle(client, occasion).await?;
             self.has_written.set(true);
         }
@@ -117,30 +120,30 @@ impl Entry {
 
     /// A later announcement of this address is left alone, or the two would take turns.
     fn is_sound(&self, pair: &KeyValue, lease: i64) -> bool {
-        shards(pair).is_some_and(|shards| match pair.lease() {
+        shards(pair).is_some_and(|shards| match pair.lease {
             0 => false,
             its_lease if its_lease == lease => shards == self.shards,
-            _ => !shards.served.is_empty(),
+            other => !own_leases(lease).contains(&other) && !shards.served.is_empty(),
         })
     }
 
     /// A key that vanishes may only have lost its lease, so callers are slow to believe that. A
     /// host that leaves says instead that it serves nothing, and lets that run out. It says nothing
-    /// over a later announcement of its address, which is not on the lease `held`.
-    pub(super) async fn withdraw(&self, client: &mut Client, held: i64) -> Result<(), api::Error> {
+    /// over a later announcement of its address, which is on another process's lease.
+    pub(super) async fn withdraw(&self, client: &Client, held: i64) -> Result<(), Status> {
         let nothing = encode(&Shards::of(self.shards.count, []));
-        let lease = client.lease_grant(LEASE_TIME.as_secs() as i64, None).await?.id();
-        let write = || [TxnOp::put(&*self.key, &*nothing, on(lease))];
+        let write =
+            Step::put(&self.key, nothing, Some(client.grant_lease(None, LEASE_TIME).await?));
+        let write_if_on = |leases| Txn::new(Compare::lease_in(&self.key, leases), [write.clone()]);
         // A key that is gone counts as having no lease.
-        let is_on = |lease| [Compare::lease(&*self.key, CompareOp::Equal, lease)];
-        let if_gone = TxnOp::txn(Txn::new().when(is_on(0)).and_then(write()));
-        client.txn(Txn::new().when(is_on(held)).and_then(write()).or_else([if_gone])).await?;
+        let otherwise = vec![Step::txn(write_if_on(0..1))];
+        client.txn(Txn { otherwise, ..write_if_on(own_leases(held)) }).await?;
         self.settle(client, Occasion::Change).await
     }
 
-    async fn settle(&self, client: &mut Client, occasion: Occasion) -> Result<(), api::Error> {
+    async fn settle(&self, client: &Client, occasion: Occasion) -> Result<(), Status> {
         let mut division = self.division.get();
-        let result = division.settle(client, (&self.prefix, self.shards.count), occasion).await;
+        let result = division.settle(client, (&self.folder, self.shards.count), occasion).await;
         self.division.set(division);
         result
     }
@@ -148,8 +151,4 @@ impl Entry {
 
 fn encode(shards: &Shards) -> String {
     toml::to_string(shards).expect("shards are plain numbers")
-}
-
-fn on(lease: i64) -> Option<PutOptions> {
-    Some(PutOptions::new().with_lease(lease))
 }

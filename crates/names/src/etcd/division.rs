@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use oncue_etcd::api::{self, Client, Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
+use oncue_etcd::api::{Client, Compare, KeyValue, Keys, Status, Step, Txn};
 use serde::{Deserialize, Serialize};
 
 use super::follow::{host, shards};
@@ -16,7 +16,7 @@ use crate::table::{Listing, best_count};
 pub(super) const KEY: &str = "shards";
 
 pub(super) fn is_key(pair: &KeyValue) -> bool {
-    pair.key_str().is_ok_and(|key| key.rsplit('/').next() == Some(KEY))
+    str::from_utf8(&pair.key).is_ok_and(|key| key.rsplit('/').next() == Some(KEY))
 }
 
 /// The key's value, in TOML.
@@ -29,7 +29,7 @@ pub(super) struct Agreed {
 
 /// What `pair` says, if that is the key.
 pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
-    let agreed = is_key(pair).then(|| toml::from_slice(pair.value()).ok())?;
+    let agreed = is_key(pair).then(|| toml::from_slice(&pair.value).ok())?;
     agreed.filter(|it: &Agreed| (1..=SHARDS_MAX).contains(&it.count))
 }
 
@@ -87,33 +87,31 @@ impl Division {
     /// Makes or changes the key if it should be. `own` is this host's number of shards.
     pub(super) async fn settle(
         &mut self,
-        client: &mut Client,
-        (prefix, own): (&str, usize),
+        client: &Client,
+        (folder, own): (&str, usize),
         occasion: Occasion,
-    ) -> Result<(), api::Error> {
-        let key = format!("{prefix}{KEY}");
+    ) -> Result<(), Status> {
+        let key = format!("{folder}/{KEY}");
         // Only the hosts that are waiting to be used list all the keys as a routine.
         if occasion == Occasion::Routine {
-            let found = client.get(&*key, None).await?.kvs().iter().find_map(agreed);
+            let found = client.get(Keys::one(&key)).await?.pairs.iter().find_map(agreed);
             if found == self.agreed && found.is_none_or(|it| it.count == own) {
                 (self.behind_since, self.look_at) = (None, None);
                 return Ok(());
             }
         }
         loop {
-            let answer = client.get(prefix, Some(GetOptions::new().with_prefix())).await?;
-            let pairs = answer.kvs();
+            let pairs = client.get(Keys::under(folder)).await?.pairs;
             let listing = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?))).collect();
             let found = pairs.iter().find_map(agreed);
             let next = self.next(Instant::now(), (&listing, found), own, occasion);
             let is_waiting = next.or(self.agreed).is_some_and(|it| it.count != own);
             self.look_at = is_waiting.then(|| Instant::now() + listing_delay(pairs.len()));
             let Some(next) = next else { return Ok(()) };
-            let revision = pairs.iter().find(|it| is_key(it)).map_or(0, KeyValue::mod_revision);
-            let unchanged = Compare::mod_revision(&*key, CompareOp::Equal, revision);
-            let write =
-                [TxnOp::put(&*key, toml::to_string(&next).expect("it is plain numbers"), None)];
-            if client.txn(Txn::new().when([unchanged]).and_then(write)).await?.succeeded() {
+            let revision = pairs.iter().find(|it| is_key(it)).map_or(0, |it| it.mod_revision);
+            let unchanged = Compare::written_at(&key, revision);
+            let write = Step::put(&key, toml::to_string(&next).expect("it is plain numbers"), None);
+            if client.txn(Txn::new([unchanged], [write])).await?.has_succeeded {
                 (self.agreed, self.behind_since) = (Some(next), None);
                 return Ok(());
             }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use oncue_etcd::api::{Event, EventType, KeyValue};
+use oncue_etcd::api::{Event, KeyValue, Keys};
 
 use super::Registry;
 use super::division::{self, Agreed, Told};
@@ -17,7 +17,7 @@ impl Registry {
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
         let (heard, told) = Default::default();
         let follower = Follower { feed, heard, told, found: None, published: None };
-        let mut subscription = Subscription::new(self.prefix(service), follower);
+        let mut subscription = Subscription::new(Keys::under(&self.folder(service)), follower);
         subscription.list(&self.watcher.etcd);
         self.watcher.add(subscription)
     }
@@ -39,12 +39,13 @@ impl Follower {
         self.told.hear(Instant::now(), found);
     }
 
-    fn take(&mut self, event: &Event) -> Option<()> {
-        let pair = event.kv()?;
-        match event.event_type() {
-            _ if division::is_key(pair) => self.hear_division(division::agreed(pair)),
-            EventType::Put => self.heard.announce(host(pair)?, shards(pair)?),
-            EventType::Delete => self.heard.lapse(Instant::now(), host(pair)?),
+    fn take(&mut self, Event { is_deletion, pair }: &Event) -> Option<()> {
+        if division::is_key(pair) {
+            self.hear_division(division::agreed(pair));
+        } else if *is_deletion {
+            self.heard.lapse(Instant::now(), host(pair)?);
+        } else {
+            self.heard.announce(host(pair)?, shards(pair)?);
         }
         Some(())
     }
@@ -85,10 +86,10 @@ impl Listener for Follower {
 }
 
 pub(super) fn host(pair: &KeyValue) -> Option<SocketAddr> {
-    pair.key_str().ok()?.rsplit('/').next()?.parse().ok()
+    str::from_utf8(&pair.key).ok()?.rsplit('/').next()?.parse().ok()
 }
 
 /// A value that no host wrote is passed over, so that one bad key cannot hide the others.
 pub(super) fn shards(pair: &KeyValue) -> Option<Shards> {
-    toml::from_slice(pair.value()).ok().filter(|shards: &Shards| shards.check().is_ok())
+    toml::from_slice(&pair.value).ok().filter(|shards: &Shards| shards.check().is_ok())
 }

@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use oncue_etcd::api::{self, Client, LeaseKeepAliveStream, LeaseKeeper};
+use oncue_etcd::api::{Client, Status};
 use oncue_etcd::{Backoff, ErrorKind, Etcd};
 
 use super::announce::Entry;
@@ -17,6 +18,15 @@ use crate::Error;
 
 /// A host that is stopping waits no longer for etcd. It tells its callers itself as it drains.
 const WITHDRAW_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A process's leases have IDs from one block of this size, so that it knows its earlier ones.
+const LEASE_BLOCK: i64 = 1 << 20;
+
+/// The IDs that the process which holds `lease` uses.
+pub(super) fn own_leases(lease: i64) -> Range<i64> {
+    let first = lease - lease % LEASE_BLOCK;
+    first..first + LEASE_BLOCK
+}
 
 enum Order {
     Add(u64, Box<Entry>),
@@ -69,8 +79,9 @@ struct Holder {
     leaving: BTreeMap<String, Box<Entry>>,
     /// It is noted before it is used, since a write that times out may still be applied.
     lease: Cell<Option<i64>>,
-    /// A message on an open stream costs etcd much less than a call.
-    stream: Cell<Option<(LeaseKeeper, LeaseKeepAliveStream)>>,
+    /// A key on that lease has been withdrawn. A late write, or a restore of etcd, can put the key
+    /// back, and renewals would then keep it for ever. So the others move to a new lease.
+    is_lease_spent: Cell<bool>,
     backoff: Backoff,
     is_troubled: bool,
 }
@@ -96,7 +107,10 @@ impl Holder {
 
     /// Returns when to renew again. `new` is the id of an entry that has just come.
     fn renew(&mut self, etcd: &Etcd, new: Option<u64>) -> Instant {
-        let result = self.renew_and_check(etcd, new).and_then(|()| self.finish_withdrawals(etcd));
+        let result = match self.renew_and_check(etcd, new) {
+            Err(error) if error.kind() != ErrorKind::Refused => Err(error),
+            result => result.and(self.finish_withdrawals(etcd)),
+        };
         match (&result, std::mem::replace(&mut self.is_troubled, result.is_err())) {
             (Err(error), false) => {
                 tracing::warn!("cannot announce this host, and will keep trying: {error}");
@@ -112,15 +126,15 @@ impl Holder {
     }
 
     fn renew_and_check(&self, etcd: &Etcd, new: Option<u64>) -> Result<(), oncue_etcd::Error> {
-        let lease = etcd.call(async |mut client| self.live_lease(&mut client).await)?;
+        let lease = etcd.call(async |client| self.live_lease(client).await)?;
         let (mut keys, mut result) = (BTreeSet::new(), Ok(()));
         let latest = self.entries.iter().rev().filter(|(_, entry)| keys.insert(&entry.key));
         for (id, entry) in latest.filter(|(_, entry)| entry.needs_check(lease)) {
             let occasion = if new == Some(*id) { Occasion::Change } else { Occasion::Returning };
             // Many checks at a slow etcd would outlast one renewal.
-            let checked = etcd.call(async |mut client| {
-                let lease = self.live_lease(&mut client).await?;
-                entry.check(&mut client, lease, occasion).await
+            let checked = etcd.call(async |client| {
+                let lease = self.live_lease(client).await?;
+                entry.check(client, lease, occasion).await
             });
             match checked {
                 // etcd may refuse only this service's keys.
@@ -131,28 +145,18 @@ impl Holder {
         result
     }
 
-    /// Renews the lease, or replaces one that has run out.
-    async fn live_lease(&self, client: &mut Client) -> Result<i64, api::Error> {
-        if let Some((mut sender, mut answers)) = self.stream.take()
-            && sender.keep_alive().await.is_ok()
-            && answers.message().await.is_ok_and(|it| it.is_some_and(|it| it.ttl() > 0))
+    /// Renews the lease, and replaces one that has run out or is spent.
+    async fn live_lease(&self, client: &Client) -> Result<i64, Status> {
+        if let Some(lease) = self.lease.get()
+            && client.renew_lease(lease).await?
+            && !self.is_lease_spent.get()
         {
-            let lease = sender.id();
-            self.stream.set(Some((sender, answers)));
             return Ok(lease);
         }
-        if let Some(lease) = self.lease.get() {
-            match client.lease_keep_alive(lease).await {
-                Err(api::Error::LeaseKeepAliveError(_)) => {}
-                // Any other failure says nothing of the lease.
-                stream => {
-                    self.stream.set(Some(stream?));
-                    return Ok(lease);
-                }
-            }
-        }
-        let lease = client.lease_grant(LEASE_TIME.as_secs() as i64, None).await?.id();
+        let ids = self.lease.get().map_or(LEASE_BLOCK..i64::MAX - LEASE_BLOCK, own_leases);
+        let lease = client.grant_lease(Some(rand::random_range(ids)), LEASE_TIME).await?;
         self.lease.set(Some(lease));
+        self.is_lease_spent.set(false);
         Ok(lease)
     }
 
@@ -170,7 +174,11 @@ impl Holder {
     fn finish_withdrawals(&mut self, etcd: &Etcd) -> Result<(), oncue_etcd::Error> {
         while let Some(first) = self.leaving.first_entry() {
             if let Some(lease) = self.lease.get() {
-                etcd.call(async |mut client| first.get().withdraw(&mut client, lease).await)?;
+                match etcd.call(async |client| first.get().withdraw(client, lease).await) {
+                    Err(error) if error.kind() != ErrorKind::Refused => return Err(error),
+                    // A key that etcd refuses to change ends with its lease.
+                    _ => self.is_lease_spent.set(true),
+                }
             }
             first.remove();
         }

@@ -41,8 +41,8 @@ impl Registry {
         Ok(Self { keeper: Keeper::start(Arc::clone(&watcher))?, watcher })
     }
 
-    fn prefix(&self, service: &str) -> String {
-        format!("{}/services/{service}/", self.watcher.etcd.entry().key)
+    fn folder(&self, service: &str) -> String {
+        format!("{}/services/{service}", self.watcher.etcd.entry().key)
     }
 }
 

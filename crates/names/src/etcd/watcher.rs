@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use oncue_etcd::api::{Event, GetOptions, KeyValue, WatchOptions, WatchResponse};
+use oncue_etcd::api::{Event, KeyValue, Keys, WatchResponse};
 use oncue_etcd::{Backoff, Error, ErrorKind, Etcd, Watch};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,7 +15,7 @@ const QUIET_TIME: Duration = Duration::from_secs(2);
 /// So many messages that have arrived together are published as one change.
 const BATCH_MAX: usize = 4096;
 
-/// Somebody who follows a key, or all the keys under a prefix that ends in a slash.
+/// Somebody who follows a key, or all the keys of a service.
 pub(super) trait Listener: Send {
     fn is_wanted(&self) -> bool;
     /// Takes all the keys that there are.
@@ -52,7 +52,7 @@ impl Watcher {
 
 /// One listener, and how far it has come.
 pub(super) struct Subscription {
-    key: String,
+    keys: Keys,
     listener: Box<dyn Listener>,
     state: State,
     /// That of the last listing, which has every change up to it.
@@ -60,6 +60,8 @@ pub(super) struct Subscription {
     listed_keys: usize,
     /// Where a new stream goes on from.
     revision: i64,
+    /// Where the present stream was asked to start.
+    watched_from: i64,
     list_at: Option<Instant>,
     backoff: Backoff,
 }
@@ -75,14 +77,15 @@ enum State {
 }
 
 impl Subscription {
-    pub(super) fn new(key: String, listener: impl Listener + 'static) -> Self {
+    pub(super) fn new(keys: Keys, listener: impl Listener + 'static) -> Self {
         Self {
-            key,
+            keys,
             listener: Box::new(listener),
             state: State::Lost,
             listed_revision: 0,
             listed_keys: 0,
             revision: 0,
+            watched_from: 0,
             list_at: Some(Instant::now()),
             backoff: Backoff::default(),
         }
@@ -90,26 +93,21 @@ impl Subscription {
 
     /// Gives the listener all its keys, and returns whether etcd answered.
     pub(super) fn list(&mut self, etcd: &Etcd) -> bool {
-        let options = self.is_prefix().then(|| GetOptions::new().with_prefix());
-        let result = etcd.call(async |mut client| client.get(&*self.key, options.clone()).await);
+        let result = etcd.call(async |client| client.get(self.keys.clone()).await);
         match &result {
             Ok(answer) => {
-                self.revision = answer.header().map_or(0, |header| header.revision());
-                (self.listed_revision, self.listed_keys) = (self.revision, answer.kvs().len());
+                self.revision = answer.header.revision;
+                (self.listed_revision, self.listed_keys) = (self.revision, answer.pairs.len());
                 (self.list_at, self.backoff) = Default::default();
                 if self.state == State::Lost {
                     self.state = State::Unwatched;
                 }
-                self.listener.replace(answer.kvs());
+                self.listener.replace(&answer.pairs);
             }
             Err(it) => self.list_at = Some(Instant::now() + retry_wait(&mut self.backoff, it)),
         }
         self.listener.conclude(result.as_ref().map(drop));
         result.is_ok()
-    }
-
-    fn is_prefix(&self) -> bool {
-        self.key.ends_with('/')
     }
 
     fn id(&self) -> Option<i64> {
@@ -176,15 +174,22 @@ impl<'a> Stream<'a> {
     }
 
     fn watch_all(&mut self) -> Result<(), Error> {
+        if self.subscriptions.iter().any(|it| it.state == State::Unwatched)
+            && self.watch.take_if(|watch| !watch.is_current()).is_some()
+        {
+            self.start_again();
+        }
         for it in self.subscriptions.iter_mut().filter(|it| it.state == State::Unwatched) {
             self.last_id += 1;
             it.state = State::Requested(self.last_id);
-            let options = WatchOptions::new().with_watch_id(self.last_id);
-            let options = options.with_start_revision(it.revision + 1);
-            let options = if it.is_prefix() { options.with_prefix() } else { options };
+            // Not from the next revision: until that exists, a recent etcd answers no probe.
+            it.watched_from = it.revision;
             match &mut self.watch {
-                Some(watch) => watch.add(&it.key, options)?,
-                None => self.watch = Some(self.watcher.etcd.open_watch(&it.key, &options)?),
+                Some(watch) => watch.add(self.last_id, &it.keys, it.revision)?,
+                None => {
+                    self.watch =
+                        Some(self.watcher.etcd.open_watch(self.last_id, &it.keys, it.revision)?)
+                }
             }
         }
         Ok(())
@@ -200,7 +205,7 @@ impl<'a> Stream<'a> {
         let mut deadline = listings.fold(Instant::now() + QUIET_TIME, Instant::min);
         // A process that only announces finds a silent member when it renews its lease.
         let ask_after =
-            self.subscriptions.iter().any(Subscription::is_prefix).then_some(QUIET_TIME);
+            self.subscriptions.iter().any(|it| it.keys.is_range()).then_some(QUIET_TIME);
         for _ in 0..BATCH_MAX {
             let Some(watch) = &mut self.watch else {
                 std::thread::sleep(deadline - Instant::now());
@@ -217,7 +222,7 @@ impl<'a> Stream<'a> {
     }
 
     fn take(&mut self, message: &WatchResponse) -> Result<(), Error> {
-        let (id, revision) = (message.watch_id(), message.header().map_or(0, |it| it.revision()));
+        let (id, revision) = (message.id, message.header.revision);
         // The answer to a probe, whose id is negative, keeps a quiet key ahead of compactions.
         let is_meant = |it: &&mut Subscription| match it.state {
             State::Watched(own) => own == id || id < 0,
@@ -225,18 +230,18 @@ impl<'a> Stream<'a> {
         };
         for it in self.subscriptions.iter_mut().filter(is_meant) {
             // etcd has compacted the changes that it lacks, or has gone back in time.
-            if message.canceled() || message.created() && revision < it.revision {
+            if message.is_canceled || message.is_created && revision < it.watched_from {
                 it.lose();
                 return self.unwatch(id);
-            } else if message.created() {
+            } else if message.is_created {
                 it.state = State::Watched(id);
                 self.backoff.reset();
             } else if id < 0 {
                 it.revision = it.revision.max(revision);
             }
-            for event in message.events() {
-                let revision = event.kv().map_or(0, KeyValue::mod_revision);
-                if revision > it.listed_revision {
+            for event in &message.events {
+                let revision = event.pair.mod_revision;
+                if revision > it.listed_revision.max(it.watched_from) {
                     it.revision = revision;
                     it.listener.change(event);
                 }
@@ -245,8 +250,6 @@ impl<'a> Stream<'a> {
         Ok(())
     }
 
-    /// The next stream goes on from where this one ended, which costs etcd little. But etcd may be
-    /// restored meanwhile, and pass that revision again. So everything is listed too, at leisure.
     fn recover(&mut self, error: &Error) {
         self.watch = None;
         self.subscriptions.iter_mut().for_each(|it| it.listener.conclude(Err(error)));
@@ -260,6 +263,12 @@ impl<'a> Stream<'a> {
         {
             first.lose();
         }
+        self.start_again();
+    }
+
+    /// The next stream goes on from where this one ended, which costs etcd little. But etcd may be
+    /// restored meanwhile, and pass that revision again. So everything is listed too, at leisure.
+    fn start_again(&mut self) {
         let keys = self.subscriptions.iter().map(|it| it.listed_keys).sum();
         for it in self.subscriptions.iter_mut().filter(|it| it.state != State::Lost) {
             (it.state, it.list_at) = (State::Unwatched, Some(Instant::now() + listing_delay(keys)));

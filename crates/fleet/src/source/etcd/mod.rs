@@ -19,7 +19,7 @@ mod write;
 use std::sync::Arc;
 
 use oncue_cache::{EtcdEntry, ShardMap};
-use oncue_etcd::api::{self, Compare, CompareOp, Txn, TxnResponse};
+use oncue_etcd::api::{self, Compare, Txn, TxnResponse};
 use parking_lot::Mutex;
 
 use self::format::{Head, Version};
@@ -74,18 +74,18 @@ impl Etcd {
     /// The conditions under which the head is still the one that was written at this revision. An
     /// etcd that was restored can reach a revision twice, so the tag must match too.
     fn is_unchanged(&self, written_at: i64, head: Option<&(Head, String)>) -> Vec<Compare> {
-        let revision = Compare::mod_revision(&*self.keys.head, CompareOp::Equal, written_at);
-        let tag = head.map(|(_, tag)| Compare::value(self.keys.tag(), CompareOp::Equal, &**tag));
+        let revision = Compare::written_at(&self.keys.head, written_at);
+        let tag = head.map(|(_, tag)| Compare::holds(&self.keys.tag(), tag.as_bytes()));
         [revision].into_iter().chain(tag).collect()
     }
 
     fn transact(&self, txn: &Txn) -> Result<TxnResponse, Error> {
-        self.call(async |mut client| client.txn(txn.clone()).await)
+        self.call(async |client| client.txn(txn.clone()).await)
     }
 
     fn call<Answer>(
         &self,
-        request: impl AsyncFn(api::Client) -> Result<Answer, api::Error>,
+        request: impl AsyncFn(&api::Client) -> Result<Answer, api::Status>,
     ) -> Result<Answer, Error> {
         self.client.call(request).map_err(|error| match error.to_string() {
             text if text.contains("permission denied") => Error::Etcd(format!(

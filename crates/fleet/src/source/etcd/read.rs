@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use oncue_cache::ShardMap;
-use oncue_etcd::api::{
-    GetOptions, GetResponse, KeyValue, ResponseHeader, Txn, TxnOp, TxnOpResponse, WatchOptions,
-};
+use oncue_etcd::api::{Event, KeyValue, Keys, Listing, Step, Txn};
 
 use super::format::{Head, Snapshot, Version, damaged, hash};
 use super::write::CHANGE_BYTES_MAX;
 use super::{Etcd, Stored};
 use crate::Error;
 
-/// The client takes no answer of over 4 MiB.
+/// Keeps each answer small enough to arrive within a call's time.
 const CHANGES_A_CALL: usize = (3 << 20) / CHANGE_BYTES_MAX;
 /// A reading begins again if a writer replaces the snapshot under it.
 const READINGS_MAX: usize = 3;
@@ -36,11 +34,11 @@ impl Etcd {
         mut stored: Stored,
         mut take: impl FnMut(&Stored) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let options = WatchOptions::new().with_start_revision(stored.seen_at + 1);
-        let mut advance = |events: &[oncue_etcd::api::Event]| {
-            for pair in events.iter().filter_map(|event| event.kv()) {
+        let from_revision = stored.seen_at + 1;
+        let mut advance = |events: &[Event]| {
+            for Event { pair, .. } in events {
                 let (Some((head, change)), Some(version)) =
-                    (Head::parse(pair.value())?, &stored.version)
+                    (Head::parse(&pair.value)?, &stored.version)
                 else {
                     return Ok(false);
                 };
@@ -52,7 +50,7 @@ impl Etcd {
         };
         let mut goes_on = Ok(true);
         // Calls go on by an old map, so a silent member can wait for the watch's renewal.
-        self.client.watch(&self.keys.head, &options, None, |events| {
+        self.client.watch(&self.keys.head, from_revision, None, |events| {
             goes_on = advance(events);
             matches!(goes_on, Ok(true))
         })?;
@@ -62,30 +60,27 @@ impl Etcd {
     /// `None` if keys that the head names are missing.
     fn read(&self, own: &Arc<ShardMap>) -> Result<Option<Stored>, Error> {
         let known = self.known.lock().clone();
-        let get = |key: &str| TxnOp::get(key, None);
         // Until a map has been converted, a user may have the right to read only its one key.
         let answer = self.transact(&match known.head {
-            None => Txn::new().and_then([get(&self.keys.head)]),
-            Some(_) => Txn::new()
-                .when(self.is_unchanged(known.written_at, known.head.as_ref()))
-                .or_else([get(&self.keys.head), get(&self.keys.tag())]),
+            None => Txn::new([], [Step::get(&self.keys.head)]),
+            Some(_) => Txn {
+                when: self.is_unchanged(known.written_at, known.head.as_ref()),
+                then: Vec::new(),
+                otherwise: vec![Step::get(&self.keys.head), Step::get(&self.keys.tag())],
+            },
         })?;
-        let seen_at = answer.header().map_or(0, ResponseHeader::revision);
-        let mut pairs = answer.op_responses().into_iter().map(|answer| match answer {
-            TxnOpResponse::Get(mut answer) => answer.take_kvs().pop(),
-            _ => None,
-        });
+        let (seen_at, mut pairs) = (answer.header.revision, answer.into_reads());
         let pair = match pairs.next() {
             None => return Ok(Some(Stored { seen_at, lacks_data: false, ..known })),
             Some(None) => return Ok(Some(Stored { seen_at, ..Stored::default() })),
             Some(Some(pair)) => pair,
         };
-        let Some((head, change)) = Head::parse(pair.value())? else {
-            let map = ShardMap::parse(&String::from_utf8_lossy(pair.value()), "etcd's key")?;
+        let Some((head, change)) = Head::parse(&pair.value)? else {
+            let map = ShardMap::parse(&String::from_utf8_lossy(&pair.value), "etcd's key")?;
             let map = Arc::new(ShardMap { etcd: Some(self.entry().clone()), ..map });
             return Ok(Some(Stored { seen_at, ..Stored::new(&pair, None, Version::of(&map)) }));
         };
-        let matches = |tag: KeyValue| tag.value() == hash(pair.value()).as_bytes();
+        let matches = |tag: KeyValue| tag.value == hash(&pair.value).as_bytes();
         let lacks_data = pairs.next().is_some_and(|tag| !tag.is_some_and(matches));
         let start = known.version.unwrap_or_else(|| Version::of(own));
         let version = self.catch_up(start, &head, change)?;
@@ -112,13 +107,12 @@ impl Etcd {
     fn replay(&self, mut version: Version, head: &Head) -> Result<Option<Version>, Error> {
         while version.map.version < head.version {
             let keys = self.keys.changes(version.map.version..head.version);
-            let options = GetOptions::new().with_range(keys.end).with_limit(CHANGES_A_CALL as i64);
-            let answer = self.fetch(&keys.start, Some(&options))?;
-            for pair in answer.kvs() {
-                let Some(next) = version.after(pair.value())? else { return Ok(None) };
+            let answer = self.fetch(&Keys::between(keys))?;
+            for pair in &answer.pairs {
+                let Some(next) = version.after(&pair.value)? else { return Ok(None) };
                 version = next;
             }
-            if !answer.more() {
+            if !answer.has_more {
                 break;
             }
         }
@@ -129,9 +123,9 @@ impl Etcd {
     fn read_snapshot(&self, snapshot: &Snapshot) -> Result<Option<Version>, Error> {
         let mut bytes = Vec::new();
         for number in 0..snapshot.pieces {
-            let answer = self.fetch(&self.keys.piece(&snapshot.id, number), None)?;
-            let Some(piece) = answer.kvs().first() else { return Ok(None) };
-            bytes.extend(piece.value());
+            let answer = self.fetch(&Keys::one(self.keys.piece(&snapshot.id, number)))?;
+            let Some(piece) = answer.pairs.first() else { return Ok(None) };
+            bytes.extend(&piece.value);
         }
         if hash(&bytes) != snapshot.id {
             return Err(damaged("its snapshot does not have the hash that it should"));
@@ -139,8 +133,8 @@ impl Etcd {
         Version::from_snapshot(&bytes, self.entry()).map(Some)
     }
 
-    fn fetch(&self, key: &str, options: Option<&GetOptions>) -> Result<GetResponse, Error> {
-        self.call(async |mut client| client.get(key, options.cloned()).await)
+    fn fetch(&self, keys: &Keys) -> Result<Listing, Error> {
+        self.call(async |client| client.get_first(CHANGES_A_CALL, keys.clone()).await)
     }
 }
 
@@ -151,7 +145,7 @@ fn reach(version: &Version, head: &Head, change: &[u8]) -> Result<Option<Version
 
 impl Stored {
     fn new(pair: &KeyValue, head: Option<Head>, version: Version) -> Self {
-        let (head, written_at) = (head.map(|it| (it, hash(pair.value()))), pair.mod_revision());
+        let (head, written_at) = (head.map(|it| (it, hash(&pair.value))), pair.mod_revision);
         Self { version: Some(version), head, lacks_data: false, written_at, seen_at: written_at }
     }
 }

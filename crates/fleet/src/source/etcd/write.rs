@@ -5,12 +5,11 @@
 //! a transaction that changes the head deletes pieces. So a head never names a missing piece, and
 //! what a dead or beaten writer has left goes with the next change.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use oncue_cache::ShardMap;
-use oncue_etcd::api::{Compare, CompareOp, DeleteOptions, Txn, TxnOp};
+use oncue_etcd::api::{Compare, Keys, Step, Txn};
 
 use super::format::{FORMAT, Head, Snapshot, Version, hash};
 use super::history::History;
@@ -77,9 +76,9 @@ impl Etcd {
         let value = head.to_value(&change);
         puts.extend([(self.keys.tag(), hash(&value).into()), (self.keys.head.clone(), value)]);
 
-        let puts = puts.into_iter().map(|(key, value)| TxnOp::put(key, value, None));
-        let steps = Vec::from_iter(deletions.into_iter().map(delete).chain(puts));
-        Ok(self.transact(&Txn::new().when(conditions).and_then(steps))?.succeeded())
+        let puts = puts.into_iter().map(|(key, value)| Step::put(&key, value, None));
+        let steps = deletions.into_iter().map(Keys::between).map(Step::delete).chain(puts);
+        Ok(self.transact(&Txn::new(conditions, steps))?.has_succeeded)
     }
 
     /// Returns `None` as soon as the conditions fail. It adds one, that the first piece is still
@@ -93,22 +92,21 @@ impl Etcd {
         let (id, pieces) = (hash(bytes), bytes.len().div_ceil(PIECE_BYTES));
         for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
             let key = self.keys.piece(&id, number);
-            let put = TxnOp::put(&*key, piece, None);
-            if !self.transact(&Txn::new().when(conditions.clone()).and_then([put]))?.succeeded() {
+            let put = Step::put(&key, piece, None);
+            if !self.transact(&Txn::new(conditions.clone(), [put]))?.has_succeeded {
                 return Ok(None);
             }
-            conditions.extend((number == 0).then(|| Compare::version(key, CompareOp::Greater, 0)));
+            conditions.extend((number == 0).then(|| Compare::exists(&key)));
         }
         Ok(Some(Snapshot { version, id, pieces }))
     }
 
     /// A change of the map matters more, so a failure is only logged.
     fn compact(&self, revision: i64) {
-        let result =
-            self.client.call(async |mut client| match client.compact(revision, None).await {
-                Err(error) if error.to_string().contains("has been compacted") => Ok(()),
-                result => result.map(drop),
-            });
+        let result = self.client.call(async |client| match client.compact(revision).await {
+            Err(error) if error.message().contains("has been compacted") => Ok(()),
+            result => result,
+        });
         if let Err(error) = result {
             tracing::warn!(
                 "cannot compact etcd's history ({error}); if that repeats, run etcd with \
@@ -128,8 +126,4 @@ fn history_after(before: &Stored) -> (History, Option<History>) {
         Some(current) if !current.gives_way_to(fresh) => (current, None),
         ended => (fresh, ended),
     }
-}
-
-fn delete(keys: Range<String>) -> TxnOp {
-    TxnOp::delete(keys.start, Some(DeleteOptions::new().with_range(keys.end)))
 }

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use oncue_names::{Announcement, Hosts, Names, Shards};
@@ -12,20 +12,45 @@ use super::Etcd;
 use crate::caller;
 
 impl Etcd {
-    fn start_and_wait() -> Option<Self> {
+    pub(super) fn start_and_wait() -> Option<Self> {
         let etcd = Self::start()?;
         wait_until("etcd is up", || etcd.control("get /"));
         Some(etcd)
     }
 
-    fn control(&self, words: &str) -> bool {
+    pub(super) fn control(&self, words: &str) -> bool {
+        self.etcdctl(words).status.success()
+    }
+
+    pub(super) fn etcdctl(&self, words: &str) -> Output {
         let mut command = Command::new("etcdctl");
         command.args(["--endpoints", &self.url]).args(words.split(' ')).env("ETCDCTL_API", "3");
-        command.output().unwrap().status.success()
+        command.output().unwrap()
+    }
+
+    /// Turns logins on, for a user who has only the service `open`.
+    pub(super) fn names_with_login(&self) -> Names {
+        for words in [
+            "user add root:r",
+            "user grant-role root root",
+            "user add u:p",
+            "role add u",
+            "user grant-role u u",
+            "role grant-permission u readwrite --prefix /m/services/open/",
+            "auth enable",
+        ] {
+            assert!(self.control(words), "{words}");
+        }
+        let [password, path] = ["password", "names.toml"].map(|name| self.folder.path().join(name));
+        oncue_files::create(&password).unwrap().write_all(b"p").unwrap();
+        let login = format!("user = 'u'\npassword_file = {password:?}");
+        let table = format!("[etcd]\nendpoints = ['{}']\nkey = '/m'\n{login}", self.url);
+        std::fs::write(&path, table).unwrap();
+        Names::open(path).unwrap()
     }
 
     /// The sum of etcd's own metrics whose lines start so.
-    fn count(&self, start: &str) -> f64 {
+    pub(super) fn count(&self, start: &str) -> f64 {
         let mut stream = TcpStream::connect(&self.url["http://".len()..]).unwrap();
         stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
         let mut page = String::new();
@@ -34,7 +59,7 @@ impl Etcd {
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     }
 
-    fn calls(&self, method: &str) -> f64 {
+    pub(super) fn calls(&self, method: &str) -> f64 {
         self.count(&format!("grpc_server_started_total{{grpc_method=\"{method}\""))
     }
 }
@@ -43,12 +68,12 @@ fn address(port: u16) -> SocketAddr {
     ([127, 0, 0, 1], port).into()
 }
 
-fn announce(names: &Names, service: &str, port: u16) -> Announcement {
+pub(super) fn announce(names: &Names, service: &str, port: u16) -> Announcement {
     names.announce(service, address(port), Shards::stateless()).unwrap()
 }
 
 #[track_caller]
-fn wait_for_ports(hosts: &Hosts, ports: &[u16]) {
+pub(super) fn wait_for_ports(hosts: &Hosts, ports: &[u16]) {
     let expected = Vec::from_iter(ports.iter().copied().map(address));
     wait_until("the caller knows just those hosts", || hosts.addresses() == expected);
 }
@@ -97,23 +122,7 @@ fn an_announcement_comes_back_when_a_later_one_of_its_process_is_dropped() {
 #[test]
 fn a_service_that_etcd_refuses_holds_up_no_other_and_a_silence_costs_no_login() {
     let Some(mut etcd) = Etcd::start_and_wait() else { return };
-    for words in [
-        "user add root:r",
-        "user grant-role root root",
-        "user add u:p",
-        "role add u",
-        "user grant-role u u",
-        "role grant-permission u readwrite --prefix /m/services/open/",
-        "auth enable",
-    ] {
-        assert!(etcd.control(words), "{words}");
-    }
-    let [password, path] = ["password", "names.toml"].map(|name| etcd.folder.path().join(name));
-    oncue_files::create(&password).unwrap().write_all(b"p").unwrap();
-    let login = format!("user = 'u'\npassword_file = {password:?}");
-    let table = format!("[etcd]\nendpoints = ['{}']\nkey = '/m'\n{login}", etcd.url);
-    std::fs::write(&path, table).unwrap();
-    let ((_caller, client), names) = (caller(), Names::open(path).unwrap());
+    let ((_caller, client), names) = (caller(), etcd.names_with_login());
 
     etcd.process.pause();
     let (hosts, _first) = (names.find("open", &client).unwrap(), announce(&names, "open", 1));
