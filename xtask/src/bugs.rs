@@ -48,7 +48,7 @@ enum Verdict {
 
 /// Runs the tests, and returns nextest's report. Each runs alone, since some need every core.
 fn try_out(tests: &[&str], skip_log: &Path) -> Result<String> {
-    let mut run = crate::nextest::command("default")?;
+    let mut run = crate::tools::nextest("default")?;
     run.args(["--run-ignored=only", "--test-threads=1", "--status-level=pass", "--color=never"]);
     let output = run.args(tests).env(SKIP_LOG_VARIABLE, skip_log).output();
     Ok(String::from_utf8_lossy(&output.context("cannot run nextest")?.stderr).into())

@@ -4,9 +4,10 @@ mod bugs;
 mod fuzz;
 mod interleavings;
 mod interop;
-mod nextest;
+mod package;
 mod setup;
 mod test;
+mod tools;
 mod tree;
 
 use std::ffi::OsStr;
@@ -46,6 +47,8 @@ enum Task {
     },
     /// Runs gRPC's unary interoperability cases from tonic and from Python, as `test --slow` does.
     Interop,
+    /// Packages the crates, and checks that the packages compile, as `test --slow` does.
+    Package,
 }
 
 fn main() -> Result<()> {
@@ -58,6 +61,7 @@ fn main() -> Result<()> {
         Task::Interleavings { planted: false } => interleavings::run(),
         Task::Interleavings { planted: true } => interleavings::plant_bugs(),
         Task::Interop => interop::run(),
+        Task::Package => package::run(),
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use oncue_testing::SKIP_LOG_VARIABLE;
 
-use crate::{cargo, nextest, run_checked};
+use crate::{cargo, run_checked, tools};
 
 const WARNINGS: &str = "mend the warnings above";
 const FAILURES: &str = "the failures are named above";
@@ -14,7 +14,7 @@ const FAILURES: &str = "the failures are named above";
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// Runs all the other checks in their place: real clusters under faults, the models, thread
-    /// schedules, gRPC's interoperability cases, the open bugs and rustdoc.
+    /// schedules, gRPC's interoperability cases, the open bugs, rustdoc, packages and licences.
     #[arg(long)]
     slow: bool,
     /// Fails if a test is skipped for want of root or of a program.
@@ -30,7 +30,7 @@ fn quick_steps() -> Result<Vec<Step>> {
         (cargo("fmt --all --check"), "run `cargo fmt --all`"),
         (cargo("clippy --workspace --all-targets -- --deny warnings"), WARNINGS),
         build(),
-        (nextest::command("quick")?, FAILURES),
+        (tools::nextest("quick")?, FAILURES),
         (cargo("test --workspace --doc"), FAILURES),
     ])
 }
@@ -39,10 +39,12 @@ fn slow_steps() -> Result<Vec<Step>> {
     const INTEROP: &str = "--manifest-path interop/Cargo.toml";
     Ok(vec![
         build(),
-        (nextest::command("slow")?, FAILURES),
+        (tools::nextest("slow")?, FAILURES),
         (cargo("xtask bugs"), "see above"),
         (cargo("doc --workspace --no-deps --document-private-items"), WARNINGS),
         (cargo("clippy --package oncue-cli --no-default-features -- --deny warnings"), WARNINGS),
+        (cargo("xtask package"), "see above"),
+        (tools::deny()?, "use another dependency, or change deny.toml"),
         (cargo("xtask interleavings"), FAILURES),
         (cargo(&format!("fmt {INTEROP} --check")), "run that without `--check`"),
         (cargo(&format!("clippy {INTEROP} --target-dir target -- --deny warnings")), WARNINGS),

@@ -15,8 +15,9 @@ pub use event::{Disk, Effect, Event, Fault, Incast, Loss};
 pub use portion::Portion;
 pub use section::WorkloadError;
 
-/// The text of the workload that `oncue demo` runs.
-pub const DEMO: &str = include_str!("../../../../workloads/demo.toml");
+/// The text of the workload that `oncue demo` runs. The file is a link to `workloads/demo.toml`, so
+/// that this crate's package has a copy.
+pub const DEMO: &str = include_str!("demo.toml");
 
 /// A fleet, the pages that it serves, and what happens to it meanwhile.
 #[derive(Clone, Debug, Serialize, Deserialize)]
