@@ -4,6 +4,7 @@ mod change;
 mod check;
 mod moves;
 mod server;
+mod stewards;
 mod tables;
 
 use std::collections::BTreeMap;

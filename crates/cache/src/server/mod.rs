@@ -27,7 +27,8 @@
 //! | `fatal` | the failures that end the process |
 //! | `holdings` | taking up and letting go of replicas as the map changes |
 //! | `map_saver` | keeping the data folder's copy of the map |
-//! | `witness` | learning from other servers, and telling them, that a shard has moved on |
+//! | `exchange`, `witness` | learning from others, and telling them, that a shard has moved on |
+//! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
 //! | `status`, `turned_away` | what an operator is told |
 
 mod answers;
@@ -38,6 +39,7 @@ mod config;
 pub(crate) mod disk;
 mod driver;
 mod engine;
+mod exchange;
 mod fatal;
 mod holdings;
 mod housekeeper;
@@ -47,6 +49,8 @@ mod links;
 mod map_saver;
 mod outlets;
 mod pruner;
+mod recorder;
+mod records;
 mod reservation;
 mod scrubber;
 mod services;
@@ -76,7 +80,7 @@ pub use scrubber::ScrubStats;
 
 use self::disk::Disk;
 use self::engine::Engine;
-use self::holdings::{Keeper, all_shards, holdings, load_all};
+use self::holdings::{Holding, Keeper, all_shards, holdings, load_all};
 use self::housekeeper::Housekeeper;
 use self::links::Links;
 use self::map_saver::{MapSaver, Unsaved};
@@ -115,11 +119,7 @@ impl Server {
         let shared = Shared::new(&config.map, &config.name);
         let held = holdings(&config.map, all_shards(&config.map), &shared);
         shared.keep_slots(held.iter().map(|holding| holding.slot));
-        for peer in &config.map.servers {
-            if held.iter().any(|holding| holding.involves(peer.id())) {
-                client.shard(&[peer.address])?;
-            }
-        }
+        check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
         let had_kept_map = disk.has_last_map_from_etcd();
@@ -127,6 +127,7 @@ impl Server {
         let saver = Arc::new(MapSaver::start_with(Arc::clone(&disk), first)?);
         disk.keep_owner();
         disk.remove_drafts()?;
+        shared.records.store(Arc::new(disk.read_records()));
         let (order, orders) = mpsc::channel();
         load_all(&disk, &held, &order)?;
         if !config.allows_huge_pages {
@@ -169,6 +170,7 @@ impl Server {
             threads: Vec::new(),
         };
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
+        server.start_recorder(Arc::clone(&tidier.disk))?;
         server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
@@ -180,6 +182,13 @@ impl Server {
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         server.spawn("store-roll-call", move || witness::call_roll(&asker, &client, wait))?;
         Ok(server)
+    }
+
+    fn start_recorder(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
+        let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
+        self.spawn("store-recorder", move || recorder::make_rounds(&shared, &client))?;
+        let shared = Arc::clone(&self.shared);
+        self.spawn("store-records", move || recorder::keep_saving(&shared, &disk))
     }
 
     fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
@@ -311,6 +320,16 @@ impl Drop for Server {
         }
         while self.shared.take_input().is_some() {}
     }
+}
+
+/// Fails if the host cannot call a server that it shares a shard with.
+fn check_routes(map: &ShardMap, held: &[Holding], client: &Client) -> Result<(), Error> {
+    for peer in &map.servers {
+        if held.iter().any(|holding| holding.involves(peer.id())) {
+            client.shard(&[peer.address])?;
+        }
+    }
+    Ok(())
 }
 
 fn turn_huge_pages_off() {

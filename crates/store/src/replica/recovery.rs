@@ -61,6 +61,9 @@ pub struct Promises {
     /// The number of the latest epoch that is known to have undated entries; see `ancestry`.
     #[serde(default)]
     pub(super) undated_epoch: u16,
+    /// It has stopped for lack of this entry, which a steward has recorded as committed.
+    #[serde(default)]
+    pub(super) lacked_record: Option<crate::Checkpoint>,
 }
 
 impl Promises {
