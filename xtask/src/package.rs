@@ -13,7 +13,8 @@ use crate::{cargo, run_checked};
 
 pub(crate) fn run() -> Result<()> {
     let (names, target) = (published_names()?, root().join("target"));
-    let mut package = cargo("package --quiet --no-verify --allow-dirty --target-dir");
+    let mut package =
+        cargo("package --quiet --no-verify --exclude-lockfile --allow-dirty --target-dir");
     package.arg(&target).args(names.iter().flat_map(|name| ["--package", name]));
     run_checked(package.current_dir(root()), "mend the manifest that is named above")?;
 
