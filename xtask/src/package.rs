@@ -1,7 +1,7 @@
 //! Makes the packages that a registry would hold, and checks that they compile by themselves.
 //!
-//! Cargo's own verification builds each package apart, with its dependencies anew. Checking them all
-//! as one workspace finds the same missing files in a fraction of the time.
+//! Cargo's own verification builds each package apart, with its dependencies anew. Checking them
+//! all as one workspace finds the same missing files in a fraction of the time.
 
 use std::fs;
 use std::process::Command;

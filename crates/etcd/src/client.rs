@@ -109,7 +109,7 @@ impl Etcd {
     /// Has the next call start at another member, if that may help.
     ///
     /// A login with a password costs etcd a slow hash, even if its client has stopped waiting. So
-    /// one that has been made, or is under way, is kept for as long as its connection and its token.
+    /// one that has been made, or is under way, lasts as long as its connection and its token.
     pub(crate) fn note_failure(&self, connection: &Arc<Connection>, failure: &Failure) {
         let has_login = self.entry.user.is_some() && !connection.has_failed_to_log_in();
         if failure.is_of_token() && self.is_kept(connection) {

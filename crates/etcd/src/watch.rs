@@ -67,8 +67,8 @@ impl Etcd {
 }
 
 impl Watch<'_> {
-    /// Whether calls still use its connection. If not, its token may have expired: etcd then goes on
-    /// sending changes, but refuses more keys.
+    /// Whether calls still use its connection. If not, its token may have expired: etcd then goes
+    /// on sending changes, but refuses more keys.
     pub fn is_current(&self) -> bool {
         self.etcd.is_kept(&self.connection)
     }
@@ -141,8 +141,8 @@ impl Watch<'_> {
     }
 }
 
-/// etcd refuses keys in a message, and not with a failed call. Its words are the same for a token that
-/// has expired as for a missing permission.
+/// etcd refuses keys in a message, and not with a failed call. Its words are the same for a token
+/// that has expired as for a missing permission.
 fn unless_refused(message: WatchResponse) -> Result<WatchResponse, Status> {
     if message.is_created && message.is_canceled {
         return Err(Status::unauthenticated(message.cancel_reason));
