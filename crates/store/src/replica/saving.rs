@@ -28,7 +28,8 @@ pub(super) enum AfterFlush {
     /// The library's `Ready` of this number.
     Persisted(u64),
     OwnVote(u64),
-    EpochSaved(Epoch),
+    /// This epoch, and this name of the disk.
+    IdentitySaved(Epoch, Option<u64>),
     BecomeTrusted,
     /// The data has been set aside, with so many entries applied.
     SetAside(u64),
@@ -175,6 +176,7 @@ impl Replica {
     /// its messages and saves.
     pub(super) fn pass_on_decisions(&mut self) {
         self.notice_role();
+        self.log_gap();
         self.mark_progress();
         self.last_hashed = None;
         while self.node.has_ready() || self.saving.needed {
@@ -220,6 +222,7 @@ impl Replica {
     fn save(&mut self, entries: Vec<Entry>) {
         let hard_state = self.node.raft.hard_state();
         self.promises.last_index = self.node.store().last();
+        self.promises.date = self.date();
         let promises = &mut self.promises;
         (promises.term, promises.vote, promises.commit) =
             (hard_state.term, hard_state.vote, hard_state.commit);
@@ -249,7 +252,10 @@ impl Replica {
                 self.report_applied();
             }
             AfterFlush::OwnVote(term) => self.handle_recovery_vote(self.settings.rank, term),
-            AfterFlush::EpochSaved(epoch) => self.is_epoch_saved = epoch == self.promises.epoch,
+            AfterFlush::IdentitySaved(epoch, disk_id) => {
+                self.is_identity_saved =
+                    (epoch, disk_id) == (self.promises.epoch, self.promises.disk_id);
+            }
             AfterFlush::BecomeTrusted => self.become_trusted(),
             AfterFlush::SetAside(index) => self.note_set_aside(index),
         }
@@ -346,7 +352,12 @@ impl Replica {
 
     pub(super) fn snapshot(&self) -> Snapshot {
         let hashes = self.node.store().hashes_to_keep();
-        Snapshot { state: self.state.clone(), epoch: self.promises.epoch, hashes }
+        Snapshot {
+            state: self.state.clone(),
+            epoch: self.promises.epoch,
+            hashes,
+            date: self.date(),
+        }
     }
 }
 
