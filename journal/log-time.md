@@ -67,6 +67,12 @@ A request's expiry, and with it the record that makes it run at most once, also 
 next writer a round trip, and no write could have been tried again after an outage of three seconds. So they go by *request time*, which is log time less
 whatever lies over a second past the last applied entry. Each entry has the difference, which is zero in format 11, so old entries replay as they did.
 
+## The first reads after an outage
+
+A replica may answer before the new leader's first timed entry is applied, so a view notes how late it is. It refuses values that are overdue, and takes the lateness off the
+times to live that it tells. We first took all of it off. Replicas at one position then differed by a millisecond, and so now and then by a rounded second, which
+`random_faults_in_the_midst_of_large_snapshots_leave_the_replicas_alike` caught. The first 100 ms are now left out, as they are for overdue values.
+
 ## Cost
 
 There is no new flush, message or file. By the encoding, a save has about 35 more bytes, an entry 1 to 6, and an append or a heartbeat about 9.
