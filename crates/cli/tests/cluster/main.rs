@@ -22,6 +22,7 @@ mod secret;
 mod secure_etcd;
 mod services;
 mod shard;
+mod stored_map;
 mod support;
 mod up;
 mod upgrade;
