@@ -71,7 +71,7 @@ whatever lies over a second past the last applied entry. Each entry has the diff
 
 A replica may answer before the new leader's first timed entry is applied, so a view notes how late it is. It refuses values that are overdue, and takes the lateness off the
 times to live that it tells. We first took all of it off. Replicas at one position then differed by a millisecond, and so now and then by a rounded second, which
-`random_faults_in_the_midst_of_large_snapshots_leave_the_replicas_alike` caught. The first 100 ms are now left out, as they are for overdue values.
+`random_faults_in_the_midst_of_large_snapshots_leave_the_replicas_alike` caught. Leaving out the first 100 ms failed it too, since an idle shard's entries are 500 ms apart. Lateness now counts only once it is over a second.
 
 ## Cost
 

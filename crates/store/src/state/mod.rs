@@ -165,8 +165,9 @@ impl View {
     /// The same, with all else that is known of the key.
     pub fn entry(&self, key: &[u8]) -> Option<EntryRef<'_>> {
         let item = self.table.get(key, self.time_ms)?;
-        // Ordinary lateness is not counted, so that replicas at one position give one answer.
-        let time_ms = self.time_ms.max(self.made_ms.saturating_sub(LATENESS_MAX_MS));
+        // Entries usually come within a second, and then replicas at one position give one answer.
+        let is_late = self.made_ms > self.time_ms + 1_000;
+        let time_ms = if is_late { self.made_ms - LATENESS_MAX_MS } else { self.time_ms };
         let ttl_s = item.header().ttl_s(time_ms);
         Some(EntryRef { item: item.as_ref(), ttl_s, marks: item.header().marks })
     }
