@@ -24,7 +24,9 @@ pub(super) struct Peer {
     pub(super) its_verdict: Verdict,
     /// Log time, as it last told it.
     pub(super) estimate: Option<Anchor>,
-    /// It does not know our incarnation yet.
+    /// We can have missed no life of its rank before this one; see `confirmation`.
+    pub(super) is_vouched_for: bool,
+    /// It does not know our incarnation yet, or waits for our word.
     pub(super) needs_greeting: bool,
     /// When it last answered us as its leader.
     pub(super) followed_at: Option<Time>,
