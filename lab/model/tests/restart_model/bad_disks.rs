@@ -18,6 +18,7 @@ use crate::replica::Replica;
 use crate::rule::Rule;
 use crate::shard::Bounds;
 use crate::state::State;
+use crate::steward::Steward;
 
 /// A bit for each machine.
 type Machines = u8;
@@ -31,6 +32,7 @@ pub(crate) struct BadDisks {
     migrated: Machines,
     may_fork: bool,
     forks_late: bool,
+    is_unbounded: bool,
     rollback: Option<Rollback>,
     /// The second machines have stopped for good, although the first were only frozen.
     pub(crate) are_twins_stopped: bool,
@@ -53,10 +55,11 @@ pub(crate) struct Fork {
 }
 
 impl BadDisks {
-    pub(crate) fn new(Bounds { may_fork, forks_late, has_rollback, .. }: Bounds) -> Self {
+    pub(crate) fn new(Bounds { may_fork, forks_late, has_rollback, steward, .. }: Bounds) -> Self {
         Self {
             may_fork,
             forks_late,
+            is_unbounded: steward == Steward::WatchesAnyDisks,
             rollback: has_rollback.then_some(Rollback::Ahead),
             ..Self::default()
         }
@@ -162,7 +165,8 @@ impl State {
     /// Counts this machine's disk as a bad one, or fails if the assumptions do not allow that.
     fn spoil(&mut self, machine: usize, rule: Rule) -> Option<()> {
         let rank = self.replica(machine).rank;
-        if self.has_left(self.replica(machine)) || rule == Rule::TwoBadDisks {
+        let is_allowed = rule == Rule::TwoBadDisks || self.bad_disks.is_unbounded;
+        if self.has_left(self.replica(machine)) || is_allowed {
             return Some(());
         }
         self.bad_disks.bad |= 1 << machine;

@@ -24,6 +24,9 @@ impl Replica {
         if !rule.has(Rule::PeersEpochIsIgnored) {
             self.hear_epoch(message.epoch, rule);
         }
+        if rule != Rule::RecordsAreNotPassedOn {
+            self.hear_record(message.lacked, rule);
+        }
         if let Some(marks) = self.believable(message.marks, message.epoch, message.applied, rule) {
             let is_other = self.finds_other_log(message, rule);
             self.raise_marks(if is_other { Marks { flushed: [0; 3], ..marks } } else { marks });

@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 
 use crate::marks::{Applied, Marks};
+use crate::steward::Checkpoint;
 
 /// Machines 0 to 2 hold the ranks 0 to 2 at first. The three from this one on may run them as well.
 pub(crate) const TWINS: usize = 3;
@@ -156,6 +157,7 @@ pub(crate) struct Message {
     pub(crate) term: u8,
     pub(crate) marks: Option<Marks>,
     pub(crate) applied: Applied,
+    pub(crate) lacked: Checkpoint,
     pub(crate) voted_out: Option<Formers>,
     pub(crate) logged: Formers,
 }

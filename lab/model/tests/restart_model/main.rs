@@ -18,6 +18,7 @@ mod rule;
 mod shard;
 mod start;
 mod state;
+mod steward;
 
 use moves::Invitation;
 use properties::{Promise, SAFETY, broken_promise};
@@ -26,6 +27,7 @@ use shard::{Bounds, Shard};
 use start::Start;
 use state::ANY;
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
+use steward::Steward;
 
 /// All the bounds cannot be large at once, so each search widens a few of these. Only the terms
 /// limit elections, so any number of candidates may compete in each.
@@ -43,6 +45,7 @@ const BASE: Bounds = Bounds {
     forks_late: false,
     has_rollback: false,
     has_clients: false,
+    steward: Steward::Absent,
     leaver: None,
     invitation: Invitation::Never,
     chosen: &[],
@@ -97,15 +100,19 @@ fn checker(shard: Shard) -> CheckerBuilder<Shard> {
 }
 
 /// A search in depth needs far less memory than one in breadth.
-fn assert_safe(rule: Rule, bounds: &[Bounds]) {
+fn assert_keeps(rule: Rule, promises: &'static [Promise], bounds: &[Bounds]) {
     for &bounds in bounds {
-        let checker = checker(Shard { rule, bounds, promises: Promise::ALL }).spawn_dfs().join();
+        let checker = checker(Shard { rule, bounds, promises }).spawn_dfs().join();
         println!("{rule:?} within {bounds:?}: {} states", checker.unique_state_count());
         if let Some(path) = checker.discovery(SAFETY) {
             println!("it breaks {:?}", broken_promise(checker.model(), path.last_state()));
         }
         checker.assert_properties();
     }
+}
+
+fn assert_safe(rule: Rule, bounds: &[Bounds]) {
+    assert_keeps(rule, Promise::ALL, bounds);
 }
 
 /// A search in breadth finds a short counterexample.
@@ -201,6 +208,38 @@ fn a_third_that_missed_how_an_admission_ended_stops_a_rolled_back_pair() {
 fn a_rolled_back_pair_outvotes_the_third_if_proofs_outrank_marks() {
     assert_breaks(&[Rule::ProofOutranksEverything], &[Promise::LeaderIsComplete], TWO_MIGRANTS);
     assert_unsafe(&[Rule::ProofOutranksMarks], TWO_MIGRANTS);
+}
+
+#[test]
+fn a_stewards_record_stops_no_sound_shard() {
+    let watched = Bounds { steward: Steward::Watches, ..MARKS };
+    let restart = with_elections(Bounds { restarts: 1, entries: 1, ..watched }, 1, 1);
+    let moved = with_elections(Bounds { leaver: Some(1), ..watched }, 0, 0);
+    let forced = with_elections(Bounds { chosen: &[2], entries: 1, ..watched }, 0, 1);
+    assert_safe(Rule::Shipped, &[restart, moved, forced]);
+    assert_breaks(&[Rule::StewardsRecordLogEnds], &[Promise::RecordHindersNobody], restart);
+    assert_breaks(&[Rule::RecordsCrossEpochs], &[Promise::RecordHindersNobody], forced);
+}
+
+#[test]
+fn no_number_of_old_disks_answers_without_a_recorded_entry() {
+    use Rule::*;
+    let any_disks = Bounds { steward: Steward::WatchesAnyDisks, restarts: 2, ..MARKS };
+    let bounds = with_elections(Bounds { entries: 1, ..any_disks }, 0, 1);
+    assert_breaks(
+        &[StartsDoNotAsk, ShortLogsLead, RecordsAreNotPassedOn],
+        &[Promise::RecordIsHeeded],
+        bounds,
+    );
+    assert_keeps(Shipped, &[Promise::RecordIsHeeded], &[bounds]);
+}
+
+#[test]
+fn a_running_pair_stops_once_it_is_shown_a_record_of_another_log() {
+    let bounds = with_elections(Bounds { steward: Steward::Watches, ..PAIR_FORKS_UNKNOWN }, 1, 0);
+    assert_safe(Rule::Shipped, &[bounds]);
+    let weaker = [Rule::RecordsHaveNoHash, Rule::StewardsTakeAnyLongerLog];
+    assert_breaks(&weaker, &[Promise::RecordIsHeeded], bounds);
 }
 
 #[test]
@@ -381,4 +420,13 @@ fn an_overruled_epoch_does_not_act_on_the_next_ones_roster() {
 fn some_clauses_are_only_precautions() {
     assert_safe(Rule::EmptyPeersAreBelieved, &[FORCE_AND_RESTART, FORCE_TWICE]);
     assert_safe(Rule::ChosenOutlastsVote, &[FORCE_AND_RESTART, FOUND_WITH_TWIN]);
+}
+
+#[test]
+#[ignore = "takes minutes on eight cores"]
+fn a_stewards_record_is_safe_within_wider_bounds() {
+    let moved = Bounds { steward: Steward::Watches, leaver: Some(1), ..MARKS };
+    assert_safe(Rule::Shipped, &[with_elections(moved, 1, 0)]);
+    let any_disks = Bounds { steward: Steward::WatchesAnyDisks, restarts: 2, ..MARKS };
+    assert_keeps(Rule::Shipped, &[Promise::RecordIsHeeded], &[with_elections(any_disks, 0, 1)]);
 }

@@ -9,6 +9,7 @@ use crate::rule::Rule;
 use crate::shard::Shard;
 use crate::start::Start;
 use crate::state::{Record, State};
+use crate::steward::Steward;
 
 pub(crate) const SAFETY: &str = "no promise is broken";
 
@@ -41,6 +42,10 @@ pub(crate) enum Promise {
     AppliedIsKept,
     /// A replica that hears of another log stops, unless its marks show that one to be false.
     ForkIsFound,
+    /// A replica answers nothing that a record which it has heard contradicts.
+    RecordIsHeeded,
+    /// A record stops no replica that has all that was committed, and accuses none of a fork.
+    RecordHindersNobody,
 }
 
 impl Promise {
@@ -59,6 +64,8 @@ impl Promise {
         Self::ThirdKeepsItsLog,
         Self::AppliedIsKept,
         Self::ForkIsFound,
+        Self::RecordIsHeeded,
+        Self::RecordHindersNobody,
     ];
 
     fn is_broken(self, state: &State, rule: Rule) -> bool {
@@ -72,7 +79,10 @@ impl Promise {
             Self::AppliedIsKept => lapses.has_overwritten_applied,
             Self::ForkIsFound => lapses.has_missed_fork,
             Self::ToldDiskIsSilent => lapses.has_ignored_evidence,
+            Self::RecordIsHeeded | Self::RecordHindersNobody if state.recorded.is_none() => false,
+            Self::RecordIsHeeded => state.defies_record(),
             _ if state.bad_disks.fork.is_some() => false,
+            Self::RecordHindersNobody => state.is_hindered_by_record(rule),
             Self::TermHasOneLeader => lapses.has_rival_leaders,
             Self::IndexHasOneCommittedEntry => lapses.has_rival_commits,
             Self::LeaderIsComplete => state.replicas().any(|it| leads_with_a_gap(state, it)),
@@ -200,6 +210,9 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
     });
     possible(bounds.start == Start::PairWrote, "the third finds the fork", |_, state| {
         state.replica(2).has_forked
+    });
+    possible(bounds.steward != Steward::Absent, "a replica is behind the record", |_, state| {
+        state.replicas().any(|it| it.ends_before_record(Rule::Shipped))
     });
     // The first leader can leave only after an election, which leaves none for the newcomer.
     let can_move =

@@ -12,6 +12,7 @@ use crate::log::{
 use crate::marks::{Applied, Marks};
 use crate::moves::{Invited, LEARNER, Tally};
 use crate::rule::Rule;
+use crate::steward::Checkpoint;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Role {
@@ -71,6 +72,10 @@ pub(crate) struct Replica {
     pub(crate) following: Tally,
     /// The ranks that have yet to answer this start. There are none once it is confirmed.
     pub(crate) unanswered: [bool; 3],
+    /// A recorded entry that it has not applied.
+    pub(crate) lacked: Checkpoint,
+    /// The steward's record when it started. Only the promises see this.
+    pub(crate) recorded_at_start: Checkpoint,
     /// Only a leader has one.
     pub(crate) commit: u8,
 }
@@ -103,6 +108,8 @@ impl Replica {
             tally: Tally::default(),
             following: Tally::default(),
             unanswered: [false; 3],
+            lacked: Checkpoint::default(),
+            recorded_at_start: Checkpoint::default(),
             commit: 0,
         }
     }
@@ -113,7 +120,7 @@ impl Replica {
 
     pub(crate) fn message(&self, to: DiskName, body: Body) -> Message {
         let Self { disk: from, rank, trusted, whole, epoch, roster, term, .. } = *self;
-        let Self { marks, applied, voted_out, .. } = *self;
+        let Self { marks, applied, lacked, voted_out, .. } = *self;
         let (confirmed, logged) = (self.is_confirmed(), self.open_admissions());
         Message {
             to,
@@ -128,6 +135,7 @@ impl Replica {
             term,
             marks,
             applied,
+            lacked,
             voted_out,
             logged,
         }
@@ -176,6 +184,7 @@ impl Replica {
             self.note_voted_out(Formers::default());
         }
         self.note_applied(applied);
+        self.heed_record(rule);
         self.stop_if_outdated(rule);
     }
 
@@ -252,7 +261,7 @@ impl Replica {
             self.adopt(map.roster);
             self.become_suspect(self.term + 1);
             (self.epoch, self.heard_epoch, self.whole) = (map.epoch, map.epoch, true);
-            self.has_forked = false;
+            (self.has_forked, self.lacked) = Default::default();
             self.marks = self.marks.and(Some(Marks::default()));
             self.chosen = Some(if self.log.is_empty() { Chosen::ToFound } else { Chosen::ToForce });
         }

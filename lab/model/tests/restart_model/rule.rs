@@ -110,6 +110,22 @@ pub(crate) enum Rule {
     /// A voter in a recovery election does not remember which disks that was to replace.
     VotesLeaveNoRecord,
 
+    // The stewards' record.
+    /// A replica that starts does not ask the steward.
+    StartsDoNotAsk,
+    /// A log that ends before the recorded entry may lead.
+    ShortLogsLead,
+    /// A replica does not tell its peers of a recorded entry that it lacks.
+    RecordsAreNotPassedOn,
+    /// A record is only an index.
+    RecordsHaveNoHash,
+    /// The steward moves its record on without holding the log against it.
+    StewardsTakeAnyLongerLog,
+    /// It records entries that may not be committed.
+    StewardsRecordLogEnds,
+    /// A record is held against the logs of other epochs.
+    RecordsCrossEpochs,
+
     // The shipped rule, beyond what it promises.
     /// Two ranks have bad disks at once.
     TwoBadDisks,

@@ -10,6 +10,7 @@ use crate::replica::{Replica, Role};
 use crate::rule::Rule;
 use crate::start::Start;
 use crate::state::{Action, Fate, Found, State};
+use crate::steward::Steward;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bounds {
@@ -36,6 +37,8 @@ pub(crate) struct Bounds {
     pub(crate) has_rollback: bool,
     /// Whether there are clients that have the map's later epochs.
     pub(crate) has_clients: bool,
+    /// Any but an absent one needs marks.
+    pub(crate) steward: Steward,
     /// The rank that the map wants moved.
     pub(crate) leaver: Option<u8>,
     pub(crate) invitation: Invitation,
@@ -96,6 +99,9 @@ impl Shard {
     /// The code holds a recovery election only when it must. The model may at any time, which asks
     /// more of the rule.
     fn elections(&self, state: &State, replica: &Replica, add: &mut impl FnMut(Action)) {
+        if replica.ends_before_record(self.rule) {
+            return;
+        }
         let is_allowed = state.elections.is_left() && replica.term < self.bounds.terms;
         let is_confirmed = replica.is_confirmed() || self.rule == Rule::PairGoesOnAlone;
         if is_allowed
@@ -356,6 +362,7 @@ impl Model for Shard {
             self.faults(state, replica, add);
             self.operator(state, replica, add);
             self.clients(state, replica, add);
+            state.recorded.iter().for_each(|_| add(Action::StewardCalls));
             if !replica.takes_part(self.rule) {
                 continue;
             }

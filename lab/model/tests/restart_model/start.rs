@@ -9,6 +9,7 @@ use crate::replica::{Replica, Role};
 use crate::rule::Rule;
 use crate::shard::{Bounds, Shard};
 use crate::state::{Action, Allowance, Fate, Record, State};
+use crate::steward::Steward;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Start {
@@ -54,6 +55,7 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         delayed: Default::default(),
         epochs: [record].into_iter().collect(),
         committed_in_fork: Log::new(),
+        recorded: (bounds.steward != Steward::Absent).then(Default::default),
         bad_disks: BadDisks::new(bounds),
         restarts: Allowance(bounds.restarts),
         elections: Allowance(bounds.elections),

@@ -7,6 +7,7 @@ use crate::log::{Body, Command, DiskName, Disks, Entry, Epoch, Log, Map, Message
 use crate::log::{NEWCOMER, TWINS, prefix};
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
+use crate::steward::Checkpoint;
 
 /// What a machine finds on its disk when it has no proof.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +57,7 @@ pub(crate) enum Action {
     FillNewcomer(u8),
     Receive(Message, Fate),
     ReadMap(Map),
+    StewardCalls,
     /// The operator chooses it, and puts this in the map's place.
     SwapMap(Map),
     /// The operator's call for the epoch with this serial arrives.
@@ -110,6 +112,7 @@ pub(crate) struct Lapses {
     pub(crate) has_false_alarm: bool,
     pub(crate) has_overwritten_applied: bool,
     pub(crate) has_missed_fork: bool,
+    pub(crate) has_ignored_record: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -121,6 +124,8 @@ pub(crate) struct State {
     pub(crate) epochs: ArrayVec<Record, 3>,
     /// What a rolled-back pair has committed on its own.
     pub(crate) committed_in_fork: Log,
+    /// The steward's record, if there is a steward.
+    pub(crate) recorded: Option<Checkpoint>,
     pub(crate) bad_disks: BadDisks,
     pub(crate) restarts: Allowance,
     pub(crate) elections: Allowance,
@@ -179,6 +184,7 @@ impl State {
                     (replica.disk, replica.trusted) = (disk, true);
                 }
                 self.restarts.spend();
+                self.ask_steward(machine, rule);
                 if found != Found::Everything {
                     self.set_back(machine, rule)?;
                 }
@@ -217,6 +223,7 @@ impl State {
             Action::FillNewcomer(length) => self.fill_newcomer(machine, length, rule),
             Action::Receive(message, fate) => self.transmit(message, fate, rule)?,
             Action::ReadMap(map) => replica.read_map(map, rule),
+            Action::StewardCalls => self.take_stewards_call(machine, rule),
             Action::SwapMap(map) => {
                 let call = (machine as u8, replica.epoch);
                 self.epochs.push(Record::new(map, Some(call)));
