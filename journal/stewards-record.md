@@ -40,6 +40,29 @@ Keeping a hash for each quarter second of log time was weighed instead. It chang
 - **That a follower can tell when all lack the entry.** A fresh record can overtake the leader's append, and the follower would refuse reads for an instant and flush for nothing. A review found that. A follower now leaves it to its leader.
 - **That the record would replace pins, offers and doubts.** Those are all that a cluster of three has, so they stay.
 
+## Checks
+
+**The model** has a steward that may call any replica at any moment. With one bad disk it stops nobody who has what was committed: through a restart (0.6 million states), a move (4.1 million with an election) and a forced epoch (0.2 million).
+With two old disks and one entry, no replica that asked answers or elects a leader without the recorded entry (0.8 million). A forked pair stops when it is shown the record (35,000). Seven weaker rules each fail, in 3 to 12 steps.
+The promise first spoke only of answers, and a search of two minutes then found no fault in letting short logs lead: such a leader stops as soon as it has written over the entry. The harm is that it has forked the third's log by then, so the promise now covers the election.
+With two entries, the search of two old disks had found nothing when it was stopped after about seven minutes. The model has no receipts and no second shard of former servers. The simulation has both.
+
+**The simulation** runs its random faults, moves and forced epochs beside three stewards that call every 3, 800 and 4,900 ms.
+
+**On real processes**, a pair was frozen while copies of its disks went on elsewhere. It had stopped 0.96 s after it woke, in the one run that was timed. No real hypervisor was used.
+
+## Cost
+
+These are counted from the encoding, for 1,000 servers with 120 replicas each, and were not measured on such a fleet.
+
+| | |
+|---|---|
+| a server | three calls every 0.8 s, of about 8 KB with an answer of 4 KB, whatever the size of the fleet |
+| a steward | 1,250 such calls a second, evenly spaced: about 10 MB/s out and 5 MB/s in |
+| a steward's disk | 1.4 MB, written whole at no more than 256 KB/s, and not at all while no shard changes |
+
+A steward's traffic grows with the fleet, as that of its surveys does. At ten times that size, both would have to be divided among more servers.
+
 ## What is left
 
 A pair that no recorder reaches goes on. So does one that lost only what came after the last record. A new steward knows nothing from before its first round, and a record from before a shard's last move is void.

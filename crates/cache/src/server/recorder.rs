@@ -119,3 +119,38 @@ fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
     }
     by_server.into_iter().map(|(server, shards)| (map.servers[server].clone(), shards)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn fleet(servers: u16) -> ShardMap {
+        let server = |it| ServerEntry::new(format!("s{it}"), ([127, 0, 0, 1], 7_000 + it).into());
+        let shards = 10 * usize::from(servers);
+        ShardMap::spread((0..servers).map(server).collect(), &["a", "b", "c", "d"], shards)
+    }
+
+    #[test]
+    fn four_servers_record_every_shard_from_outside_however_large_the_fleet_is() {
+        assert!((0..3).all(|server| charges(&fleet(3), &format!("s{server}")).is_empty()));
+        for map in [4, 1_000].map(fleet) {
+            let duties = Vec::from_iter(map.servers.iter().map(|it| charges(&map, &it.name)));
+            assert!(duties[4..].iter().all(Vec::is_empty));
+            assert!(duties[3].len() <= 6, "the deputy calls only the stewards and their peers");
+            let ids = |duty: &Vec<Charge>| {
+                BTreeSet::from_iter(duty.iter().flat_map(|(_, shards)| shards).map(|it| it.0))
+            };
+            let recorded = Vec::from_iter(duties[..4].iter().map(ids));
+            for cache in &map.caches {
+                for (shard, members) in cache.shards.iter().enumerate() {
+                    let id = map.shard_id(cache, shard);
+                    let recorders = Vec::from_iter((0..4).filter(|&it| recorded[it].contains(&id)));
+                    assert!(!recorders.is_empty());
+                    assert!(recorders.iter().all(|recorder| !members.contains(recorder)));
+                }
+            }
+        }
+    }
+}

@@ -48,12 +48,14 @@ impl Recovery {
 
     /// Whether its replica knew that it lacked writes. Its files are sound all the same, since a
     /// start puts damaged ones away. A log that only differs from another has lost nothing.
-    /// An old disk shows only by the mark of its `rank`.
+    /// An old disk shows only by the mark of its `rank`, or by a steward's record.
     pub fn had_lost_data(&self, rank: Option<usize>) -> bool {
         let (promises, summary) = (&self.promises, &self.state.summary);
         let has_diverged = promises.has_forked
             || is_divergent(&promises.marks, summary.index, summary.admitted.replaced_at);
+        let lacked = promises.lacked_record.filter(|it| it.epoch == promises.epoch);
         match promises.disk {
+            Disk::Whole if lacked.is_some_and(|it| summary.index < it.index) => true,
             Disk::Whole => rank
                 .and_then(|it| promises.marks.get(it))
                 .is_some_and(|it| summary.index < it.flushed),

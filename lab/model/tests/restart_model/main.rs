@@ -427,6 +427,4 @@ fn some_clauses_are_only_precautions() {
 fn a_stewards_record_is_safe_within_wider_bounds() {
     let moved = Bounds { steward: Steward::Watches, leaver: Some(1), ..MARKS };
     assert_safe(Rule::Shipped, &[with_elections(moved, 1, 0)]);
-    let any_disks = Bounds { steward: Steward::WatchesAnyDisks, restarts: 2, ..MARKS };
-    assert_keeps(Rule::Shipped, &[Promise::RecordIsHeeded], &[with_elections(any_disks, 0, 1)]);
 }

@@ -12,7 +12,7 @@ use oncue_rig::DiskState::{self, Kept, Old};
 use oncue_testing::wait_until;
 
 use super::Story;
-use crate::support::{is_frozen, signal};
+use crate::support::{is_frozen, oncue, signal};
 
 const ONE_SHARD: [&str; 4] = ["--shards", "1", "--servers", "4"];
 const BEHIND: &str = "the stewards recorded saved writes that none of its running replicas has";
@@ -77,6 +77,8 @@ fn two_old_disks_give_no_answer_although_the_third_knows_no_better() {
     wait_until("all say why", || story.status().matches(BEHIND).count() == 3);
 
     story.stop(1, SIGTERM);
+    let export = oncue(&["shard", "export", disk.path().to_str().unwrap()]);
+    assert!(!export.status.success() && !export.stdout.is_empty(), "it knows that it is old");
     fs::remove_dir_all(disk.path()).and_then(|()| fs::rename(true_disk, disk.path())).unwrap();
     story.reboot(1, Kept);
     story.assert_all_are_read();
