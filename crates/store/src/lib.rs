@@ -11,6 +11,7 @@
 pub mod batch;
 mod checkpoint;
 mod codec;
+mod date;
 mod edit;
 mod engine;
 mod epoch;
@@ -29,6 +30,7 @@ mod writer;
 
 pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
+pub use date::HostClocks;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
