@@ -49,6 +49,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
+- [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.

@@ -98,7 +98,8 @@ fn timeless_digest(mut change: Change) -> u64 {
             Edit::Count { touch, initial, .. } => {
                 touch.iter_mut().chain(initial.iter_mut().map(|it| &mut it.1)).for_each(blank);
             }
-            Edit::Append(_) | Edit::Prepend(_) | Edit::Delete => {}
+            Edit::Append(_) | Edit::Prepend(_) | Edit::Delete | Edit::Release => {}
+            Edit::FormerCount(..) => unreachable!("only old logs have it"),
         },
         _ => {}
     }

@@ -55,8 +55,8 @@ pub use map::{
 };
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest,
-    Marks, NewEpoch, REPLICAS_MAX, Reply, Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write,
-    shard_of,
+    Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry, Roster, Table, Ttl, VALUE_BYTES_MAX,
+    Value, Write, shard_of,
 };
 pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.

@@ -15,11 +15,13 @@ pub(crate) struct Bell {
     rung_at_ns: AtomicU64,
 }
 
-impl Bell {
-    pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self { task: AtomicWaker::new(), rung_at_ns: NOT_RUNG.into() })
+impl Default for Bell {
+    fn default() -> Self {
+        Self { task: AtomicWaker::new(), rung_at_ns: NOT_RUNG.into() }
     }
+}
 
+impl Bell {
     /// To be called whenever the task is polled. Returns how long ago it was woken.
     pub(crate) fn answer(&self, task: &Waker) -> Duration {
         self.task.register(task);

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use oncue::Time;
-use oncue_cache::{Change, Entry, Portion, Write};
+use oncue_cache::{Change, Entry, Portion, Retry, Write};
 
+use crate::background::Share;
 use crate::look::Visit;
 use crate::memory::{Account, Charge};
 use crate::order::Seat;
@@ -26,6 +27,7 @@ pub(crate) struct Ended {
 
 pub(crate) struct Calls<Session> {
     pub(crate) session: Session,
+    pub(crate) background: Arc<Share>,
     account: Arc<Account>,
     unsent: Round,
     rounds_sent: u64,
@@ -43,11 +45,23 @@ struct Round {
     joined: HashMap<usize, Vec<Step>>,
 }
 
+/// Writes go on without their connection, and stay counted until they end.
+impl<Session> Drop for Calls<Session> {
+    fn drop(&mut self) {
+        if !self.writes.is_empty()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(std::mem::take(&mut self.writes).count());
+        }
+    }
+}
+
 impl<Session: Store> Calls<Session> {
-    pub(crate) fn new(session: Session, account: &Arc<Account>) -> Self {
+    pub(crate) fn new(session: Session, account: &Arc<Account>, background: Arc<Share>) -> Self {
         let (unsent, rounds_sent, reads, writes) = Default::default();
         let session = session.within(account.clone());
-        Self { session, account: Arc::clone(account), unsent, rounds_sent, reads, writes }
+        let account = Arc::clone(account);
+        Self { session, background, account, unsent, rounds_sent, reads, writes }
     }
 
     /// Where the next read goes, if it has this deadline.
@@ -69,9 +83,14 @@ impl<Session: Store> Calls<Session> {
             _ => return self.unsent.joined.entry(seat.index).or_default().push(step),
         };
         let write = Write::new(&step.key[..], change);
-        let call = self.session.write_by(step.deadline, step.shard, write);
+        let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
+        let call = self.session.write_retrying(step.deadline, step.shard, write, retry);
         self.writes.push(Box::pin(async move {
-            Ended { result: result_of(call.await).map(Answer::Written), step }
+            let result = match (result_of(call.await), &step.permit) {
+                (result, Some(permit)) => permit.settle(result),
+                (result, None) => result,
+            };
+            Ended { result: result.map(Answer::Written), step }
         }));
     }
 
@@ -140,6 +159,7 @@ impl<Session: Store> Calls<Session> {
                     key: step.key.clone(),
                     deadline: step.deadline,
                     charge: Arc::clone(charge),
+                    background: Arc::clone(&self.background),
                 };
                 let end = async move { Ended { result: visit.run(entry).await, step } };
                 self.writes.push(Box::pin(end));

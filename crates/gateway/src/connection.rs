@@ -5,13 +5,15 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use oncue::Time;
+use oncue_cache::RETRY_TIME;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::unconstrained;
 
 use crate::Shared;
-use crate::bell::Bell;
+use crate::alarm::Alarm;
 use crate::memory::Account;
 use crate::parser::{Command, Parser, Request};
 use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
@@ -28,13 +30,25 @@ const READ_AHEAD_BYTES: usize = 128;
 /// The same for requests that are all going to be refused.
 const REFUSED_BYTES: usize = 1024;
 
-/// A memcached client, which is one session of the store.
+/// A value of this size fits in a connection's allowance.
+const SMALL_VALUE_BYTES: usize = 4 << 10;
+
+/// How often a connection looks for what would not wake it, such as memory that others have freed.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long a gateway that is stopping waits for the rest of a request.
+const LAST_REQUEST_TIME: Duration = Duration::from_secs(1);
+
+/// A memcached client.
 pub(crate) struct Connection<'a, Client, Session> {
     shared: &'a Shared,
     socket: Socket<Client>,
     parser: Parser,
     pipeline: Pipeline<'a, Session>,
     progress: Progress,
+    alarm: Alarm,
+    /// Since when the value of a `noreply` write has been left in the socket, for want of memory.
+    starved_since: Option<Time>,
     /// It will send no more, but is still owed its replies.
     is_leaving: bool,
 }
@@ -53,9 +67,17 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         let (parser, pipeline) = (Parser::default(), Pipeline::new(session, shared, &account));
         shared.stats.add(Counter::OpenConnections, 1);
         shared.stats.add(Counter::TotalConnections, 1);
-        let mut connection =
-            Connection { shared, socket, parser, pipeline, progress, is_leaving: false };
-        let bell = Bell::new();
+        let (bell, (alarm, starved_since, is_leaving)) = (progress.bell(), Default::default());
+        let mut connection = Connection {
+            shared,
+            socket,
+            parser,
+            pipeline,
+            progress,
+            alarm,
+            starved_since,
+            is_leaving,
+        };
         let waker = Waker::from(Arc::clone(&bell));
         poll_fn(|task| {
             connection.pipeline.resume(bell.answer(task.waker()));
@@ -67,26 +89,44 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
     }
 
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        if let Poll::Ready(result) = self.poll_work(context) {
-            return Poll::Ready(result);
+        if self.poll_work(context).is_ready() {
+            return Poll::Ready(Ok(()));
         }
         self.pipeline.poll_held_up(context);
-        let waits_for_client = self.pipeline.is_empty() || !self.socket.output.is_empty();
+        let is_sending = !self.socket.output.is_empty();
+        let waits_for_memory = !is_sending
+            && (self.is_leaving || self.starved_since.is_some() || self.pipeline.is_backed_up());
+        if waits_for_memory {
+            // It is not the client that is still, and its socket may hold more writes.
+            self.progress.note(oncue::now());
+            self.socket.excuse_wait();
+        }
+        let review = (waits_for_memory || self.shared.is_stopping()).then_some(REVIEW_INTERVAL);
+        if let Some(wait) = self.pipeline.review_within().into_iter().chain(review).min() {
+            self.alarm.ring_within(wait, context);
+        }
+        let waits_for_client = is_sending || self.pipeline.is_empty() && !waits_for_memory;
         self.socket.poll_hoarding(context, waits_for_client).map(Err)
     }
 
     /// Replies are sent after the read that follows them. So by the time that a client has its
     /// last reply, the pipeline knows that it has ended, and the next is seen to be a new one.
-    fn poll_work(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             self.pipeline.poll_calls(context);
+            self.is_leaving |= self.pipeline.has_dropped_write();
             // A client that does not read stops here, and so stops being read.
-            ready!(self.socket.poll_send(context))?;
+            ready!(self.socket.poll_send(context));
             let bytes_max = self.socket.output_bytes_max();
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
-            let has_read = self.read_requests(context)?;
-            if self.is_leaving && self.pipeline.is_empty() && self.socket.output.is_empty() {
-                return Poll::Ready(Ok(()));
+            let has_read = self.read_requests(context);
+            let owes_nothing = self.pipeline.is_empty() && self.socket.output.is_empty();
+            if self.is_leaving && owes_nothing {
+                if self.pipeline.may_leave_writes() {
+                    return Poll::Ready(());
+                }
+                self.socket.hang_up(context);
+                return Poll::Pending;
             } else if !has_replied && !has_read {
                 return Poll::Pending;
             }
@@ -94,20 +134,23 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
     }
 
     /// Reads for as long as there is input and room for it. Returns whether anything came.
-    fn read_requests(&mut self, context: &mut Context) -> io::Result<bool> {
+    fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read) = (oncue::now(), false);
         while !self.is_leaving && self.pipeline.has_room(now) {
-            if self.socket.has_room_for_input() {
-                match self.poll_receive(context, now)? {
-                    Poll::Ready(0) => self.is_leaving = true,
-                    Poll::Ready(bytes) => self.pipeline.note_read(bytes, now),
+            if self.has_room_for_input(now) {
+                match self.poll_receive(context, now) {
+                    Poll::Ready(Ok(0) | Err(_)) => self.is_leaving = true,
+                    Poll::Ready(Ok(bytes)) => self.pipeline.note_read(bytes, now),
                     // Without a budget, tokio is only making way for other connections.
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
                         self.pipeline.note_drained(now);
+                        self.is_leaving = self.shared.is_stopping() && !self.is_within_request(now);
                         break;
                     }
                 }
+            } else if self.starved_since.is_some_and(|since| now - since < RETRY_TIME) {
+                break;
             } else if self.pipeline.is_empty() && self.socket.output.is_empty() {
                 self.shared.stats.add(Counter::OutOfMemory, 1);
                 let request = self.parser.abandon(&self.socket.input);
@@ -121,7 +164,26 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         if has_read {
             self.socket.acknowledge_if_large();
         }
-        Ok(has_read)
+        has_read
+    }
+
+    /// The value of a `noreply` write is read only once there is room for all of it. It can then
+    /// wait for memory while holding none, and is never abandoned halfway.
+    fn has_room_for_input(&mut self, now: Time) -> bool {
+        let has_room = self.socket.has_room_for_input();
+        let Some(bytes) = self.parser.noreply_value_bytes() else { return has_room };
+        let has_room = bytes <= SMALL_VALUE_BYTES.max(self.socket.input.capacity())
+            || !self.shared.background.is_full() && self.socket.try_reserve(bytes + REFUSED_BYTES);
+        let must_wait = !has_room && bytes + REFUSED_BYTES <= self.shared.pool.account_bytes_max();
+        self.starved_since = must_wait.then(|| self.starved_since.unwrap_or(now));
+        has_room
+    }
+
+    fn is_within_request(&self, now: Time) -> bool {
+        let input = &self.socket.input;
+        let has_begun = !input.is_empty() || self.parser.missing_bytes(input) > 0;
+        let since = self.shared.stopping_since.get().map_or(now, |&it| it.max(self.progress.at()));
+        has_begun && now - since < LAST_REQUEST_TIME
     }
 
     /// Giving up the thread within a line would add a wait that is not counted in its time. So that
@@ -160,7 +222,11 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
     fn add(&mut self, request: Request, now: Time) {
         self.is_leaving |= request.command == Command::Quit;
         self.progress.note(now);
-        self.pipeline.add(request, now);
+        // A client that has gone is still owed its writes, but no values.
+        if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {
+            self.pipeline.add(request, now);
+        }
+        self.is_leaving |= self.pipeline.has_dropped_write();
     }
 }
 

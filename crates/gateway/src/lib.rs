@@ -4,6 +4,8 @@
 //! order that keeps the store's promises, and answers them in the order asked. `docs/gateway.md`
 //! says what a client can count on.
 
+mod alarm;
+mod background;
 mod bell;
 mod calls;
 mod connection;
@@ -25,13 +27,16 @@ mod tcp;
 mod turns;
 
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use oncue_cache::Session;
+use futures_lite::FutureExt;
+use oncue::Time;
+use oncue_cache::{RETRY_TIME, Session};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
+use background::Background;
 use connection::Connection;
 use memory::Pool;
 use seats::{Progress, Seats};
@@ -47,6 +52,9 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// How long a connection may be still, beyond a request's timeout, before a newcomer may have its
 /// seat.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Long enough for a connection that was made just before a stop to be accepted, or first read.
+const STOP_STEP: Duration = Duration::from_millis(50);
 
 /// What all of a gateway's clients may take together.
 #[derive(Clone, Copy, Debug)]
@@ -66,34 +74,97 @@ impl Default for Limits {
     }
 }
 
+/// What a gateway could not finish once it was asked to stop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[must_use]
+pub struct Unfinished {
+    /// `noreply` writes that were given up.
+    pub writes: usize,
+    /// Connections that were closed before all that they had sent was read.
+    pub connections: usize,
+}
+
 /// What the connections have in common.
 struct Shared {
-    stats: Stats,
+    stats: Arc<Stats>,
     pool: Arc<Pool>,
+    background: Arc<Background>,
     silence: Arc<Silence>,
     turns: Turns,
     timeout: Duration,
+    stopping_since: OnceLock<Time>,
 }
 
 impl Shared {
     fn new(limits: Limits, own_session: impl Store) -> Self {
+        let stats = Arc::new(Stats::new(limits.connections));
+        let pool = Pool::new(limits.buffer_bytes);
         Self {
-            stats: Stats::new(limits.connections),
-            pool: Pool::new(limits.buffer_bytes),
+            background: Background::new(&stats, &pool, own_session.shards()),
+            stats,
+            pool,
             silence: Silence::new(own_session, limits.timeout),
             turns: Turns::new(limits.timeout),
             timeout: limits.timeout,
+            stopping_since: OnceLock::new(),
         }
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.stopping_since.get().is_some()
     }
 }
 
-/// Serves each client as a sibling of `session`.
+/// Serves clients through siblings of `session`, for ever.
 pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> ! {
+    let _ = serve_until(listener, session, limits, std::future::pending()).await;
+    unreachable!("nothing stops it")
+}
+
+/// The same, until `stop` is ready. It then takes no more connections, closes each once it has
+/// answered what that has sent, and returns when the `noreply` writes have ended too. Each of those
+/// two steps takes a minute at most, which it needs only if a shard is away.
+pub async fn serve_until(
+    listener: TcpListener,
+    session: Session,
+    limits: Limits,
+    stop: impl Future<Output = ()>,
+) -> Unfinished {
     let shared = Arc::new(Shared::new(limits, session.sibling()));
     let mut seats = Seats::new(limits.connections, PATIENCE + limits.timeout);
     // The set ends its task when serving ends.
     let mut chores = tokio::task::JoinSet::new();
     chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, limits.timeout));
+    let stop = async {
+        stop.await;
+        let dropped = shared.background.dropped();
+        tokio::time::sleep(STOP_STEP).await;
+        dropped
+    };
+    // All connections write as one client, so that the store keeps their writes to a key in order.
+    let writer = session.shared_sibling();
+    let dropped_before =
+        stop.or(async { accept(listener, writer, &shared, &mut seats).await }).await;
+
+    tokio::time::sleep(STOP_STEP).await;
+    shared.stopping_since.get_or_init(oncue::now);
+    let _ = tokio::time::timeout(RETRY_TIME, seats.see_out()).await;
+    let connections = seats.close_all().await;
+    if let writes @ 1.. = shared.background.writes() {
+        tracing::info!("stopping once {writes} noreply writes have ended");
+    }
+    while shared.background.writes() > 0 {
+        tokio::time::sleep(STOP_STEP).await;
+    }
+    Unfinished { writes: shared.background.dropped() - dropped_before, connections }
+}
+
+async fn accept(
+    listener: TcpListener,
+    session: Session,
+    shared: &Arc<Shared>,
+    seats: &mut Seats,
+) -> ! {
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -109,7 +180,7 @@ pub async fn serve(listener: TcpListener, session: Session, limits: Limits) -> !
             let _ = turn_away(stream);
             continue;
         }
-        let (session, shared) = (session.sibling(), Arc::clone(&shared));
+        let (session, shared) = (session.clone(), Arc::clone(shared));
         seats.take(oncue::now(), |progress| async move {
             if let Err(error) = serve_tcp(stream, session, &shared, progress).await {
                 let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;

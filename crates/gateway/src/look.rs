@@ -3,18 +3,22 @@
 //! The store's log carries no value back. So the value is read first, and any change is made on
 //! condition that the key still has that version. If it has another, nothing has run, and both are
 //! tried again. Together they act at the moment of the change. Most `mg`s need only the read.
+//!
+//! A client that is told `timeout` will not compute the value, so a claim that it turns out to have
+//! won is released for the next client to win.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_lite::StreamExt;
-use oncue::Time;
-use oncue_cache::{Change, Claim, Edit, Entry, Reply, Ttl, Write};
+use oncue::{Outcome, Time};
+use oncue_cache::{Change, Claim, Edit, Entry, Reply, Retry, Ttl, Write};
 
+use crate::background::Share;
 use crate::memory::Charge;
 use crate::step::{Answer, Failure, Hit, result_of};
-use crate::store::Store;
+use crate::store::{Call, Store};
 
 /// No value has this version.
 const ABSENT_CAS: u64 = 0;
@@ -73,13 +77,14 @@ pub(crate) struct Visit<Session> {
     pub(crate) key: Bytes,
     pub(crate) deadline: Time,
     pub(crate) charge: Arc<Charge>,
+    pub(crate) background: Arc<Share>,
 }
 
 impl<Session: Store> Visit<Session> {
     pub(crate) async fn run(self, mut entry: Option<Entry>) -> Result<Answer, Failure> {
         let hit = |entry| Hit::new(entry, &self.charge);
         while let Some(change) = self.look.change_for(entry.as_ref()) {
-            entry = match (self.write(change).await?, entry) {
+            entry = match (self.write(change, entry.as_ref()).await?, entry) {
                 (Reply::Visited { was_claimed, old_ttl_s }, Some(entry)) => {
                     let mut hit = hit(entry);
                     hit.has_won = !was_claimed && self.look.claim(&hit.entry).holds(old_ttl_s);
@@ -98,13 +103,42 @@ impl<Session: Store> Visit<Session> {
         Ok(entry.map(hit).map_or(Answer::Missing, Answer::Found))
     }
 
-    /// The shard's queue may by now hold writes that were read later, and this one would have to
-    /// wait out their deadlines. So it has a timer of its own.
-    async fn write(&self, change: Change) -> Result<Reply, Failure> {
+    /// Makes the change that `entry` calls for.
+    async fn write(&self, change: Change, entry: Option<&Entry>) -> Result<Reply, Failure> {
         let write = Write::new(&self.key[..], change);
-        let call = self.session.write_by(self.deadline, self.shard, write);
-        let outcome = tokio::time::timeout(self.deadline - oncue::now(), call).await;
-        result_of(outcome.map_err(|_| Failure::Timeout)?)
+        let (cas, claim) =
+            entry.map_or((ABSENT_CAS, Claim::Never), |it| (it.cas, self.look.claim(it)));
+        let may_win = claim != Claim::Never || entry.is_none() && self.look.lease.is_some();
+        let retry = if may_win { Retry::OnceInDoubt } else { Retry::Briefly };
+        let mut call = self.session.write_retrying(self.deadline, self.shard, write, retry);
+        if let Ok(outcome) = tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
+            return result_of(outcome);
+        }
+        if may_win {
+            self.release_if_won(call, cas, claim);
+        }
+        Err(Failure::Timeout)
+    }
+
+    /// Undoes the lease, or the `claim` on version `cas`, if `call` turns out to have won it. Both
+    /// name the version, so a value that has been stored since is left alone.
+    fn release_if_won(&self, call: Call<Outcome<Reply>>, cas: u64, claim: Claim) {
+        // A copy, since the key may lie in a long line.
+        let (session, shard, key) = (self.session.clone(), self.shard, self.key.to_vec());
+        let permit = self.background.admit(shard, 2 * key.len(), oncue::now());
+        tokio::spawn(async move {
+            let release = match result_of(call.await) {
+                Ok(Reply::Stored { cas }) => Change::edit(Some(cas), Edit::Delete),
+                Ok(Reply::Visited { was_claimed: false, old_ttl_s }) if claim.holds(old_ttl_s) => {
+                    Change::edit(Some(cas), Edit::Release)
+                }
+                _ => return,
+            };
+            let write = Write::new(key, release);
+            // If even this fails, the claim stays until the value expires or is replaced.
+            let _ = session.write_retrying(Time::NEVER, shard, write, Retry::Patiently).await;
+            drop(permit);
+        });
     }
 
     async fn read(&self) -> Result<Option<Entry>, Failure> {
@@ -112,5 +146,75 @@ impl<Session: Store> Visit<Session> {
         let entry = result_of(portion.expect("each key has an outcome").outcome)?.remove(0);
         let has_room = self.charge.try_add(entry.as_ref().map_or(0, |entry| entry.value.len()));
         if has_room { Ok(entry) } else { Err(Failure::OutOfMemory) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_lite::stream;
+    use oncue_cache::{Marks, Portion};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::sync::{mpsc, oneshot};
+
+    use super::*;
+    use crate::{Limits, Portions, serve_one};
+
+    /// Has one entry, and leaves the answer to each write to the test.
+    #[derive(Clone)]
+    struct Scripted(Option<Entry>, mpsc::UnboundedSender<(Change, Retry, oneshot::Sender<Reply>)>);
+
+    impl Store for Scripted {
+        fn shards(&self) -> usize {
+            1
+        }
+
+        fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
+            self.write_retrying(deadline, shard, write, Retry::Briefly)
+        }
+
+        fn write_retrying(
+            &self,
+            _: Time,
+            _: usize,
+            write: Write,
+            retry: Retry,
+        ) -> Call<Outcome<Reply>> {
+            let (answer, reply) = oneshot::channel();
+            self.1.send((write.change, retry, answer)).unwrap();
+            Box::pin(async { reply.await.map_or(Outcome::Timeout, |it| Outcome::Response(Ok(it))) })
+        }
+
+        fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
+            let outcome = Outcome::Response(Ok(vec![self.0.clone()]));
+            Box::pin(stream::once(Portion { indexes: vec![0], outcome }))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_claim_whose_winner_timed_out_is_released() {
+        let marks = Marks { is_stale: true, is_claimed: false };
+        let stale = Some(Entry { cas: 7, marks, ..Entry::default() });
+        let visited = |was_claimed| Reply::Visited { was_claimed, old_ttl_s: None };
+        for (entry, late_reply, release) in [
+            (None, Reply::Stored { cas: 9 }, Some(Change::edit(Some(9), Edit::Delete))),
+            (stale.clone(), visited(false), Some(Change::edit(Some(7), Edit::Release))),
+            // Another client has won these.
+            (None, Reply::NotStored, None),
+            (stale, visited(true), None),
+        ] {
+            let ((sender, mut writes), (near, far)) =
+                (mpsc::unbounded_channel(), tokio::io::duplex(64));
+            let limits = Limits { timeout: Duration::from_millis(200), ..Limits::default() };
+            tokio::spawn(serve_one(far, Scripted(entry, sender), limits));
+            let (mut client, mut line) = (BufReader::new(near), String::new());
+            client.write_all(b"mg k N30\r\n").await.unwrap();
+            client.read_line(&mut line).await.unwrap();
+            assert_eq!(line, "SERVER_ERROR timeout\r\n");
+            drop(client);
+            let (_, retry, answer) = writes.recv().await.unwrap();
+            assert_eq!(retry, Retry::OnceInDoubt);
+            answer.send(late_reply).unwrap();
+            assert_eq!(writes.recv().await.map(|(change, ..)| change), release);
+        }
     }
 }

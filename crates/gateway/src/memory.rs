@@ -34,6 +34,15 @@ impl Pool {
         Arc::new(Self { bytes_max, lent_bytes: AtomicIsize::new(0) })
     }
 
+    pub(crate) fn bytes_max(&self) -> usize {
+        self.bytes_max.cast_unsigned()
+    }
+
+    /// The most that a connection can hold when no other holds any.
+    pub(crate) fn account_bytes_max(&self) -> usize {
+        (ALLOWANCE_BYTES + self.bytes_max / 2).cast_unsigned()
+    }
+
     pub(crate) fn lent_bytes(&self) -> usize {
         self.lent_bytes.load(Relaxed).max(0).cast_unsigned()
     }

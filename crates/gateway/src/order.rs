@@ -64,6 +64,11 @@ impl Order {
         self.has_waiting() && self.shards.get(&shard).is_some_and(|lane| !lane.waiting.is_empty())
     }
 
+    pub(crate) fn shards_with_waiting(&self) -> Vec<usize> {
+        let lanes = self.shards.iter().filter(|(_, lane)| !lane.waiting.is_empty());
+        lanes.map(|(&shard, _)| shard).collect()
+    }
+
     /// Counts `step` as in flight, unless another is in its way. A read gets the `free` seat, or
     /// the one that its key already has in the same round.
     pub(crate) fn try_begin(&mut self, step: &Step, free: Seat) -> Option<Seat> {
@@ -144,7 +149,7 @@ mod tests {
 
     fn step(shard: usize, key: &'static str, action: Action) -> Step {
         let (place, deadline) = Default::default();
-        Step { place, shard, key: key.into(), action, deadline }
+        Step { place, shard, key: key.into(), action, deadline, permit: None }
     }
 
     /// Whether `second` may start beside `first`, in the same round of reads and in a later one.

@@ -4,6 +4,9 @@
 //! finish. [`Pipeline::has_room`] decides that. The rest stays in the socket, where no clock runs.
 //! That depends on this connection alone. What the others do decides only whether a request starts
 //! at once, or [waits for a turn](crate::turns).
+//!
+//! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it goes
+//! on in the [background](crate::background). If it is dropped after all, the connection ends.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,12 +19,13 @@ use oncue_cache::{VALUE_BYTES_MAX, shard_of};
 use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
+use crate::background::Share;
 use crate::calls::{Calls, Ended};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
 use crate::parser::{Command, Rejection, Request};
 use crate::queue::{Load, Queue};
-use crate::reply::Form;
+use crate::reply::{self, Form};
 use crate::stats::Counter;
 use crate::step::{Action, Answer, Failure, Place, Step};
 use crate::store::Store;
@@ -50,6 +54,9 @@ const KEY_TIME: Duration = Duration::from_micros(4);
 
 /// About what a step takes beside its key and value: its places in the lists, and its answer.
 const STEP_COST_BYTES: usize = 384;
+
+/// How often in one timeout a connection looks at the requests that `noreply` writes hold up.
+const REVIEWS_PER_TIMEOUT: u32 = 16;
 
 pub(crate) struct Pipeline<'a, Session> {
     shared: &'a Shared,
@@ -82,7 +89,8 @@ pub(crate) struct Pipeline<'a, Session> {
 
 impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn new(session: Session, shared: &'a Shared, account: &Arc<Account>) -> Self {
-        let (account, calls) = (Arc::clone(account), Calls::new(session, account));
+        let calls = Calls::new(session, account, Share::new(&shared.background));
+        let account = Arc::clone(account);
         let (order, queue, value_bytes_mean, requests_read, bytes_read, has_waited) =
             Default::default();
         Self {
@@ -107,6 +115,28 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.queue.requests() == 0 && self.waiting.is_empty()
+    }
+
+    /// Whether a `noreply` write has been dropped, which only closing the connection can tell.
+    pub(crate) fn has_dropped_write(&self) -> bool {
+        self.queue.is_cut()
+    }
+
+    /// Whether it has as many writes in the background as it may.
+    pub(crate) fn is_backed_up(&self) -> bool {
+        self.calls.background.is_full()
+    }
+
+    /// Clients that come and go could leave any number of writes behind. So while there are too
+    /// many, they keep their connections, which are limited.
+    pub(crate) fn may_leave_writes(&self) -> bool {
+        self.calls.background.is_empty() || !self.shared.background.is_full()
+    }
+
+    /// How soon it must be polled even if no call ends.
+    pub(crate) fn review_within(&self) -> Option<Duration> {
+        let may_be_held_up = !self.calls.background.is_empty() && self.queue.requests() > 0;
+        may_be_held_up.then(|| self.shared.timeout / REVIEWS_PER_TIMEOUT)
     }
 
     /// The connection has a thread, after waiting `lag` for it.
@@ -136,7 +166,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        if self.is_empty() {
+        if self.is_backed_up() {
+            return false;
+        } else if self.is_empty() {
             return true;
         }
         let is_short = self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
@@ -194,7 +226,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
         self.is_turned_away = false;
         if self.is_empty() {
-            (self.order, self.queue, self.requests_read, self.bytes_read) = Default::default();
+            (self.requests_read, self.bytes_read) = (0, 0);
+            self.queue.shrink();
+            if self.calls.background.is_empty() {
+                self.order = Order::default();
+            }
         }
     }
 
@@ -210,14 +246,16 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             command => command,
         };
         let is_first = self.waiting.is_empty();
-        if is_first && self.is_refusing(now) {
+        if is_first && noreply {
+            self.start(Request { command, noreply }, self.deadline, now);
+        } else if is_first && self.is_refusing(now) {
             self.refuse(Request { command, noreply }, self.deadline, now);
         } else if is_first
             && (self.turn.is_some() || !self.is_crowded() || self.steps_in(&command) == 0)
         {
             self.start(Request { command, noreply }, self.deadline, now);
         } else {
-            let (command, charge) = self.pay_for(command, 0);
+            let (command, charge) = self.pay_for(command, noreply, 0);
             let (steps, request) = (self.steps_in(&command), Request { command, noreply });
             let held = Held { request, steps, deadline: self.deadline, charge };
             self.waiting.push(held, &self.shared.turns);
@@ -246,9 +284,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         }
     }
 
-    /// Says `busy`, unless the request needs nothing of the store.
+    /// Says `busy`, unless the request needs nothing of the store, or nobody would hear it.
     fn refuse(&mut self, request: Request, deadline: Time, now: Time) {
-        if self.steps_in(&request.command) == 0 {
+        if request.noreply || self.steps_in(&request.command) == 0 {
             return self.start(request, deadline, now);
         }
         self.count(&request.command);
@@ -260,8 +298,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Starts as much of a request as may start.
     fn start(&mut self, Request { command, noreply }: Request, deadline: Time, now: Time) {
-        let (command, charge) = self.pay_for(command, STEP_COST_BYTES);
+        let (command, mut charge) = self.pay_for(command, noreply, STEP_COST_BYTES);
         self.count(&command);
+        let dropped_for = match command {
+            Command::Rejected(why) if noreply && why.is_for_size() => Some(why),
+            _ => None,
+        };
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
         let (form, work) = Form::split(command);
         let count_if = |is_wanted: fn(&Action) -> bool| {
@@ -269,28 +311,57 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         };
         let (reads, writes) = (count_if(Action::reads), count_if(Action::writes));
         let load = Load { steps, reads, writes, write_bytes };
+        if noreply {
+            // Its steps' permits pay for the rest.
+            charge.set(STEP_COST_BYTES);
+        }
         let request = self.queue.push(form, noreply, load, (now, deadline), charge);
+        if let Some(why) = dropped_for {
+            self.shared.stats.add(Counter::UnreportedFailures, 1);
+            self.drop_write(request, reply::rejection(why));
+        }
         let Some((keys, action)) = work else { return };
         self.order.reserve(keys.len());
         let (shards, is_flush) = (self.calls.session.shards(), matches!(action, Action::Flush(_)));
         let keys = keys.into_iter().chain(std::iter::repeat(Bytes::from_static(b"*")));
+        let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
             let shard = if is_flush { index } else { shard_of(&key, shards) };
-            let step = Step { place: Place { request, index }, shard, key, action, deadline };
+            let permit = noreply.then(|| {
+                is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
+                Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
+            });
+            let place = Place { request, index };
+            let step = Step { place, shard, key, action, deadline, permit };
             let blocked = match self.order.has_waiting_for(shard) {
                 true => Some(step),
                 false => self.try_start(step, now).err(),
             };
             blocked.into_iter().for_each(|step| self.order.wait_last(step));
         }
+        if noreply {
+            // It has left by the time that it would stop the reading.
+            let wait = self.shared.timeout / 2 - self.shared.timeout / REVIEWS_PER_TIMEOUT;
+            let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
+            self.queue.await_last_until(until);
+        }
+    }
+
+    /// A reply to any later request could show the value that this `noreply` write was to change.
+    fn drop_write(&mut self, request: usize, why: &str) {
+        if !self.queue.is_cut() {
+            tracing::warn!("closing a connection, since its noreply write ended as {why}");
+        }
+        self.queue.cut(request);
     }
 
     /// Charges for a command, or for its rejection if there is no memory for it.
-    fn pay_for(&self, command: Command, step_bytes: usize) -> (Command, Charge) {
+    fn pay_for(&self, command: Command, noreply: bool, step_bytes: usize) -> (Command, Charge) {
         let (steps, bytes) = (self.steps_in(&command), command.value_bytes());
         let mut charge = Charge::new(&self.account);
         let cost = (steps * step_bytes).max(STEP_COST_BYTES) + command.key_bytes() + bytes;
-        if charge.set(cost) || steps == 0 {
+        // Room for a `noreply` write's value was found before that was read.
+        if charge.set(cost) || steps == 0 || noreply && steps == 1 {
             return (command, charge);
         }
         charge.set(STEP_COST_BYTES);
@@ -321,22 +392,39 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Starts the step or refuses it, or gives it back if it has to wait.
     fn try_start(&mut self, step: Step, now: Time) -> Result<(), Step> {
-        if step.deadline - now < STEP_TIME_MIN
-            || self.has_waited && self.shared.silence.is_silent(step.shard, now)
+        let (may_refuse, time_left) = (step.permit.is_none(), step.deadline - now);
+        let has_background = !self.calls.background.is_empty();
+        if may_refuse
+            && (time_left < STEP_TIME_MIN
+                || self.has_waited && self.shared.silence.is_silent(step.shard, now))
         {
+            // A write that it has waited for may still be going on, so no call has failed.
+            self.has_waited |= has_background;
             self.queue.record(step.place, Err(Failure::Busy));
-            return Ok(());
-        }
-        let Some(seat) = self.order.try_begin(&step, self.calls.free_seat(step.deadline)) else {
+        } else if let Some(seat) = self.order.try_begin(&step, self.calls.free_seat(step.deadline))
+        {
+            self.calls.start(step, seat);
+        } else if may_refuse
+            && has_background
+            && time_left < self.shared.timeout / 2
+            && self.shared.background.is_stalled(step.shard, now)
+        {
+            // The steps behind it still have time, and a shard that saves nothing may still read.
+            self.has_waited = true;
+            self.queue.record(step.place, Err(Failure::Busy));
+        } else {
             return Err(step);
-        };
-        self.calls.start(step, seat);
+        }
         Ok(())
     }
 
     /// Takes the outcomes that have come, and starts the steps that were waiting for them.
     pub(crate) fn poll_calls(&mut self, context: &mut Context) {
         self.poll_turn(context);
+        if self.order.has_waiting() && !self.calls.background.is_empty() {
+            let (shards, now) = (self.order.shards_with_waiting(), oncue::now());
+            shards.into_iter().for_each(|shard| self.start_waiting(shard, now));
+        }
         while let ended = self.calls.poll(context)
             && !ended.is_empty()
         {
@@ -356,8 +444,15 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
             self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
         }
+        if let (Some(_), Err(failure)) = (&step.permit, &result) {
+            self.drop_write(step.place.request, &reply::failure(failure));
+        }
         self.queue.record(step.place, result);
         self.order.end(step);
+        self.start_waiting(shard, now);
+    }
+
+    fn start_waiting(&mut self, shard: usize, now: Time) {
         while let Some(next) = self.order.take_first_waiting(shard) {
             if let Err(next) = self.try_start(next, now) {
                 return self.order.wait_first(next);

@@ -1,4 +1,7 @@
 //! A connection's requests in the order asked, each gathering the answers to its steps.
+//!
+//! A `noreply` write has no reply, but holds up the later ones for a moment, so that a client which
+//! has those has usually had it saved. If it takes longer it leaves the queue, and goes on.
 
 use std::collections::VecDeque;
 
@@ -15,6 +18,8 @@ pub(crate) struct Queue {
     slots: VecDeque<Slot>,
     /// The number of the first slot's request.
     first_request: usize,
+    /// This request and all later ones get no reply.
+    cut_at: Option<usize>,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -34,6 +39,8 @@ struct Slot {
     noreply: bool,
     deadline: Time,
     started_at: Time,
+    /// When it leaves the queue, even if it has open steps.
+    leaves_at: Time,
     load: Load,
     answers: Vec<Answer>,
     open_steps: usize,
@@ -75,6 +82,7 @@ impl Queue {
             noreply,
             deadline,
             started_at,
+            leaves_at: Time::NEVER,
             load,
             answers: vec![Answer::Missing; load.steps],
             open_steps: load.steps,
@@ -87,7 +95,8 @@ impl Queue {
     }
 
     pub(crate) fn record(&mut self, place: Place, result: Result<Answer, Failure>) {
-        let slot = &mut self.slots[place.request - self.first_request];
+        let Some(index) = place.request.checked_sub(self.first_request) else { return };
+        let slot = &mut self.slots[index];
         slot.open_steps -= 1;
         match result {
             Ok(answer) => slot.answers[place.index] = answer,
@@ -98,6 +107,25 @@ impl Queue {
                 }
             }
         }
+    }
+
+    /// Has the newest request, a `noreply` write, hold up no reply after this time.
+    pub(crate) fn await_last_until(&mut self, time: Time) {
+        self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
+    }
+
+    /// Gives no reply to this request or any later one.
+    pub(crate) fn cut(&mut self, request: usize) {
+        self.cut_at = Some(self.cut_at.map_or(request, |first| first.min(request)));
+    }
+
+    pub(crate) fn is_cut(&self) -> bool {
+        self.cut_at.is_some()
+    }
+
+    /// Frees the memory of a queue that is empty.
+    pub(crate) fn shrink(&mut self) {
+        self.slots.shrink_to_fit();
     }
 
     /// Fails the newest request, which has no steps.
@@ -113,11 +141,15 @@ impl Queue {
         shared: &Shared,
     ) -> bool {
         let mut has_put = false;
+        let is_done = |slot: &&mut Slot| {
+            slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= oncue::now()
+        };
         while output.len() < bytes_max
-            && let Some(slot) = self.slots.front_mut().filter(|slot| slot.open_steps == 0)
+            && let Some(slot) = self.slots.front_mut().filter(is_done)
         {
             has_put = true;
-            if slot.put(output, bytes_max, shared) {
+            let is_cut = self.cut_at.is_some_and(|first| first <= self.first_request);
+            if is_cut || slot.is_in_background() || slot.put(output, bytes_max, shared) {
                 self.load.steps -= slot.load.steps;
                 self.load.reads -= slot.load.reads;
                 self.load.writes -= slot.load.writes;
@@ -131,6 +163,11 @@ impl Queue {
 }
 
 impl Slot {
+    /// If so, its steps' [permits](crate::background::Permit) count its outcome.
+    fn is_in_background(&self) -> bool {
+        self.leaves_at != Time::NEVER
+    }
+
     /// Returns whether the whole reply is in the output.
     fn put(&mut self, output: &mut Vec<u8>, bytes_max: usize, shared: &Shared) -> bool {
         // All the answers or none, since the protocol can show one key's failure only as a miss.
@@ -163,16 +200,7 @@ impl Slot {
         // Any other line would say that nothing has run.
         let has_run_in_part = self.failed_steps < self.load.writes;
         let failure = if has_run_in_part { Failure::Timeout } else { failure };
-        match failure {
-            Failure::Busy => shared.stats.add(Counter::Busy, 1),
-            Failure::Timeout => shared.stats.add(Counter::Timeouts, 1),
-            Failure::OutOfMemory => shared.stats.add(Counter::OutOfMemory, 1),
-            Failure::Error(_) => {}
-        }
-        if self.noreply {
-            shared.stats.add(Counter::UnreportedFailures, 1);
-        } else {
-            reply::put_line(output, reply::failure(&failure));
-        }
+        shared.stats.count_failure(&failure);
+        reply::put_line(output, reply::failure(&failure));
     }
 }

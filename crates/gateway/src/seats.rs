@@ -4,22 +4,33 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::Wake;
 use std::time::Duration;
 
 use oncue::Time;
 use tokio::task::{AbortHandle, Id, JoinSet};
 
+use crate::bell::Bell;
+
 /// When a connection last took on a whole request. One whose client does not read takes on none.
 #[derive(Clone, Default)]
-pub(crate) struct Progress(Arc<AtomicU64>);
+pub(crate) struct Progress {
+    at_ns: Arc<AtomicU64>,
+    bell: Arc<Bell>,
+}
 
 impl Progress {
     pub(crate) fn note(&self, now: Time) {
-        self.0.store(now.as_nanos(), Relaxed);
+        self.at_ns.store(now.as_nanos(), Relaxed);
     }
 
-    fn at(&self) -> Time {
-        Time::from_nanos(self.0.load(Relaxed))
+    pub(crate) fn at(&self) -> Time {
+        Time::from_nanos(self.at_ns.load(Relaxed))
+    }
+
+    /// What wakes the connection.
+    pub(crate) fn bell(&self) -> Arc<Bell> {
+        Arc::clone(&self.bell)
     }
 }
 
@@ -60,6 +71,19 @@ impl Seats {
         let ended = self.tasks.join_next_with_id().await.expect("a seat is taken");
         self.taken.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
         true
+    }
+
+    /// Wakes every connection, and waits until all have ended.
+    pub(crate) async fn see_out(&mut self) {
+        self.taken.values().for_each(|(progress, _)| progress.bell.wake_by_ref());
+        while self.tasks.join_next().await.is_some() {}
+    }
+
+    /// Closes the connections that are left, and says how many they were.
+    pub(crate) async fn close_all(mut self) -> usize {
+        let count = self.tasks.len();
+        self.tasks.shutdown().await;
+        count
     }
 
     /// Takes the seat that [`Seats::make_room`] has just found.

@@ -44,6 +44,8 @@ pub(crate) struct Socket<Client> {
     unanswered_bytes: usize,
     /// How much of the output has left.
     sent_bytes: usize,
+    /// The client takes no more output. What it sent before it left can still be read.
+    is_deaf: bool,
     /// When a request was last whole, or still small. Bytes that trickle after that do not move it.
     request_at: Instant,
     hoarding_timer: Option<Pin<Box<Sleep>>>,
@@ -62,6 +64,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
             received_bytes: 0,
             unanswered_bytes: 0,
             sent_bytes: 0,
+            is_deaf: false,
             request_at: Instant::now(),
             hoarding_timer: None,
         }
@@ -93,8 +96,28 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
         }
     }
 
-    pub(crate) fn note_whole_request(&mut self) {
+    pub(crate) fn is_deaf(&self) -> bool {
+        self.is_deaf
+    }
+
+    /// The time until now does not count as the client's hoarding.
+    pub(crate) fn excuse_wait(&mut self) {
         (self.request_at, self.hoarding_timer) = (Instant::now(), None);
+    }
+
+    /// Makes room for input of `bytes` in all, unless there is no memory for that.
+    pub(crate) fn try_reserve(&mut self, bytes: usize) -> bool {
+        let has_room = self.input_charge.try_add(bytes.saturating_sub(self.input.capacity()));
+        if has_room {
+            let so_far = std::mem::replace(&mut self.input, BytesMut::with_capacity(bytes));
+            self.input.extend_from_slice(&so_far);
+            self.excuse_wait();
+        }
+        has_room
+    }
+
+    pub(crate) fn note_whole_request(&mut self) {
+        self.excuse_wait();
         // The request is about to be charged for what it has taken.
         self.has_room_for_input();
     }
@@ -112,12 +135,12 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
         if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { OUTPUT_BYTES_MAX }
     }
 
-    /// Is ready once all the output has left.
-    pub(crate) fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        while self.sent_bytes < self.output.len() {
-            match Pin::new(&mut self.stream).poll_write(context, &self.output[self.sent_bytes..])? {
-                Poll::Ready(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                Poll::Ready(bytes) => {
+    /// Is ready once all the output has left, or never can.
+    pub(crate) fn poll_send(&mut self, context: &mut Context) -> Poll<()> {
+        while self.sent_bytes < self.output.len() && !self.is_deaf {
+            match Pin::new(&mut self.stream).poll_write(context, &self.output[self.sent_bytes..]) {
+                Poll::Ready(Ok(0) | Err(_)) => self.is_deaf = true,
+                Poll::Ready(Ok(bytes)) => {
                     self.sent_bytes += bytes;
                     self.unanswered_bytes = self.input.len();
                 }
@@ -129,7 +152,12 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
         }
         (self.output, self.sent_bytes) = (Vec::new(), 0);
         self.output_charge.set(0);
-        Poll::Ready(Ok(()))
+        Poll::Ready(())
+    }
+
+    /// Tells the client that the connection is over, ahead of closing it.
+    pub(crate) fn hang_up(&mut self, context: &mut Context) {
+        self.is_deaf = self.is_deaf || Pin::new(&mut self.stream).poll_shutdown(context).is_ready();
     }
 
     /// A client may be as slow as it likes, unless it holds memory that others need.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use crate::reply::VERSION;
+use crate::step::Failure;
 
 /// Each is an index into the counts. `NAMES` gives the name that a client sees.
 #[derive(Clone, Copy)]
@@ -60,18 +61,28 @@ impl Stats {
         }
     }
 
+    pub(crate) fn count_failure(&self, failure: &Failure) {
+        match failure {
+            Failure::Busy => self.add(Counter::Busy, 1),
+            Failure::Timeout => self.add(Counter::Timeouts, 1),
+            Failure::OutOfMemory => self.add(Counter::OutOfMemory, 1),
+            Failure::Error(_) => {}
+        }
+    }
+
     pub(crate) fn connection_closed(&self) {
         self.counts[Counter::OpenConnections as usize].fetch_sub(1, Relaxed);
     }
 
     /// The whole reply, but for its last line end.
-    pub(crate) fn report(&self, buffer_bytes: usize) -> String {
+    pub(crate) fn report(&self, buffer_bytes: usize, pending_writes: usize) -> String {
         let facts = [
             ("pid", std::process::id().into()),
             ("uptime", self.started.elapsed().as_secs()),
             ("time", unix_time().as_secs()),
             ("max_connections", self.connections_max as u64),
             ("buffer_bytes", buffer_bytes as u64),
+            ("pending_noreply", pending_writes as u64),
         ];
         let counts =
             NAMES.map(|(counter, name)| (name, self.counts[counter as usize].load(Relaxed)));

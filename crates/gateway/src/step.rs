@@ -9,6 +9,7 @@ use bytes::Bytes;
 use oncue::{Outcome, Time};
 use oncue_cache::{Change, Entry, Reply};
 
+use crate::background::Permit;
 use crate::look::Look;
 use crate::memory::{Charge, NO_ROOM};
 
@@ -18,6 +19,8 @@ pub(crate) struct Step {
     pub(crate) key: Bytes,
     pub(crate) action: Action,
     pub(crate) deadline: Time,
+    /// Only a `noreply` write has one. It goes on after its deadline.
+    pub(crate) permit: Option<Box<Permit>>,
 }
 
 /// Where a step's answer goes.

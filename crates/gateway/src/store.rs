@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_lite::{Stream, stream};
 use oncue::{Outcome, Time};
-use oncue_cache::{Portion, Quota, Reply, Session, Write};
+use oncue_cache::{Portion, Quota, Reply, Retry, Session, Write};
 
 /// A call that has started.
 pub type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -21,6 +21,17 @@ pub trait Store: Clone + Send + Sync + 'static {
 
     /// As [`Session::write_to`].
     fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>>;
+
+    /// As [`Session::write_retrying`]. A store that is in memory has nothing to try again.
+    fn write_retrying(
+        &self,
+        deadline: Time,
+        shard: usize,
+        write: Write,
+        _: Retry,
+    ) -> Call<Outcome<Reply>> {
+        self.write_by(deadline, shard, write)
+    }
 
     /// As [`Session::get_batch`].
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions;
@@ -39,6 +50,16 @@ impl Store for Session {
 
     fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
         Box::pin(self.with_deadline(deadline).write_to(shard, write))
+    }
+
+    fn write_retrying(
+        &self,
+        deadline: Time,
+        shard: usize,
+        write: Write,
+        retry: Retry,
+    ) -> Call<Outcome<Reply>> {
+        Box::pin(self.with_deadline(deadline).write_retrying(shard, write, retry))
     }
 
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions {

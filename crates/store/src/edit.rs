@@ -64,7 +64,10 @@ pub enum Edit {
         /// Whether to claim it.
         claim: Claim,
     },
-    /// Changes a decimal value. The reply is `Counted`.
+    /// [`Edit::Count`] as logs of disk format 11 have it, where it clears the marks.
+    #[doc(hidden)]
+    FormerCount(u64, bool, Option<Ttl>, Option<(u64, Ttl)>),
+    /// Changes a decimal value, and keeps its marks. The reply is `Counted`.
     Count {
         /// A sum wraps at 2⁶⁴, and a difference stops at 0.
         step: u64,
@@ -75,6 +78,8 @@ pub enum Edit {
         /// What to store if the key is absent.
         initial: Option<(u64, Ttl)>,
     },
+    /// Makes the value unclaimed, and keeps its version. The reply is `Touched`.
+    Release,
 }
 
 /// When an [`Edit::Visit`] claims its value.
@@ -111,8 +116,18 @@ impl Edit {
         }
     }
 
+    pub(crate) fn times_to_live(&mut self) -> [Option<&mut Duration>; 2] {
+        let (ttl, initial) = match self {
+            Self::Refill(Value { ttl, .. }) | Self::Lease(ttl) => (Some(ttl), None),
+            Self::Invalidate { touch } | Self::Visit { touch, .. } => (touch.as_mut(), None),
+            Self::Count { touch, initial, .. } => (touch.as_mut(), initial.as_mut()),
+            _ => (None, None),
+        };
+        [ttl.and_then(Option::as_mut), initial.and_then(|(_, ttl)| ttl.as_mut())]
+    }
+
     /// Whether it can leave the shard no larger than it was.
     pub(crate) fn never_grows(&self) -> bool {
-        matches!(self, Self::Delete | Self::Invalidate { .. } | Self::Visit { .. })
+        matches!(self, Self::Delete | Self::Invalidate { .. } | Self::Visit { .. } | Self::Release)
     }
 }

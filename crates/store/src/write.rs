@@ -36,10 +36,12 @@ pub enum Change {
     Append(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Adds bytes before the value.
     Prepend(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// Adds to a decimal value, wrapping at 2⁶⁴.
-    Increment(u64),
-    /// Subtracts from a decimal value, stopping at 0.
-    Decrement(u64),
+    /// [`Change::Increment`] as logs of disk format 11 have it, where it clears the marks.
+    #[doc(hidden)]
+    FormerIncrement(u64),
+    /// The same for [`Change::Decrement`].
+    #[doc(hidden)]
+    FormerDecrement(u64),
     /// Removes the key.
     Delete,
     /// Gives the key a new time to live, or none.
@@ -49,6 +51,10 @@ pub enum Change {
     FlushAll(Duration),
     /// One of the rarer changes, which [`Change::edit`] makes.
     Conditional(Box<Conditional>),
+    /// Adds to a decimal value, wrapping at 2⁶⁴. The value keeps its [marks](crate::Marks).
+    Increment(u64),
+    /// Subtracts from a decimal value, stopping at 0. The value keeps its marks.
+    Decrement(u64),
 }
 
 impl Change {
@@ -180,6 +186,24 @@ impl Write {
         use Change::{Append, Decrement, Increment, Prepend, Touch};
         matches!(self.change, Append(_) | Prepend(_) | Touch(_) | Increment(_) | Decrement(_))
             || matches!(self.change, Change::Conditional(_))
+    }
+
+    /// Whether it leaves nothing of what earlier writes did to its key, or to its shard.
+    pub(crate) fn erases(&self) -> bool {
+        matches!(self.change, Change::Delete | Change::FlushAll(Duration::ZERO))
+    }
+
+    /// Shortens its time to live, or its delay, by the time that it has `waited`.
+    pub(crate) fn age(&mut self, waited: Duration) {
+        use Change::{Add, Cas, Conditional, FlushAll, Replace, Set, Touch};
+        let times = match &mut self.change {
+            Set(value) | Add(value) | Replace(value) | Cas(value, _) => [value.ttl.as_mut(), None],
+            Touch(ttl) => [ttl.as_mut(), None],
+            FlushAll(delay) => [Some(delay), None],
+            Conditional(change) => change.edit.times_to_live(),
+            _ => [None, None],
+        };
+        times.into_iter().flatten().for_each(|time| *time = time.saturating_sub(waited));
     }
 
     /// Whether it is a way out of a reached memory limit, and so is accepted there.

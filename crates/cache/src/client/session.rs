@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use super::barrier::Barrier;
 use super::page::{PageReader, add_write};
 use super::routes::Routes;
-use super::write::ShardWriter;
+use super::write::{Done, ShardWriter};
 use super::writers::Writers;
 use super::{Batch, Found, Item, Position, Quota, ReadSink, Reader};
 use crate::wire::call_error;
-use crate::{Change, Error, ItemRef, Reply, Write};
+use crate::{Change, Error, ItemRef, Reply, Retry, Write};
 
 /// One client of a cache: its writes apply in the order of the calls, and its reads see its saved
 /// writes and never go backwards. Clones are the same session.
@@ -40,9 +40,6 @@ impl Session {
     /// The same session, but calls through the result end by `deadline`. It takes the place of the
     /// default timeouts, but not of [chosen ones](super::Cache::with_timeouts). A write that has
     /// too little time left to be sent is `Busy`.
-    ///
-    /// A write waits for the session's earlier writes to its shard, so it can keep its deadline
-    /// only if theirs are no later.
     #[must_use]
     pub fn with_deadline(&self, deadline: Time) -> Self {
         Self { deadline: deadline.min(self.deadline), ..self.clone() }
@@ -64,6 +61,14 @@ impl Session {
     #[must_use]
     pub fn sibling(&self) -> Self {
         Self::new(Arc::clone(&self.routes))
+    }
+
+    /// A sibling for a proxy, through which the writes of all its clients keep one order. It takes
+    /// far more waiting writes, so the proxy must bound their memory. Shards remember its last
+    /// result for [`RETRY_TIME`](crate::RETRY_TIME) longer, so make only one in a process.
+    #[must_use]
+    pub fn shared_sibling(&self) -> Self {
+        Self { writers: Writers::shared(), ..self.sibling() }
     }
 
     /// Reads a key from any replica that has everything that this session has seen.
@@ -163,8 +168,24 @@ impl Session {
         shard: usize,
         write: Write,
     ) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
+        self.write_retrying(shard, write, Retry::Briefly)
+    }
+
+    /// Like [`Session::write_to`], but the write may be tried for longer than its timeout. It still
+    /// runs at most once, and before the session's later writes to its key. Use a
+    /// [shared sibling](Self::shared_sibling): for any other session, a shard that is away for a few
+    /// seconds forgets whether the write ran, and the outcome is `Timeout`.
+    ///
+    /// # Panics
+    /// If the cache has no such shard.
+    pub fn write_retrying(
+        &self,
+        shard: usize,
+        write: Write,
+        retry: Retry,
+    ) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.start_write(shard, write, |outcome| drop(sender.send(outcome)));
+        self.enqueue(shard, write, retry, Box::new(|outcome| drop(sender.send(outcome))));
         async { receiver.await.unwrap_or(Outcome::Timeout) }
     }
 
@@ -179,14 +200,15 @@ impl Session {
         write: Write,
         done: impl FnOnce(Outcome<Reply>) + Send + 'static,
     ) {
+        self.enqueue(shard, write, Retry::Briefly, Box::new(done));
+    }
+
+    fn enqueue(&self, shard: usize, write: Write, retry: Retry, done: Done) {
         if let Err(error) = write.check() {
             return done(Outcome::Response(Err(call_error(ErrorKind::Service, error))));
         }
-        ShardWriter::of(&self.writers, &self.routes, shard).write(
-            write,
-            self.deadline,
-            Box::new(done),
-        );
+        let writer = ShardWriter::of(&self.writers, &self.routes, shard);
+        writer.write(write, self.deadline, retry, done);
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
@@ -11,7 +11,8 @@ use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
 use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
 use oncue_store::{
-    Answer, Attempt, Ending, Heard, NextCall, Reading, Refusal, Step, Writer, encode,
+    Answer, Attempt, Ending, Heard, NextCall, RETRY_TIME, Reading, Refusal, Retry, Step, Writer,
+    encode,
 };
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
@@ -37,11 +38,12 @@ pub(super) struct ShardWriter {
     last_refusal: AtomicCell<oncue::Refusal>,
     /// The time that its latest write was given.
     timeout_us: AtomicU32,
+    has_timer: AtomicBool,
     strangers: Strangers,
 }
 
 enum Input {
-    Write(Write, Time, Done),
+    Write(Write, Time, Retry, Done),
     /// With its server's notice, if the answer is the replica's own.
     Answer(Answer, Option<Notice>),
     /// It had no answer in time, from a server that is saving other writes or is flooded.
@@ -52,6 +54,8 @@ enum Input {
     Error(CallError),
     Verdict(Verdict, Arc<ServerGate>),
     Resume,
+    /// Writes may have fallen due while they are held up.
+    Timer,
 }
 
 enum Next {
@@ -88,16 +92,17 @@ impl ShardWriter {
                 writers: Arc::clone(writers),
                 routes: Arc::clone(routes),
                 shard,
-                writer: Mutex::new(writer),
+                writer: Mutex::new(writer.shared(writers.is_shared)),
                 last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
                 timeout_us: AtomicU32::new(0),
+                has_timer: AtomicBool::new(false),
                 strangers: Strangers::default(),
             })
         })
     }
 
-    pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, done: Done) {
-        self.handle(Input::Write(write, deadline, done));
+    pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
+        self.handle(Input::Write(write, deadline, retry, done));
     }
 
     pub(super) fn take_verdict(self: &Arc<Self>, verdict: Verdict, gate: &Arc<ServerGate>) {
@@ -110,7 +115,11 @@ impl ShardWriter {
 
     fn handle(self: &Arc<Self>, input: Input) {
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
-        let (next, ended) = self.decide(input);
+        let (next, ended, needs_timer) = self.decide(input);
+        if needs_timer {
+            let this = Arc::clone(self);
+            pause::then(&self.routes.client, move || this.handle(Input::Timer));
+        }
         // The lock is released by now: a call may end, and come back here, before it has started.
         match next {
             Next::Send(sending, request) => self.send(sending, request),
@@ -134,22 +143,15 @@ impl ShardWriter {
         }
     }
 
-    fn decide(self: &Arc<Self>, input: Input) -> (Next, Vec<(Done, Ending)>) {
+    /// Gives what to do, the writes that have ended, and whether to start a timer.
+    fn decide(self: &Arc<Self>, input: Input) -> (Next, Vec<(Done, Ending)>, bool) {
         let place = self.routes.place(self.shard);
         let crowd = &self.routes.cache.gates.crowd;
         let mut writer = self.writer.lock();
         let (now, mut passed, mut queue) = (crate::now(), None, None);
         match input {
-            Input::Write(write, deadline, done) => {
-                writer.learn(place.hints());
-                if writer.is_full() {
-                    self.routes.writes_turned_away.fetch_add(1, Relaxed);
-                    self.last_refusal.store(oncue::Refusal::CallerOverloaded);
-                }
-                let (_, deadline) = self.routes.cache.deadlines(deadline);
-                let timeout_us = (deadline - oncue::now()).as_micros();
-                self.timeout_us.store(timeout_us.try_into().unwrap_or(u32::MAX), Relaxed);
-                writer.push(write, oncue_store::Time::from_nanos(deadline.as_nanos()), done);
+            Input::Write(write, deadline, retry, done) => {
+                self.push(&mut writer, write, (deadline, retry), done);
             }
             Input::Answer(answer, _) => {
                 self.last_refusal.store(refusal_of(&answer));
@@ -173,6 +175,7 @@ impl ShardWriter {
                 writer.handle_verdict(verdict);
             }
             Input::Resume => writer.resume(),
+            Input::Timer => self.has_timer.store(false, Relaxed),
         }
         let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
@@ -200,7 +203,32 @@ impl ShardWriter {
             Step::Wait => queue.or(passed.map(Next::Leave)).unwrap_or(Next::Wait),
         };
         self.writers.note_sequence(writer.sequence());
-        (next, writer.take_ended())
+        let needs_timer = writer.needs_timer() && !self.has_timer.swap(true, Relaxed);
+        (next, writer.take_ended(), needs_timer)
+    }
+
+    fn push(
+        &self,
+        writer: &mut Writer<Done>,
+        write: Write,
+        (deadline, retry): (Time, Retry),
+        done: Done,
+    ) {
+        writer.learn(self.routes.place(self.shard).hints());
+        if writer.is_full() {
+            self.routes.writes_turned_away.fetch_add(1, Relaxed);
+            self.last_refusal.store(oncue::Refusal::CallerOverloaded);
+        }
+        let (_, deadline) = self.routes.cache.deadlines(deadline);
+        // One late write must not make the gate bolder with those of other callers.
+        let least = self.writers.is_shared.then(|| self.routes.cache.write_timeout());
+        let timeout_us = (deadline - oncue::now()).max(least.unwrap_or_default()).as_micros();
+        self.timeout_us.store(timeout_us.try_into().unwrap_or(u32::MAX), Relaxed);
+        let deadline = match retry {
+            Retry::Patiently => crate::now() + RETRY_TIME,
+            _ => oncue_store::Time::from_nanos(deadline.as_nanos()),
+        };
+        writer.push_with(write, deadline, retry, done);
     }
 
     fn hear(&self, writer: &mut Writer<Done>, answer: Answer) {

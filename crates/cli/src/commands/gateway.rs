@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
-use oncue_gateway::Limits;
+use oncue_gateway::{Limits, Unfinished};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 
 use crate::flags::{self, CacheFlags, DaemonFlags};
 use crate::node;
@@ -52,9 +54,29 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         timeout: Duration::from_millis(arguments.timeout_ms),
     };
-    // Last, since a client's time runs from when the kernel lets it in.
-    let listener = runtime.block_on(node::listen(arguments.listen, "--listen"))?;
-    runtime.block_on(oncue_gateway::serve(listener, session, limits))
+    runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate()).context("cannot catch signals")?;
+        let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch signals")?;
+        let stop = Notify::new();
+        let second_signal = async {
+            for _ in 0..2 {
+                tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+                stop.notify_one();
+            }
+        };
+        // Last, since a client's time runs from when the kernel lets it in.
+        let listener = node::listen(arguments.listen, "--listen").await?;
+        let Unfinished { writes, connections } = tokio::select! {
+            left = oncue_gateway::serve_until(listener, session, limits, stop.notified()) => left,
+            () = second_signal => bail!("stopped at once, so noreply writes may have been dropped"),
+        };
+        ensure!(
+            writes + connections == 0,
+            "gave up {writes} noreply writes, and {connections} connections that had sent more; \
+             `cluster status` shows whether a shard is away"
+        );
+        Ok(())
+    })
 }
 
 /// Raises the limit on open files as far as it may, and returns how many of `wanted` fit in it.

@@ -13,6 +13,7 @@ mod grpc_gateway;
 mod hostile;
 mod identity;
 mod meta;
+mod noreply;
 mod outage;
 mod pipelines;
 mod readiness;

@@ -15,7 +15,7 @@ use crate::support::{Cluster, Memcached, is_gone, respawn, signal};
 
 /// Each is a command, the flags that it may get, and the line after it. `KEY` is one of a few
 /// keys, and `CAS` its latest version. Counters have keys of their own, since memcached pads one
-/// that shrinks and keeps its marks, and the store does neither.
+/// that shrinks, and clears the marks of one that grows. The store does neither.
 const COMMANDS: &[(&str, &str, &str)] = &[
     ("mg KEY", "v c f s t k q u O7 T3000 N4000 R2500 R3500", ""),
     ("mg KEY", "v c t T0", ""),
@@ -123,6 +123,12 @@ fn random_request(coin: &mut SmallRng) -> String {
 fn random_commands_get_the_replies_that_memcached_gives() {
     let mut coin = SmallRng::seed_from_u64(1);
     compare((0..6000).map(|_| random_request(&mut coin)));
+}
+
+#[test]
+fn counting_keeps_the_marks_as_memcached_does() {
+    let requests = "ms n 1\r\n5|md n I|incr n 1|mg n v|decr n 2|mg n v|md n I|ma n|mg n v";
+    compare(requests.split('|').map(String::from));
 }
 
 #[test]

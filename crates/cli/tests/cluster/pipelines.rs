@@ -238,11 +238,10 @@ fn a_dead_shard_fails_only_its_own_requests_however_they_are_pipelined() {
 fn errors_that_noreply_hides_are_counted() {
     with_client(|_, client| {
         client.expect("set word 0 0 1\r\nx\r\n", "STORED\r\n");
-        let large = format!("set k 0 0 2000000 noreply\r\n{}\r\n", "x".repeat(2_000_000));
         let long_key = format!("delete {} noreply\r\n", "k".repeat(251));
         let sound = "add word 0 0 1 noreply\r\ny\r\n";
-        let requests = format!("{large}{long_key}incr word 1 noreply\r\n{sound}get k\r\n");
+        let requests = format!("{long_key}incr word 1 noreply\r\n{sound}get k\r\n");
         client.expect(&requests, "END\r\n");
-        assert_eq!(client.stat("failed_noreply"), 3);
+        assert_eq!(client.stat("failed_noreply"), 2);
     });
 }

@@ -153,6 +153,13 @@ pub enum Rejection {
     BadCountMode,
 }
 
+impl Rejection {
+    /// Whether the request is sound, and only too large for the store or for the memory at hand.
+    pub(crate) fn is_for_size(self) -> bool {
+        matches!(self, Self::TooLarge | Self::NoRoomForValue | Self::NoRoomForKeys)
+    }
+}
+
 impl From<Rejection> for Request {
     fn from(rejection: Rejection) -> Request {
         Request { command: Command::Rejected(rejection), noreply: false }
@@ -210,6 +217,14 @@ impl Parser {
             Expecting::Value(storage) => (storage.length + END.len()).saturating_sub(input.len()),
             Expecting::UnwantedBytes(count) => (*count).min(BUFFERED_BYTES_MAX as u64) as usize,
             _ => 0,
+        }
+    }
+
+    /// If the unfinished request is a `noreply` write, the size of its value and its line end.
+    pub(crate) fn noreply_value_bytes(&self) -> Option<usize> {
+        match self.expecting {
+            Expecting::Value(Storage { length, noreply: true, .. }) => Some(length + END.len()),
+            _ => None,
         }
     }
 

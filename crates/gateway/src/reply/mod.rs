@@ -61,7 +61,10 @@ impl Form {
             (Self::Values { .. }, _) => put_line(output, "END"),
             (Self::Written, Some(&Answer::Written(reply))) => put_written(output, reply),
             (Self::Meta(echo), Some(answer)) => meta::put(output, echo, answer),
-            (Self::Stats, _) => put_line(output, shared.stats.report(shared.pool.lent_bytes())),
+            (Self::Stats, _) => {
+                let (bytes, writes) = (shared.pool.lent_bytes(), shared.background.writes());
+                put_line(output, shared.stats.report(bytes, writes));
+            }
             (Self::Version, _) => put_line(output, format!("VERSION {VERSION}")),
             (Self::Line(line), _) => put_line(output, line),
             (Self::Nothing, _) => {}
@@ -80,7 +83,7 @@ pub(crate) fn failure(failure: &Failure) -> String {
     format!("SERVER_ERROR {reason}")
 }
 
-fn rejection(rejection: Rejection) -> &'static str {
+pub(crate) fn rejection(rejection: Rejection) -> &'static str {
     match rejection {
         Rejection::Unknown => "ERROR",
         Rejection::BadFormat => "CLIENT_ERROR bad command line format",

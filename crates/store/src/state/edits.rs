@@ -1,7 +1,6 @@
 //! What each conditional edit does to the table.
 
 use super::State;
-use super::operations::number_in;
 use crate::table::{Header, Item};
 use crate::{Conditional, Edit, Marks, Reply, Ttl, Value};
 
@@ -37,15 +36,41 @@ impl State {
                 self.table.put(&old.with_header(Header { marks, expires_ms, ..header }));
                 Reply::Visited { was_claimed, old_ttl_s }
             }
-            (&Edit::Count { step, is_down, touch, .. }, _) => {
-                let Some(number) = number_in(value) else { return Reply::NotANumber };
-                let number =
-                    if is_down { number.saturating_sub(step) } else { number.wrapping_add(step) };
-                let (digits, expires_ms) = (number.to_string(), self.expiry_after(&header, touch));
-                self.put(key, digits.as_bytes(), (header.flags, Marks::default()), expires_ms);
-                let old_ttl_s = header.ttl_s(self.summary.time_ms);
-                Reply::Counted { number, cas: self.summary.last_cas, old_ttl_s, is_new: false }
+            (Edit::Release, _) => {
+                let marks = Marks { is_claimed: false, ..header.marks };
+                self.table.put(&old.with_header(Header { marks, ..header }));
+                Reply::Touched
             }
+            (&Edit::Count { step, is_down, touch, .. }, _) => {
+                self.count(&old, (step, is_down), header.marks, touch)
+            }
+            (&Edit::FormerCount(step, is_down, touch, _), _) => {
+                self.count(&old, (step, is_down), Marks::default(), touch)
+            }
+        }
+    }
+
+    fn count(
+        &mut self,
+        old: &Item,
+        (step, is_down): (u64, bool),
+        marks: Marks,
+        touch: Option<Ttl>,
+    ) -> Reply {
+        let Some(number) = number_in(old.as_ref().value) else { return Reply::NotANumber };
+        let number = if is_down { number.saturating_sub(step) } else { number.wrapping_add(step) };
+        let (header, digits) = (old.header(), number.to_string());
+        let expires_ms = self.expiry_after(header, touch);
+        self.put(old.key(), digits.as_bytes(), (header.flags, marks), expires_ms);
+        let old_ttl_s = header.ttl_s(self.summary.time_ms);
+        Reply::Counted { number, cas: self.summary.last_cas, old_ttl_s, is_new: false }
+    }
+
+    /// Counts for `incr` and `decr`, whose reply is only the number.
+    pub(super) fn count_plainly(&mut self, old: &Item, step: (u64, bool), marks: Marks) -> Reply {
+        match self.count(old, step, marks, None) {
+            Reply::Counted { number, .. } => Reply::Number(number),
+            error => error,
         }
     }
 
@@ -56,7 +81,8 @@ impl State {
                 let marks = Marks { is_stale: false, is_claimed: true };
                 self.put(key, &[], (0, marks), self.after(ttl))
             }
-            Edit::Count { initial: Some((number, ttl)), .. } => {
+            Edit::Count { initial: Some((number, ttl)), .. }
+            | Edit::FormerCount(.., Some((number, ttl))) => {
                 self.store(key, &Value { bytes: number.to_string().into(), flags: 0, ttl });
                 Reply::Counted { number, cas: self.summary.last_cas, old_ttl_s: None, is_new: true }
             }
@@ -67,4 +93,8 @@ impl State {
     fn expiry_after(&self, old: &Header, touch: Option<Ttl>) -> u64 {
         touch.map_or(old.expires_ms, |ttl| self.after(ttl))
     }
+}
+
+fn number_in(value: &[u8]) -> Option<u64> {
+    str::from_utf8(value.trim_ascii()).ok()?.parse().ok()
 }

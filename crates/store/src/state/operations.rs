@@ -69,11 +69,17 @@ impl State {
             (Change::Prepend(bytes), Some(old)) => {
                 self.rewrite(&old, &[bytes, old.as_ref().value].concat())
             }
-            (Change::Increment(step), Some(old)) => {
-                self.count(&old, |number| number.wrapping_add(*step))
+            (&Change::Increment(step), Some(old)) => {
+                self.count_plainly(&old, (step, false), old.header().marks)
             }
-            (Change::Decrement(step), Some(old)) => {
-                self.count(&old, |number| number.saturating_sub(*step))
+            (&Change::Decrement(step), Some(old)) => {
+                self.count_plainly(&old, (step, true), old.header().marks)
+            }
+            (&Change::FormerIncrement(step), Some(old)) => {
+                self.count_plainly(&old, (step, false), Marks::default())
+            }
+            (&Change::FormerDecrement(step), Some(old)) => {
+                self.count_plainly(&old, (step, true), Marks::default())
             }
             (Change::Delete, Some(_)) => {
                 self.table.remove(key);
@@ -116,16 +122,4 @@ impl State {
         self.table.put(&Item::marked(key, ItemRef { value, flags, cas }, expires_ms, marks));
         Reply::Stored { cas }
     }
-
-    fn count(&mut self, old: &Item, step: impl Fn(u64) -> u64) -> Reply {
-        let Some(number) = number_in(old.as_ref().value).map(step) else {
-            return Reply::NotANumber;
-        };
-        self.rewrite(old, number.to_string().as_bytes());
-        Reply::Number(number)
-    }
-}
-
-pub(super) fn number_in(value: &[u8]) -> Option<u64> {
-    str::from_utf8(value.trim_ascii()).ok()?.parse().ok()
 }

@@ -261,3 +261,35 @@ fn an_export_gives_no_key_more_time_than_a_delayed_flush_leaves() {
     left.sort_unstable();
     assert_eq!(left, [50, 150, 150].map(|ms| Some(Duration::from_millis(ms))));
 }
+
+#[test]
+fn counting_keeps_the_marks_except_in_a_log_of_format_11() {
+    let former = |bytes: &[u8]| crate::decode::<Change>(bytes).unwrap();
+    let count = Edit::Count { step: 1, is_down: false, touch: None, initial: None };
+    for (change, number, is_stale) in [
+        (Change::Increment(1), "42", true),
+        (Change::Decrement(1), "40", true),
+        (Change::edit(None, count), "42", true),
+        (former(&[6, 1]), "42", false),
+        (former(&[7, 1]), "40", false),
+        (former(&[11, 0, 7, 1, 0, 0, 0]), "42", false),
+    ] {
+        let state = &mut State::new(two_keys());
+        run(state, "old", Change::edit(None, Edit::Invalidate { touch: None }));
+        run(state, "old", change);
+        assert_eq!(get(state, "old").unwrap(), number);
+        assert_eq!(state.table.get(b"old", 0).unwrap().header().marks.is_stale, is_stale);
+    }
+}
+
+#[test]
+fn a_released_claim_can_be_won_again() {
+    let state = &mut State::new(two_keys());
+    let cas = Some(state.table.get(b"old", 0).unwrap().header().cas);
+    let claim = Change::edit(cas, Edit::Visit { touch: None, claim: Claim::Always });
+    let visited = |was_claimed| Reply::Visited { was_claimed, old_ttl_s: None };
+    assert_eq!(run(state, "old", claim.clone()), visited(false));
+    assert_eq!(run(state, "old", claim.clone()), visited(true));
+    assert_eq!(run(state, "old", Change::edit(cas, Edit::Release)), Reply::Touched);
+    assert_eq!(run(state, "old", claim), visited(false));
+}

@@ -3,15 +3,30 @@
 //! One request is in flight at a time, and writes that arrive meanwhile go together in the next. A
 //! shard drops any request older than the last that it ran for the client, so a request that timed
 //! out lands before its successor, or never.
+//!
+//! A *patient* write outlasts refusals and silences. A request that may have run is only ever sent
+//! again under the same ID, so such a write too runs at most once.
 
-use std::collections::VecDeque;
+mod backlog;
+mod flight;
+mod pending;
+mod queue;
+
 use std::time::Duration;
 
+use self::flight::Flight;
+use self::pending::{Callers, Due, Ended};
+use self::queue::Queue;
 use crate::gate::Verdict;
-use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
-use crate::{Answer, Progress, Refusal, Reply, Time, Write, WriteRequest};
+use crate::request::REQUEST_LIFE_MS;
+use crate::{Answer, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
+
+/// How long a patient write is tried.
+pub const RETRY_TIME: Duration = Duration::from_secs(60);
 
 const WAITING_MAX: usize = 1024;
+/// A [shared](Writer::shared) writer's owner has tighter limits, by the memory that writes take.
+const SHARED_WAITING_MAX: usize = 1 << 20;
 /// A request holds more only if it is a single write.
 const REQUEST_BYTES_MAX: usize = 256 << 10;
 /// With less time left an attempt would most likely turn a clean `Busy` into a `Timeout`.
@@ -23,10 +38,27 @@ const ATTEMPT_TIME_PER_KIB: Duration = Duration::from_micros(25);
 /// Enough to be redirected and to learn the log time. Later attempts wait for an election, so they
 /// pause first.
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 4;
+/// A patient request that has had so many is waiting out an outage, and leaves longer pauses.
+const ATTEMPTS_WITH_SHORT_PAUSE: u32 = 32;
+/// Its attempts stop growing here, or one at a dead server would hide that the shard is back.
+const PATIENT_EXTENSIONS_MAX: u32 = 15;
 /// A probe is answered without a flush, and giving up on it costs nothing.
 const PROBE_TIME: Duration = Duration::from_millis(5);
 /// An expiry counted from a log time older than this may be too near for the leader to accept.
 const LOG_TIME_AGE_MAX: Duration = Duration::from_millis(1_200);
+
+/// How long a write is tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// Until its deadline, or a refusal that is likely to last as long.
+    Briefly,
+    /// The same, unless it may have run by then. If so it goes on for [`RETRY_TIME`], so that its
+    /// caller learns the outcome.
+    OnceInDoubt,
+    /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
+    /// full shard refuses it and a later write would erase it, it ends with that write's outcome.
+    Patiently,
+}
 
 /// How a write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,46 +119,6 @@ enum Phase {
     Paused,
 }
 
-#[derive(Debug)]
-struct Flight<Tag> {
-    request: WriteRequest,
-    /// Each write's deadline and tag.
-    tags: Vec<(Time, Tag)>,
-    /// So many of its first writes have ended, and have no tags any more.
-    timed_out: usize,
-    bytes: usize,
-    deadline: Time,
-    attempts: u32,
-    /// Attempts that were not definitely refused, and so may have run.
-    unknown: u32,
-    /// Attempts and probes that got no clear answer, or that had too little time.
-    extensions: u32,
-    /// The last attempt had all the time that was left.
-    is_last_attempt: bool,
-    /// It was shed, and stays here until then.
-    held_until: Time,
-    /// Sent in place of the request until it brings the log time. It has expired, so it never runs.
-    /// Otherwise a dead leader and then a refusal as expired would make a needless `Timeout`.
-    probe: Option<WriteRequest>,
-    sent_at: Time,
-}
-
-impl<Tag> Flight<Tag> {
-    /// Adds as many of the waiting writes as a request has room for.
-    fn take_from(&mut self, waiting: &mut VecDeque<(Write, Time, Tag)>) {
-        let writes = &mut self.request.writes;
-        while let Some((write, deadline, tag)) = waiting.pop_front_if(|(write, ..)| {
-            writes.is_empty()
-                || (writes.len() < REQUEST_WRITES_MAX
-                    && self.bytes + write.value_bytes() <= REQUEST_BYTES_MAX)
-        }) {
-            self.bytes += write.key.len() + write.value_bytes();
-            writes.push(write);
-            self.tags.push((deadline, tag));
-        }
-    }
-}
-
 /// Orders, retries and ends one client's writes to one shard. `Tag` is how the caller tells its
 /// writes apart.
 #[derive(Debug)]
@@ -137,16 +129,23 @@ pub struct Writer<Tag> {
     leader: usize,
     known: Progress,
     time_heard_at: Option<Time>,
+    is_shared: bool,
+    /// A gate has refused it since its latest attempt.
+    is_crowded: bool,
+    /// Of all the writes that were not patient.
+    latest_deadline: Time,
     phase: Phase,
+    /// By when the attempt that is under way, or the wait at a gate, is over.
+    phase_ends_at: Time,
     flight: Option<Flight<Tag>>,
-    waiting: VecDeque<(Write, Time, Tag)>,
-    ended: Vec<(Tag, Ending)>,
+    waiting: Queue<Tag>,
+    ended: Ended<Tag>,
 }
 
 impl<Tag> Writer<Tag> {
     /// `client` must be random: no other writer to the shard may ever have used it.
     pub fn new(client: u128, replicas: usize) -> Self {
-        let (waiting, ended, known) = Default::default();
+        let (ended, known) = Default::default();
         Self {
             client,
             replicas,
@@ -154,9 +153,13 @@ impl<Tag> Writer<Tag> {
             leader: 0,
             known,
             time_heard_at: None,
+            is_shared: false,
+            is_crowded: false,
+            latest_deadline: Time::ZERO,
             phase: Phase::Ready,
+            phase_ends_at: Time::ZERO,
             flight: None,
-            waiting,
+            waiting: Queue::new(),
             ended,
         }
     }
@@ -169,6 +172,14 @@ impl<Tag> Writer<Tag> {
         Self { sequence, ..self }
     }
 
+    /// Whether it writes for many callers, some of them patient. More of their writes may then
+    /// wait, and the shard keeps each result for as long as it may be asked for again. All the
+    /// writers of one client must agree on this.
+    #[must_use]
+    pub fn shared(self, is_shared: bool) -> Self {
+        Self { is_shared, ..self }
+    }
+
     /// The number of its latest request.
     pub fn sequence(&self) -> u64 {
         self.sequence
@@ -176,14 +187,22 @@ impl<Tag> Writer<Tag> {
 
     /// Whether a further write would end as `Busy` at once.
     pub fn is_full(&self) -> bool {
-        self.waiting.len() >= WAITING_MAX
+        self.waiting.len() >= if self.is_shared { SHARED_WAITING_MAX } else { WAITING_MAX }
     }
 
-    /// Queues a checked write behind the earlier ones. Deadlines must not fall from one write to
-    /// the next.
+    /// Queues a checked write behind the earlier ones.
     pub fn push(&mut self, write: Write, deadline: Time, tag: Tag) {
+        self.push_with(write, deadline, Retry::Briefly, tag);
+    }
+
+    /// The same, for one that may be tried for longer. A patient write's deadline is
+    /// [`RETRY_TIME`] from now.
+    pub fn push_with(&mut self, write: Write, deadline: Time, retry: Retry, tag: Tag) {
+        if retry != Retry::Patiently {
+            self.latest_deadline = self.latest_deadline.max(deadline);
+        }
         if !self.is_full() {
-            self.waiting.push_back((write, deadline, tag));
+            self.waiting.push((write, Callers::new(deadline, retry, tag)));
         } else {
             self.ended.push((tag, Ending::Busy));
         }
@@ -213,6 +232,14 @@ impl<Tag> Writer<Tag> {
         std::mem::take(&mut self.ended)
     }
 
+    /// Whether a write may fall due before the attempt or the gate that holds it up is done. While
+    /// that is so, poll every [`PAUSE`].
+    pub fn needs_timer(&self) -> bool {
+        let is_sooner = |deadline: Time| deadline < self.phase_ends_at.saturating_sub(PAUSE);
+        matches!(self.phase, Phase::Sent | Phase::AtGate)
+            && self.waiting.next_deadline().is_some_and(is_sooner)
+    }
+
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
     pub fn poll(&mut self, now: Time) -> Step<'_> {
         self.poll_through(now, |_, _, _| Some(Verdict::Go { patience: Duration::ZERO, places: 1 }))
@@ -226,31 +253,48 @@ impl<Tag> Writer<Tag> {
         now: Time,
         mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
+        let by = now + ATTEMPT_TIME_MIN - Duration::from_nanos(1);
+        let due = Due { by, patient_by: by };
         let mut verdict = match self.phase {
-            Phase::Sent | Phase::Paused | Phase::AtGate => return Step::Wait,
+            Phase::Sent | Phase::Paused | Phase::AtGate => {
+                if self.needs_timer() {
+                    self.waiting.end_due(due, &mut self.ended);
+                }
+                return Step::Wait;
+            }
             Phase::Admitted(verdict) => {
                 self.phase = Phase::Ready;
                 Some(verdict)
             }
             Phase::Ready | Phase::MustPause => None,
         };
-        self.end_until(now + ATTEMPT_TIME_MIN - Duration::from_nanos(1));
+        self.end_due(due);
+        self.waiting.refill(now);
         let is_held = self.flight.as_ref().is_some_and(|flight| now < flight.held_until);
-        if self.phase == Phase::MustPause || is_held {
-            self.phase = Phase::Paused;
-            return Step::Pause;
-        }
-        while let Some((deadline, bytes)) = self.first() {
+        let mut must_pause = self.phase == Phase::MustPause || is_held;
+        while !must_pause && let Some((deadline, bytes)) = self.first() {
             match verdict.take().or_else(|| gate(self.leader, deadline, size_time(bytes))) {
                 Some(Verdict::Go { patience, places }) => {
+                    self.shed_oldest_if_crowded();
+                    if self.first().is_none() {
+                        break;
+                    }
                     return Step::Send(self.send(patience, places, now));
                 }
-                Some(Verdict::Refuse { until }) => self.end_until(until.max(deadline)),
+                Some(Verdict::Refuse { until }) => {
+                    let ended = self.ended.len();
+                    self.take_refusal(until.max(deadline));
+                    must_pause = self.ended.len() == ended;
+                }
                 None => {
-                    self.phase = Phase::AtGate;
-                    break;
+                    (self.phase, self.phase_ends_at) = (Phase::AtGate, deadline);
+                    return Step::Wait;
                 }
             }
+        }
+        if must_pause || self.waiting.len() > 0 {
+            self.phase = Phase::Paused;
+            return Step::Pause;
         }
         Step::Wait
     }
@@ -262,53 +306,72 @@ impl<Tag> Writer<Tag> {
         self.phase = Phase::Ready;
         match verdict {
             Verdict::Go { .. } => self.phase = Phase::Admitted(verdict),
-            Verdict::Refuse { until } => self.end_until(until),
+            Verdict::Refuse { until } => self.take_refusal(until),
         }
     }
 
-    /// The deadline and the size of the flight, or else of the first write that waits.
-    fn first(&self) -> Option<(Time, usize)> {
-        let waiting = || self.waiting.front().map(|(write, it, _)| (*it, write.value_bytes()));
-        self.flight.as_ref().map(|flight| (flight.deadline, flight.bytes)).or_else(waiting)
+    fn take_refusal(&mut self, until: Time) {
+        self.is_crowded = true;
+        self.end_due(Due::unless_patient(until));
     }
 
-    /// Gives up the first writes, as far as they must end by `time`. No attempt is under way.
-    fn end_until(&mut self, time: Time) {
-        if self.flight.as_ref().is_some_and(|flight| flight.deadline <= time) {
-            self.run_out(time);
-        }
-        while self.flight.is_none()
-            && let Some((_, _, tag)) = self.waiting.pop_front_if(|(_, it, _)| *it <= time)
+    /// In an overload a gate prefers the writers with the most time left, since the others are
+    /// likely to time out. A shared writer has to make that choice among its own writes.
+    fn shed_oldest_if_crowded(&mut self) {
+        if std::mem::take(&mut self.is_crowded)
+            && self.is_shared
+            && let Some((first, _)) = self.waiting.first()
+            && first + 2 * ATTEMPT_TIME_MIN < self.latest_deadline
         {
-            self.ended.push((tag, Ending::Busy));
+            let by = first + ATTEMPT_TIME.min((self.latest_deadline - first) / 2);
+            self.waiting.end_due(Due::unless_patient(by), &mut self.ended);
         }
     }
 
-    /// Gives up the writes of a request that must end by `time`, or too soon after the first for
-    /// another attempt. The others keep their own deadlines.
-    fn run_out(&mut self, time: Time) {
-        let flight = self.flight.as_mut().expect("only a flight can run out");
-        let time = time.max(flight.deadline + ATTEMPT_TIME);
-        let due = flight.tags.iter().take_while(|(deadline, _)| *deadline <= time).count();
-        if flight.unknown == 0 {
-            self.put_back_after(due);
-        } else if let Some(&(deadline, _)) = flight.tags.get(due) {
-            // It may have run, so it must stay the same request.
-            (flight.deadline, flight.timed_out) = (deadline, flight.timed_out + due);
-            let timed_out = flight.tags.drain(..due).map(|(_, tag)| (tag, Ending::Timeout));
-            return self.ended.extend(timed_out);
+    /// The deadline and the size of the flight, or else of what would start the next.
+    fn first(&self) -> Option<(Time, usize)> {
+        let flight = self.flight.as_ref().map(|flight| (flight.deadline, flight.bytes));
+        flight.or_else(|| self.waiting.first())
+    }
+
+    /// Gives up the writes that are `due`. No attempt is under way.
+    fn end_due(&mut self, due: Due) {
+        if self.flight.as_ref().is_some_and(|flight| flight.deadline <= due.by) {
+            self.run_out(due);
         }
-        self.give_up();
+        self.waiting.end_due(due, &mut self.ended);
+    }
+
+    /// Gives up the writes of a request that are `due`, or must end too soon after the first for
+    /// another attempt. The others keep their own deadlines.
+    fn run_out(&mut self, due: Due) {
+        let flight = self.flight.as_mut().expect("only a flight can run out");
+        // A shared request has many deadlines, and one that is being saved needs little more time.
+        let needed =
+            if self.is_shared && flight.unknown > 0 { ATTEMPT_TIME_MIN } else { ATTEMPT_TIME };
+        let due = Due { by: due.by.max(flight.deadline + needed), ..due };
+        if !flight.end_due(due, &mut self.ended) {
+            self.waiting.put_back(flight.split_off(0));
+            (self.flight, self.phase) = (None, Phase::Ready);
+        }
     }
 
     fn send(&mut self, patience: Duration, places: u16, now: Time) -> Attempt<'_> {
         if self.flight.is_none() {
-            self.flight = self.next_flight(now);
+            self.flight = Some(self.next_flight(now));
         }
         let flight = self.flight.as_mut().expect("a write waits");
         self.phase = Phase::Sent;
         flight.attempts += 1;
         flight.sent_at = now;
+        if flight.is_patient {
+            flight.extensions = flight.extensions.min(PATIENT_EXTENSIONS_MAX);
+            if flight.attempts > ATTEMPTS_WITH_SHORT_PAUSE {
+                flight.held_until = now + ATTEMPT_TIME + size_time(flight.bytes);
+            }
+            let writes = flight.request.writes.iter_mut().zip(&mut flight.callers);
+            writes.for_each(|(write, callers)| callers.age(write, now));
+        }
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
@@ -316,6 +379,7 @@ impl<Tag> Writer<Tag> {
         let time = (time + size_time) * (1 + flight.extensions) + patience;
         let deadline = flight.deadline.min(now + time);
         flight.is_last_attempt = deadline == flight.deadline;
+        self.phase_ends_at = deadline;
         Attempt { replica: self.leader, request, deadline, size_time, places }
     }
 
@@ -339,29 +403,44 @@ impl<Tag> Writer<Tag> {
         self.phase =
             if flight.attempts < ATTEMPTS_WITHOUT_PAUSE { Phase::Ready } else { Phase::MustPause };
         match answer {
-            Answer::Done(replies, progress) if replies.len() == flight.request.writes.len() => {
+            Answer::Done(replies, progress)
+                if (flight.request.writes.len()..=flight.callers.len())
+                    .contains(&replies.len()) =>
+            {
                 let seen = self.known.seen().max(progress.seen());
                 (self.known.position, self.known.fingerprint) = (seen.position, seen.fingerprint);
                 self.known.time_ms = self.known.time_ms.max(progress.time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
-                let awaited = replies.into_iter().skip(flight.timed_out);
-                self.end(awaited.map(Ending::Saved));
+                flight.request.writes.append(&mut flight.withheld);
+                if replies.len() < flight.callers.len() {
+                    self.waiting.put_back(flight.split_off(replies.len()));
+                }
+                self.end(replies.into_iter().map(Ending::Saved));
             }
             Answer::Done(..) | Answer::Unknown => {
                 flight.unknown += u32::from(flight.probe.is_none());
                 flight.extensions += 1;
                 self.leader = after(self.leader);
             }
-            Answer::Refused(Refusal::NotLeader(hint)) => {
+            Answer::Refused(refusal) => self.handle_refusal(refusal, after),
+        }
+    }
+
+    fn handle_refusal(&mut self, refusal: Refusal, after: impl Fn(usize) -> usize) {
+        let life_ms = self.request_life_ms();
+        let flight = self.flight.as_mut().expect("an attempt was sent, so there is a flight");
+        match refusal {
+            Refusal::NotLeader(hint) => {
                 let hint = hint.filter(|&leader| leader < self.replicas);
                 self.leader = hint.unwrap_or_else(|| after(self.leader));
             }
-            Answer::Refused(Refusal::Expired { time_ms }) => {
+            Refusal::Expired { time_ms } => {
                 self.known.time_ms = self.known.time_ms.max(time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
                 let was_probe = flight.probe.take().is_some();
                 if flight.unknown > 0 {
-                    return self.give_up();
+                    // The shard has forgotten whether it ran.
+                    return self.end(std::iter::repeat(Ending::Timeout));
                 }
                 // No copy of the old request can run, so the same writes may go as a new one.
                 // Those that came during a probe join them, instead of waiting for a whole write.
@@ -370,30 +449,39 @@ impl<Tag> Writer<Tag> {
                 }
                 self.sequence += 1;
                 flight.request.sequence = self.sequence;
-                flight.request.expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
+                flight.request.expires_ms = self.known.time_ms + life_ms;
             }
-            Answer::Refused(Refusal::TooHeavy(count)) if flight.unknown == 0 => {
-                self.put_back_after(count.max(1))
+            Refusal::TooHeavy(count) if flight.unknown == 0 => {
+                self.waiting.put_back(flight.split_off(count.max(1)));
+                flight.recount();
+                self.sequence += 1;
+                flight.request.sequence = self.sequence;
             }
-            Answer::Refused(Refusal::Overloaded | Refusal::TooHeavy(_)) => {
-                self.phase = Phase::MustPause
+            Refusal::TooHeavy(count) if flight.is_patient => flight.withhold_after(count),
+            Refusal::Overloaded | Refusal::TooHeavy(_) => self.phase = Phase::MustPause,
+            Refusal::Late if flight.is_last_attempt => {
+                self.run_out(Due::unless_patient(Time::ZERO))
             }
-            Answer::Refused(Refusal::Late) if flight.is_last_attempt => self.run_out(Time::ZERO),
-            Answer::Refused(Refusal::Late) => flight.extensions += 1,
-            Answer::Refused(Refusal::Shed) if flight.unknown > 0 => {
+            Refusal::Late => flight.extensions += 1,
+            Refusal::Shed if flight.unknown > 0 => {
                 // If an earlier attempt ran, a follower can tell.
                 (self.leader, self.phase) = (after(self.leader), Phase::MustPause);
             }
-            Answer::Refused(Refusal::Shed) => {
+            Refusal::Shed => {
                 // Prompt retries would only take the place of writes that can still be prompt.
                 flight.held_until = flight.sent_at + ATTEMPT_TIME;
                 let needed_until = flight.held_until + ATTEMPT_TIME;
                 if flight.deadline < needed_until {
-                    self.run_out(needed_until);
+                    self.run_out(Due::unless_patient(needed_until));
                 }
             }
-            Answer::Refused(Refusal::NoRoom) => self.give_up(),
-            Answer::Refused(Refusal::Invalid | Refusal::OtherHistory) => {
+            // An empty request always has room, and settles whether these writes have run.
+            Refusal::NoRoom if flight.is_patient && flight.unknown > 0 => flight.withhold_after(0),
+            Refusal::NoRoom => {
+                self.give_up();
+                self.waiting.bring_erasing_forward(&mut self.ended);
+            }
+            Refusal::Invalid | Refusal::OtherHistory => {
                 // The fault may be that one server's, so the next write starts with another.
                 self.leader = after(self.leader);
                 self.give_up();
@@ -401,34 +489,34 @@ impl<Tag> Writer<Tag> {
         }
     }
 
-    /// Keeps the first `count` writes of a request that cannot have run. The rest wait again.
-    fn put_back_after(&mut self, count: usize) {
-        let flight = self.flight.as_mut().expect("only a flight can be split");
-        let count = count.min(flight.tags.len());
-        for (write, (deadline, tag)) in
-            flight.request.writes.drain(count..).zip(flight.tags.drain(count..)).rev()
-        {
-            self.waiting.push_front((write, deadline, tag));
-        }
-        self.sequence += 1;
-        flight.request.sequence = self.sequence;
-    }
-
+    /// After a refusal that is likely to last, ends the writes of the request that are not patient.
     fn give_up(&mut self) {
-        let may_have_run = self.flight.as_ref().is_some_and(|flight| flight.unknown > 0);
-        self.end(std::iter::repeat(if may_have_run { Ending::Timeout } else { Ending::Busy }));
+        let flight = self.flight.as_mut().expect("only a flight can be refused");
+        let sent_at = flight.sent_at;
+        if flight.end_due(Due::unless_patient(Time::MAX), &mut self.ended) {
+            flight.held_until = sent_at + ATTEMPT_TIME + size_time(flight.bytes);
+        } else {
+            self.waiting.hold_back(flight.split_off(0), sent_at);
+            (self.flight, self.phase) = (None, Phase::Ready);
+        }
     }
 
     fn end(&mut self, endings: impl Iterator<Item = Ending>) {
         let flight = self.flight.take().expect("only a flight can end");
-        self.ended.extend(flight.tags.into_iter().map(|(_, tag)| tag).zip(endings));
+        for (callers, ending) in flight.callers.into_iter().zip(endings) {
+            callers.end(ending, &mut self.ended);
+        }
         self.phase = Phase::Ready;
     }
 
-    fn next_flight(&mut self, now: Time) -> Option<Flight<Tag>> {
-        let deadline = self.waiting.front()?.1;
+    /// A shard forgets a result once its request has expired.
+    fn request_life_ms(&self) -> u64 {
+        REQUEST_LIFE_MS + if self.is_shared { RETRY_TIME.as_millis() as u64 } else { 0 }
+    }
+
+    fn next_flight(&mut self, now: Time) -> Flight<Tag> {
         self.sequence += 1;
-        let expires_ms = self.known.time_ms + REQUEST_LIFE_MS;
+        let expires_ms = self.known.time_ms + self.request_life_ms();
         let request = WriteRequest {
             client: self.client,
             sequence: self.sequence,
@@ -437,23 +525,9 @@ impl<Tag> Writer<Tag> {
         };
         let time_is_stale =
             self.time_heard_at.is_none_or(|heard_at| heard_at + LOG_TIME_AGE_MAX < now);
-        let probe = time_is_stale.then(|| WriteRequest { expires_ms: 0, ..request.clone() });
-        let mut flight = Flight {
-            request,
-            tags: Vec::new(),
-            timed_out: 0,
-            bytes: 0,
-            deadline,
-            attempts: 0,
-            unknown: 0,
-            extensions: 0,
-            is_last_attempt: false,
-            held_until: now,
-            probe,
-            sent_at: now,
-        };
+        let mut flight = Flight::new(request, time_is_stale, now);
         flight.take_from(&mut self.waiting);
-        Some(flight)
+        flight
     }
 }
 

@@ -1,6 +1,6 @@
 //! A session's writers, each of which lives only while it has a write.
 //!
-//! A gateway has thousands of sessions and may have hundreds of shards, so an idle session can keep
+//! A process may have thousands of sessions and hundreds of shards, so an idle session can keep
 //! nothing for each shard. All its writers have one name, and each numbers its requests on from the
 //! latest. So to a shard they are one client, and a request that timed out overtakes no later one.
 
@@ -15,6 +15,8 @@ use crate::unique::unique;
 
 pub(super) struct Writers {
     pub(super) client: u128,
+    /// As in [`oncue_store::Writer::shared`].
+    pub(super) is_shared: bool,
     /// No writer that has gone used a later one.
     sequence: AtomicU64,
     /// By shard. What keeps a writer alive is its attempt, its pause or its turn at a gate.
@@ -23,7 +25,15 @@ pub(super) struct Writers {
 
 impl Writers {
     pub(super) fn new() -> Arc<Self> {
-        Arc::new(Self { client: unique(), sequence: 0.into(), live: Mutex::default() })
+        Self::of_kind(false)
+    }
+
+    pub(super) fn shared() -> Arc<Self> {
+        Self::of_kind(true)
+    }
+
+    fn of_kind(is_shared: bool) -> Arc<Self> {
+        Arc::new(Self { client: unique(), is_shared, sequence: 0.into(), live: Mutex::default() })
     }
 
     /// The shard's writer, or else the one that `make` makes from the latest sequence number.

@@ -1,0 +1,173 @@
+//! A gateway drops no write in silence.
+
+use std::net::{SocketAddr, TcpListener};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use oncue_rig::{Launch, Process, Scratch};
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, Memcached, ONCUE, is_frozen, signal};
+
+const TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A gateway whose servers have all stopped in their tracks.
+struct Outage {
+    address: SocketAddr,
+    gateway: Process,
+    cluster: Cluster,
+    _folder: Scratch,
+}
+
+impl Outage {
+    /// The counter `n` is saved first, so the next write to it is sent, and is then in doubt.
+    fn begin(gateway_flags: &[&str]) -> Self {
+        let folder = Scratch::new().unwrap();
+        let cluster = Cluster::start(folder.path(), &["--shards", "3"]);
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let launch =
+            Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]).args(gateway_flags);
+        let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
+        let gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();
+        let outage = Self { address, gateway, cluster, _folder: folder };
+        assert_eq!(insist(&mut outage.connect(), "set n 0 0 1\r\n0\r\n"), ["STORED"]);
+        outage.freeze();
+        outage
+    }
+
+    fn freeze(&self) {
+        let servers = &self.cluster.nodes.servers;
+        servers.iter().for_each(|server| signal(server.pid, Signal::SIGSTOP));
+        wait_until("they stop", || servers.iter().all(|server| is_frozen(server.pid)));
+    }
+
+    fn end(&self) {
+        self.cluster.nodes.servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
+    }
+
+    fn connect(&self) -> Memcached {
+        Memcached::connect(self.address)
+    }
+
+    /// Ends it, and waits until the gateway has nothing left to save.
+    fn end_and_drain(&self) {
+        self.end();
+        let mut watcher = self.connect();
+        wait_until("all is saved", || {
+            watcher.stat("curr_connections") == 1 && watcher.stat("pending_noreply") == 0
+        });
+        assert_eq!(watcher.stat("failed_noreply"), 0);
+    }
+
+    /// As another gateway has it.
+    fn counter(&self) -> String {
+        insist(&mut self.cluster.connect(0), "incr n 0\r\n").remove(0)
+    }
+}
+
+/// Repeats a request until the store answers it.
+fn insist(client: &mut Memcached, request: &str) -> Vec<String> {
+    let mut lines = Vec::new();
+    wait_until("the store answers", || {
+        lines = client.until_no_op(request);
+        !lines.iter().any(|line| line.starts_with("SERVER_ERROR"))
+    });
+    lines
+}
+
+#[test]
+fn noreply_writes_outlast_an_outage_and_hold_up_no_other_request() {
+    let outage = Outage::begin(&[]);
+    let mut client = outage.connect();
+    for _ in 0..4 {
+        let sent_at = Instant::now();
+        let lines = client.until_no_op("incr n 1 noreply\r\nget n\r\nincr n 100\r\n");
+        assert_eq!(lines, ["SERVER_ERROR busy"; 2]);
+        assert!(sent_at.elapsed() < 2 * TIMEOUT);
+    }
+    outage.end();
+    assert_eq!(insist(&mut client, "mg n v\r\n"), ["VA 1", "4"]);
+}
+
+#[test]
+fn a_retried_write_lands_before_the_later_ones_of_other_connections() {
+    let outage = Outage::begin(&[]);
+    for requests in [
+        "set n 0 0 1\r\n1\r\n",
+        "set flushed 0 0 1 noreply\r\nx\r\n",
+        "flush_all noreply\r\n",
+        "set n 0 0 1 noreply\r\n2\r\n",
+        "append n 0 0 1 noreply\r\n3\r\n",
+        "append n 0 0 1 noreply\r\n4\r\n",
+    ] {
+        outage.connect().until_no_op(requests);
+    }
+    outage.end_and_drain();
+    assert_eq!(insist(&mut outage.connect(), "mg flushed\r\nmg n v\r\n"), ["EN", "VA 3", "234"]);
+}
+
+#[test]
+fn noreply_writes_land_though_their_client_has_left() {
+    let outage = Outage::begin(&[]);
+    let writes = "incr n 1 noreply\r\n".repeat(1000);
+    outage.connect().send(&writes);
+    assert_eq!(outage.connect().first_line(&format!("{writes}quit\r\n")), "");
+    // Its replies are answered by a reset, while most of its writes are unread.
+    outage.connect().send(&("incr n 1 noreply\r\n".repeat(100) + "version\r\n").repeat(10));
+    thread::sleep(2 * TIMEOUT);
+    outage.end_and_drain();
+    assert_eq!(outage.counter(), "3000");
+}
+
+#[test]
+fn noreply_writes_that_do_not_fit_in_memory_wait_in_their_sockets() {
+    let outage = Outage::begin(&["--buffers-mib", "8"]);
+    let large = |key| format!("set k{key} 0 0 1000000 noreply\r\n{}\r\n", "v".repeat(1_000_000));
+    let mut watcher = outage.connect();
+    thread::scope(|scope| {
+        for key in 0..20 {
+            let client = outage.connect();
+            scope.spawn(move || client.send(&(large(key) + &"incr n 1 noreply\r\n".repeat(500))));
+        }
+        for _ in 0..20 {
+            thread::sleep(TIMEOUT / 4);
+            assert!(watcher.stat("buffer_bytes") <= 8 << 20);
+        }
+        outage.end();
+    });
+    drop(watcher);
+    outage.end_and_drain();
+    assert_eq!(outage.counter(), "10000");
+    let mut client = outage.connect();
+    (0..20).for_each(|key| {
+        assert_eq!(insist(&mut client, &format!("mg k{key} s\r\n")), ["HD s1000000"])
+    });
+}
+
+#[test]
+fn a_gateway_that_is_asked_to_stop_first_saves_its_noreply_writes() {
+    let mut outage = Outage::begin(&[]);
+    let (mut idle, client) = (outage.connect(), outage.connect());
+    client.send(&"incr n 1 noreply\r\n".repeat(1000));
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    assert_eq!(idle.first_line(""), "");
+    thread::sleep(3 * TIMEOUT);
+    outage.end();
+    assert!(outage.gateway.wait().success());
+    assert_eq!(outage.counter(), "1000");
+}
+
+#[test]
+fn a_noreply_write_that_is_too_large_closes_its_connection() {
+    let outage = Outage::begin(&[]);
+    outage.end();
+    let full = format!("set k 0 0 {}\r\n{}\r\n", 1 << 20, "v".repeat(1 << 20));
+    assert_eq!(insist(&mut outage.connect(), &full), ["STORED"]);
+    for write in ["set k 0 0 2000000 noreply\r\n", "append k 0 0 1 noreply\r\nx\r\n"] {
+        let mut client = outage.cluster.connect(0);
+        assert_eq!(client.until_no_op(&format!("mg absent\r\n{write}mg k s\r\n")), ["EN"]);
+        assert_eq!(client.first_line(""), "");
+    }
+    assert_eq!(outage.cluster.connect(0).stat("failed_noreply"), 2);
+}

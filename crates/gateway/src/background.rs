@@ -1,0 +1,156 @@
+//! The writes that no client waits for, which are tried for up to a minute.
+//!
+//! They may outlive their connection, so the gateway as a whole accounts for their memory. When
+//! they have taken their part of the pool, the connections that have sent the most are read no
+//! further. Nothing is dropped to make room.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use oncue::Time;
+use oncue_cache::Reply;
+use parking_lot::Mutex;
+
+use crate::memory::{Account, Charge, Pool};
+use crate::stats::{Counter, Stats};
+use crate::step::Failure;
+
+/// They may take one part in this many of the pool.
+const POOL_PARTS: usize = 4;
+
+/// More could not be saved within their minute, once an outage was over.
+const BYTES_MAX: usize = 256 << 20;
+
+/// About what one takes beside its key and value, here and in the store's client.
+const WRITE_COST_BYTES: usize = 1024;
+
+/// A connection may have this much waiting whatever the others have.
+const ALLOWANCE_BYTES: usize = 8 << 10;
+
+/// A shard that has saved none of them for this long has more than a slow flush or an election.
+const STALL_TIME: Duration = Duration::from_millis(200);
+
+/// All of a gateway's.
+pub(crate) struct Background {
+    stats: Arc<Stats>,
+    account: Arc<Account>,
+    bytes_max: usize,
+    bytes: AtomicUsize,
+    dropped: AtomicUsize,
+    shards: Box<[Mutex<ShardRecord>]>,
+}
+
+#[derive(Default)]
+struct ShardRecord {
+    writes: usize,
+    /// When it last saved one, or had none to save.
+    moved_at: Time,
+}
+
+impl Background {
+    pub(crate) fn new(stats: &Arc<Stats>, pool: &Arc<Pool>, shards: usize) -> Arc<Self> {
+        Arc::new(Self {
+            stats: Arc::clone(stats),
+            account: Account::new(Arc::clone(pool)),
+            bytes_max: (pool.bytes_max() / POOL_PARTS).min(BYTES_MAX),
+            bytes: 0.into(),
+            dropped: 0.into(),
+            shards: (0..shards).map(|_| Mutex::default()).collect(),
+        })
+    }
+
+    pub(crate) fn writes(&self) -> usize {
+        self.shards.iter().map(|record| record.lock().writes).sum()
+    }
+
+    /// How many `noreply` writes have been given up.
+    pub(crate) fn dropped(&self) -> usize {
+        self.dropped.load(Relaxed)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.bytes.load(Relaxed) > self.bytes_max
+    }
+
+    /// Whether it is of no use to wait for the shard's background writes.
+    pub(crate) fn is_stalled(&self, shard: usize, now: Time) -> bool {
+        let record = self.shards[shard].lock();
+        record.writes > 0 && now - record.moved_at > STALL_TIME
+    }
+}
+
+/// One connection's.
+pub(crate) struct Share {
+    all: Arc<Background>,
+    bytes: AtomicUsize,
+}
+
+impl Share {
+    pub(crate) fn new(all: &Arc<Background>) -> Arc<Self> {
+        Arc::new(Self { all: Arc::clone(all), bytes: 0.into() })
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes.load(Relaxed) == 0
+    }
+
+    /// As in the pool, a connection may take as much as it leaves free.
+    pub(crate) fn is_full(&self) -> bool {
+        let bytes = self.bytes.load(Relaxed);
+        bytes > ALLOWANCE_BYTES && bytes + self.all.bytes.load(Relaxed) > self.all.bytes_max
+    }
+
+    /// Counts a write whose key and value take these `bytes`. It has been read, so there is no
+    /// refusing it.
+    pub(crate) fn admit(self: &Arc<Self>, shard: usize, bytes: usize, now: Time) -> Permit {
+        let (bytes, mut charge) = (bytes + WRITE_COST_BYTES, Charge::new(&self.all.account));
+        charge.set(bytes);
+        self.bytes.fetch_add(bytes, Relaxed);
+        self.all.bytes.fetch_add(bytes, Relaxed);
+        let mut record = self.all.shards[shard].lock();
+        if record.writes == 0 {
+            record.moved_at = now;
+        }
+        record.writes += 1;
+        Permit { share: Arc::clone(self), shard, bytes, _charge: charge }
+    }
+}
+
+/// One write's, until it is dropped.
+pub(crate) struct Permit {
+    share: Arc<Share>,
+    shard: usize,
+    bytes: usize,
+    _charge: Charge,
+}
+
+impl Permit {
+    /// Counts the outcome of a `noreply` write. It is an error only if the write was dropped.
+    pub(crate) fn settle(&self, result: Result<Reply, Failure>) -> Result<Reply, Failure> {
+        let all = &self.share.all;
+        match &result {
+            Ok(_) => all.shards[self.shard].lock().moved_at = oncue::now(),
+            Err(failure) => all.stats.count_failure(failure),
+        }
+        let result = result.and_then(|reply| match reply {
+            Reply::TooLarge => Err(Failure::Error("object too large for cache".into())),
+            reply => Ok(reply),
+        });
+        let has_failed = matches!(result, Err(_) | Ok(Reply::NotANumber));
+        all.stats.add(Counter::UnreportedFailures, has_failed.into());
+        if result.is_err() {
+            all.dropped.fetch_add(1, Relaxed);
+        }
+        result
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let Share { all, bytes } = &*self.share;
+        bytes.fetch_sub(self.bytes, Relaxed);
+        all.bytes.fetch_sub(self.bytes, Relaxed);
+        all.shards[self.shard].lock().writes -= 1;
+    }
+}

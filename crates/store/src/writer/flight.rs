@@ -1,0 +1,107 @@
+//! The one request that a writer has under way, across its attempts.
+
+use super::REQUEST_BYTES_MAX;
+use super::pending::{Callers, Due, Ended, Pending};
+use super::queue::Queue;
+use crate::request::REQUEST_WRITES_MAX;
+use crate::{Time, Write, WriteRequest};
+
+#[derive(Debug)]
+pub(super) struct Flight<Tag> {
+    pub(super) request: WriteRequest,
+    /// The writes that earlier attempts had after these. The shard runs one attempt at most, and
+    /// the number of its replies tells which.
+    pub(super) withheld: Vec<Write>,
+    /// Of each write. One that has none left stays, if the request may have run.
+    pub(super) callers: Vec<Callers<Tag>>,
+    pub(super) bytes: usize,
+    /// The first of its callers'.
+    pub(super) deadline: Time,
+    pub(super) is_patient: bool,
+    pub(super) attempts: u32,
+    /// Attempts that were not definitely refused, and so may have run.
+    pub(super) unknown: u32,
+    /// Attempts and probes that got no clear answer, or that had too little time.
+    pub(super) extensions: u32,
+    /// The last attempt had all the time that was left.
+    pub(super) is_last_attempt: bool,
+    /// It was refused, and stays here until then.
+    pub(super) held_until: Time,
+    /// Sent in place of the request until it brings the log time. It has expired, so it never runs.
+    /// Otherwise a dead leader and then a refusal as expired would make a needless `Timeout`.
+    pub(super) probe: Option<WriteRequest>,
+    pub(super) sent_at: Time,
+}
+
+impl<Tag> Flight<Tag> {
+    /// `request` has no writes yet.
+    pub(super) fn new(request: WriteRequest, needs_probe: bool, now: Time) -> Self {
+        Self {
+            probe: needs_probe.then(|| WriteRequest { expires_ms: 0, ..request.clone() }),
+            request,
+            withheld: Vec::new(),
+            callers: Vec::new(),
+            bytes: 0,
+            deadline: now,
+            is_patient: false,
+            attempts: 0,
+            unknown: 0,
+            extensions: 0,
+            is_last_attempt: false,
+            held_until: now,
+            sent_at: now,
+        }
+    }
+
+    /// Adds as many of the waiting writes as a request has room for.
+    pub(super) fn take_from(&mut self, waiting: &mut Queue<Tag>) {
+        let (mut count, mut bytes) = (self.callers.len(), self.bytes);
+        let fits = |write: &Write| {
+            let fits = count == 0
+                || count < REQUEST_WRITES_MAX && bytes + write.value_bytes() <= REQUEST_BYTES_MAX;
+            (count, bytes) = (count + 1, bytes + size_of_write(write));
+            fits
+        };
+        waiting.take(fits, |(write, callers)| {
+            self.request.writes.push(write);
+            self.callers.push(callers);
+        });
+        waiting.refill(self.sent_at);
+        self.recount();
+    }
+
+    /// Takes out the writes after the first `count`, and gives those that are still wanted.
+    pub(super) fn split_off(
+        &mut self,
+        count: usize,
+    ) -> impl DoubleEndedIterator<Item = Pending<Tag>> {
+        let count = count.min(self.callers.len());
+        let writes = self.request.writes.drain(count..).zip(self.callers.drain(count..));
+        writes.filter(|(_, callers)| !callers.is_empty())
+    }
+
+    /// Shortens a request that may have run, and so must keep its ID.
+    pub(super) fn withhold_after(&mut self, count: usize) {
+        let writes = &mut self.request.writes;
+        self.withheld.splice(..0, writes.drain(count.min(writes.len())..));
+        self.recount();
+    }
+
+    pub(super) fn recount(&mut self) {
+        self.bytes = self.request.writes.iter().map(size_of_write).sum();
+        self.deadline = self.callers.iter().filter_map(Callers::deadline).min().unwrap_or_default();
+        self.is_patient = self.callers.iter().any(Callers::has_patient);
+    }
+
+    /// Says whether the request must go on as it is, since it may have run and is still wanted.
+    pub(super) fn end_due(&mut self, due: Due, ended: &mut Ended<Tag>) -> bool {
+        let may_have_run = self.unknown > 0;
+        self.callers.iter_mut().for_each(|callers| callers.end_due(due, may_have_run, ended));
+        self.recount();
+        may_have_run && !self.callers.iter().all(Callers::is_empty)
+    }
+}
+
+fn size_of_write(write: &Write) -> usize {
+    write.key.len() + write.value_bytes()
+}

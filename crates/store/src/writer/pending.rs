@@ -1,0 +1,117 @@
+//! A write that has not ended, and who waits for it.
+
+use std::time::Duration;
+
+use smallvec::{SmallVec, smallvec};
+
+use super::{Ending, RETRY_TIME, Retry};
+use crate::{Time, Write};
+
+/// A shorter delay is not taken from a time to live, as that of any other write is not.
+const AGE_MIN: Duration = Duration::from_millis(100);
+
+pub(super) type Ended<Tag> = Vec<(Tag, Ending)>;
+pub(super) type Pending<Tag> = (Write, Callers<Tag>);
+
+/// Which callers can wait no longer.
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    /// Those whose deadline is no later, unless they are patient.
+    pub(super) by: Time,
+    /// The same for patient callers, whom no refusal ends early.
+    pub(super) patient_by: Time,
+}
+
+impl Due {
+    pub(super) fn unless_patient(by: Time) -> Self {
+        Self { by, patient_by: Time::ZERO }
+    }
+}
+
+#[derive(Debug)]
+struct Caller<Tag> {
+    deadline: Time,
+    retry: Retry,
+    tag: Tag,
+}
+
+impl<Tag> Caller<Tag> {
+    fn is_patient(&self) -> bool {
+        self.retry == Retry::Patiently
+    }
+
+    fn is_due(&self, due: Due) -> bool {
+        self.deadline <= if self.is_patient() { due.patient_by } else { due.by }
+    }
+}
+
+/// A write's own caller, and those of the writes that it has made needless. The write is given up
+/// when none is left.
+#[derive(Debug)]
+pub(super) struct Callers<Tag> {
+    list: SmallVec<[Caller<Tag>; 1]>,
+    /// The time from which the write's times to live count, if that is known.
+    timed_at: Option<Time>,
+}
+
+impl<Tag> Callers<Tag> {
+    pub(super) fn new(deadline: Time, retry: Retry, tag: Tag) -> Self {
+        let timed_at = (retry == Retry::Patiently).then(|| deadline.saturating_sub(RETRY_TIME));
+        Self { list: smallvec![Caller { deadline, retry, tag }], timed_at }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.list.is_empty()
+    }
+
+    pub(super) fn has_patient(&self) -> bool {
+        self.list.iter().any(Caller::is_patient)
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.list.iter().map(|caller| caller.deadline).min()
+    }
+
+    /// The first deadline of those that are not patient.
+    pub(super) fn prompt_deadline(&self) -> Option<Time> {
+        self.list.iter().filter(|it| !it.is_patient()).map(|caller| caller.deadline).min()
+    }
+
+    pub(super) fn adopt(&mut self, others: Self) {
+        self.list.extend(others.list);
+    }
+
+    pub(super) fn end(self, ending: Ending, ended: &mut Ended<Tag>) {
+        ended.extend(self.list.into_iter().map(|caller| (caller.tag, ending)));
+    }
+
+    pub(super) fn end_due(&mut self, due: Due, may_have_run: bool, ended: &mut Ended<Tag>) {
+        for caller in &mut self.list {
+            if may_have_run && caller.retry == Retry::OnceInDoubt && caller.is_due(due) {
+                (caller.deadline, caller.retry) = (caller.deadline + RETRY_TIME, Retry::Patiently);
+            }
+        }
+        let count = self.list.iter().filter(|caller| caller.is_due(due)).count();
+        if count == 0 {
+            return;
+        }
+        // If it goes on for other callers, it may yet run.
+        let never_runs = !may_have_run && count == self.list.len();
+        let ending = if never_runs { Ending::Busy } else { Ending::Timeout };
+        for caller in std::mem::take(&mut self.list) {
+            match caller.is_due(due) {
+                true => ended.push((caller.tag, ending)),
+                false => self.list.push(caller),
+            }
+        }
+    }
+
+    /// Takes the time that `write` has waited from its times to live, so that a late value expires,
+    /// and a late flush comes, when its caller meant.
+    pub(super) fn age(&mut self, write: &mut Write, now: Time) {
+        let timed_at = self.timed_at.get_or_insert(now);
+        if *timed_at + AGE_MIN <= now {
+            write.age(now - std::mem::replace(timed_at, now));
+        }
+    }
+}

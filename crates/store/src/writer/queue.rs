@@ -1,0 +1,165 @@
+//! The writes that wait for a request, none of which can have run.
+//!
+//! They go in the order in which they came, except that an outage can leave far more patient writes
+//! than could be saved within another write's timeout. So only one request's worth of those is
+//! ready at a time. The rest are in a [`Backlog`], which writes to other keys pass.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::REQUEST_BYTES_MAX;
+use super::backlog::Backlog;
+use super::pending::{Due, Ended, Pending};
+use crate::request::REQUEST_WRITES_MAX;
+use crate::{Time, Write};
+
+/// How long patient writes stay back after a refusal that is likely to last.
+const REST: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(super) struct Queue<Tag> {
+    /// None of these has to follow any in the backlog.
+    ready: VecDeque<Pending<Tag>>,
+    totals: Totals,
+    backlog: Backlog<Tag>,
+    rests_until: Time,
+    /// The backlog may hold a delete or a flush.
+    holds_erasing: bool,
+}
+
+/// Of the writes that are ready.
+#[derive(Debug, Default)]
+struct Totals {
+    deadline: Option<Time>,
+    patient_writes: usize,
+    patient_bytes: usize,
+}
+
+impl Totals {
+    fn add<Tag>(&mut self, (write, callers): &Pending<Tag>) {
+        self.deadline = self.deadline.into_iter().chain(callers.deadline()).min();
+        if callers.has_patient() {
+            self.patient_writes += 1;
+            self.patient_bytes += write.value_bytes();
+        }
+    }
+
+    fn has_room_for_patient(&self) -> bool {
+        self.patient_writes < REQUEST_WRITES_MAX && self.patient_bytes < REQUEST_BYTES_MAX
+    }
+}
+
+impl<Tag> Queue<Tag> {
+    pub(super) fn new() -> Self {
+        let (ready, totals, backlog, rests_until, holds_erasing) = Default::default();
+        Self { ready, totals, backlog, rests_until, holds_erasing }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.ready.len() + self.backlog.len()
+    }
+
+    /// The first deadline of those that are ready, and the size of the next.
+    pub(super) fn first(&self) -> Option<(Time, usize)> {
+        self.totals.deadline.zip(self.ready.front().map(|(write, _)| write.value_bytes()))
+    }
+
+    /// When a caller may next have to be told that its time is up.
+    pub(super) fn next_deadline(&self) -> Option<Time> {
+        self.totals.deadline.into_iter().chain(self.backlog.prompt_deadline()).min()
+    }
+
+    pub(super) fn push(&mut self, pending: Pending<Tag>) {
+        let (write, callers) = &pending;
+        let may_pass = !callers.has_patient()
+            || self.totals.has_room_for_patient()
+                && (self.backlog.is_empty() || write.frees_memory());
+        if may_pass && !self.backlog.blocks(write) {
+            return self.push_ready(pending);
+        }
+        if write.erases() {
+            // If the shard is still full, its refusal will bring this one forward.
+            (self.holds_erasing, self.rests_until) = (true, Time::ZERO);
+        }
+        self.backlog.push_back(pending);
+    }
+
+    fn push_ready(&mut self, pending: Pending<Tag>) {
+        self.totals.add(&pending);
+        self.ready.push_back(pending);
+    }
+
+    fn recount(&mut self) {
+        self.totals = Totals::default();
+        self.ready.iter().for_each(|pending| self.totals.add(pending));
+    }
+
+    pub(super) fn end_due(&mut self, due: Due, ended: &mut Ended<Tag>) {
+        if self.totals.deadline.is_some_and(|deadline| deadline <= due.by) {
+            self.ready.retain_mut(|(_, callers)| {
+                callers.end_due(due, false, ended);
+                !callers.is_empty()
+            });
+            self.recount();
+        }
+        self.backlog.end_due(due, ended);
+    }
+
+    /// Makes as much of the backlog ready as may be.
+    pub(super) fn refill(&mut self, now: Time) {
+        while self.rests_until <= now
+            && self.totals.has_room_for_patient()
+            && let Some(pending) = self.backlog.pop_front()
+        {
+            self.push_ready(pending);
+        }
+        self.holds_erasing &= !self.backlog.is_empty();
+    }
+
+    /// Takes ready writes for as long as each `fits`.
+    pub(super) fn take(
+        &mut self,
+        mut fits: impl FnMut(&Write) -> bool,
+        mut take: impl FnMut(Pending<Tag>),
+    ) {
+        while let Some(pending) = self.ready.pop_front_if(|(write, _)| fits(write)) {
+            take(pending);
+        }
+        self.recount();
+    }
+
+    /// Takes back writes that have not run, to go first.
+    pub(super) fn put_back(&mut self, writes: impl DoubleEndedIterator<Item = Pending<Tag>>) {
+        writes.rev().for_each(|pending| self.ready.push_front(pending));
+        self.recount();
+    }
+
+    /// Takes back patient writes that were `refused`, and holds them back for a while, with those
+    /// that would fare no better.
+    pub(super) fn hold_back(&mut self, refused: impl Iterator<Item = Pending<Tag>>, now: Time) {
+        let mut held = Backlog::default();
+        refused.for_each(|pending| held.push_back(pending));
+        if held.is_empty() {
+            return;
+        }
+        self.totals = Totals::default();
+        for (write, callers) in std::mem::take(&mut self.ready) {
+            if callers.has_patient() && !write.frees_memory() || held.blocks(&write) {
+                self.holds_erasing |= write.erases();
+                held.push_back((write, callers));
+            } else {
+                self.push_ready((write, callers));
+            }
+        }
+        self.backlog.prepend(held);
+        self.rests_until = now + REST;
+    }
+
+    /// Deletes and flushes are the way out of a full shard, so they must not wait for the writes
+    /// that it refuses.
+    pub(super) fn bring_erasing_forward(&mut self, ended: &mut Ended<Tag>) {
+        if std::mem::take(&mut self.holds_erasing) {
+            self.backlog.take_erasing(ended).into_iter().for_each(|it| self.push_ready(it));
+        }
+    }
+}

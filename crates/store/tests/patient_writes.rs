@@ -1,0 +1,277 @@
+//! A shared writer with patient and brief writes, against a shard that loses, delays and refuses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use oncue_store::*;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+const TIMEOUT: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Health {
+    Well,
+    /// It refuses whatever is not a delete or a flush.
+    Full,
+    /// It runs requests, and its answers are lost.
+    Mute,
+    /// Requests are not answered, and arrive at any later time.
+    Away,
+    Refusing(Refusal),
+    /// The gate lets nothing through.
+    Crowded,
+}
+
+/// A shard's rules for running each request once, with its clock as its log time.
+#[derive(Default)]
+struct Shard {
+    last: Option<WriteRequest>,
+    log: Vec<Write>,
+}
+
+impl Shard {
+    fn take(&mut self, request: WriteRequest, is_full: bool, now: Time) -> Answer {
+        let (time_ms, writes) = (now.as_millis() as u64, &request.writes);
+        let progress = Progress { time_ms, ..Progress::default() };
+        let done =
+            |ran: &WriteRequest| Answer::Done(vec![Reply::Touched; ran.writes.len()], progress);
+        let frees = |write: &Write| matches!(write.change, Change::Delete | Change::FlushAll(_));
+        let alike = writes.iter().take_while(|it| frees(it) == frees(&writes[0])).count();
+        self.last.take_if(|last| last.expires_ms < time_ms);
+        Answer::Refused(match &self.last {
+            Some(last) if last.sequence == request.sequence => return done(last),
+            Some(last) if last.sequence > request.sequence => Refusal::Invalid,
+            _ if request.expires_ms < time_ms => Refusal::Expired { time_ms },
+            _ if is_full && alike < writes.len() => Refusal::TooHeavy(alike),
+            _ if is_full && !writes.iter().all(frees) => Refusal::NoRoom,
+            _ => {
+                self.log.extend(writes.iter().cloned());
+                return done(self.last.insert(request));
+            }
+        })
+    }
+}
+
+struct World {
+    now: Time,
+    coin: SmallRng,
+    writer: Writer<usize>,
+    shard: Shard,
+    delayed: Vec<WriteRequest>,
+    answer: Option<(Time, Answer)>,
+    is_paused: bool,
+    pushed: Vec<(Write, Retry, Time)>,
+    ended: BTreeMap<usize, (Ending, Time)>,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let (shard, delayed, answer, is_paused, pushed, ended) = Default::default();
+        let (now, coin) = (Time::from_secs(1), SmallRng::seed_from_u64(seed));
+        let writer = Writer::new(1, 3).shared(true);
+        Self { now, coin, writer, shard, delayed, answer, is_paused, pushed, ended }
+    }
+
+    fn push(&mut self, write: Write, retry: Retry) -> usize {
+        let deadline = self.now + if retry == Retry::Patiently { RETRY_TIME } else { TIMEOUT };
+        self.writer.push_with(write.clone(), deadline, retry, self.pushed.len());
+        self.pushed.push((write, retry, deadline));
+        self.pushed.len() - 1
+    }
+
+    fn run(&mut self, health: Health, millis: u32) {
+        for _ in 0..millis {
+            self.now += PAUSE;
+            if std::mem::take(&mut self.is_paused) {
+                self.writer.resume();
+            }
+            if let Some((_, answer)) = self.answer.take_if(|(at, _)| *at <= self.now) {
+                self.writer.handle_answer(answer);
+            }
+            if !self.delayed.is_empty() && self.coin.random_bool(0.01) {
+                let late = self.delayed.swap_remove(self.coin.random_range(0..self.delayed.len()));
+                self.shard.take(late, health == Health::Full, self.now);
+            }
+            self.poll(health);
+            for (tag, ending) in self.writer.take_ended() {
+                assert!(self.ended.insert(tag, (ending, self.now)).is_none(), "{tag} ended twice");
+            }
+        }
+    }
+
+    fn poll(&mut self, health: Health) {
+        let gate = |_, until, _| match health {
+            Health::Crowded => Some(gate::Verdict::Refuse { until }),
+            _ => Some(gate::Verdict::Go { patience: Duration::ZERO, places: 1 }),
+        };
+        let (request, deadline) = match self.writer.poll_through(self.now, gate) {
+            Step::Send(attempt) => (attempt.request.clone(), attempt.deadline),
+            Step::Pause => return self.is_paused = true,
+            Step::Wait => return,
+        };
+        self.answer = Some((deadline, Answer::Unknown));
+        match health {
+            Health::Away => self.delayed.push(request),
+            Health::Mute => drop(self.shard.take(request, false, self.now)),
+            Health::Refusing(why) => self.answer = Some((self.now, Answer::Refused(why))),
+            _ => {
+                self.answer =
+                    Some((self.now, self.shard.take(request, health == Health::Full, self.now)))
+            }
+        }
+    }
+
+    fn is_saved(&self, tag: usize) -> bool {
+        matches!(self.ended.get(&tag), Some((Ending::Saved(_), _)))
+    }
+}
+
+fn append(key: impl Into<Vec<u8>>) -> Write {
+    Write::new(key, Change::Append(b"x".into()))
+}
+
+/// Each write carries its own number.
+fn number_of(write: &Write) -> usize {
+    match write.change {
+        Change::Increment(number) => number as usize,
+        Change::FlushAll(delay) => delay.as_secs().div_ceil(1000) as usize,
+        _ => unreachable!("no other is made"),
+    }
+}
+
+#[test]
+fn patient_writes_run_once_and_in_order_while_the_others_keep_their_deadlines() {
+    use Refusal::{Invalid, Late, NotLeader, Overloaded, Shed, TooHeavy};
+    let refusals = [NotLeader(None), Overloaded, TooHeavy(3), Invalid, Late, Shed];
+    let others = [Health::Well, Health::Mute, Health::Away, Health::Crowded];
+    let healths = [&refusals.map(Health::Refusing)[..], &others, &others].concat();
+    for seed in 0..100 {
+        let (mut world, mut coin) = (World::new(seed), SmallRng::seed_from_u64(seed));
+        for _ in 0..40 {
+            let health = *healths.choose(&mut coin).unwrap();
+            for _ in 0..coin.random_range(0..200) {
+                let number = world.pushed.len() as u64;
+                let change = match coin.random_bool(0.002) {
+                    true => Change::FlushAll(Duration::from_secs(1000 * number)),
+                    false => Change::Increment(number),
+                };
+                let retry = if coin.random() { Retry::Patiently } else { Retry::Briefly };
+                world.push(Write::new([coin.random::<u8>()], change), retry);
+                world.run(health, coin.random_range(0..2));
+            }
+            world.run(health, if coin.random_bool(0.05) { 5000 } else { coin.random_range(0..50) });
+        }
+        world.run(Health::Well, 3000);
+
+        let (mut runs, mut latest) = (vec![0; world.pushed.len()], [None; 256]);
+        for write in &world.shard.log {
+            let (number, key) = (number_of(write), usize::from(write.key[0]));
+            runs[number] += 1;
+            let keys =
+                if matches!(write.change, Change::FlushAll(_)) { 0..256 } else { key..key + 1 };
+            for latest in &mut latest[keys] {
+                assert!(latest.replace(number) < Some(number), "seed {seed}: {number} came late");
+            }
+        }
+        for (number, &(_, retry, deadline)) in world.pushed.iter().enumerate() {
+            let (ending, at) = world.ended[&number];
+            let is_true = match ending {
+                Ending::Saved(_) => runs[number] == 1,
+                Ending::Busy => runs[number] == 0 && retry == Retry::Briefly,
+                Ending::Timeout => retry == Retry::Briefly,
+            };
+            assert!(is_true, "seed {seed}: {number} is {ending:?}, and ran {} times", runs[number]);
+            assert!(at <= deadline + PAUSE, "seed {seed}: {number} ended {:?} late", at - deadline);
+        }
+    }
+}
+
+#[test]
+fn a_result_is_found_after_an_outage_of_most_of_a_minute() {
+    let mut world = World::new(0);
+    world.push(append("first"), Retry::Briefly);
+    world.run(Health::Well, 10);
+    let tags = [Retry::Patiently, Retry::OnceInDoubt].map(|retry| world.push(append("k"), retry));
+    world.run(Health::Mute, 1);
+    let unsent = world.push(append("k"), Retry::OnceInDoubt);
+    world.run(Health::Refusing(Refusal::NotLeader(None)), 59_000);
+    world.run(Health::Well, 100);
+    assert!(tags.iter().all(|&tag| world.is_saved(tag)));
+    assert_eq!((world.ended[&unsent].0, world.shard.log.len()), (Ending::Busy, 3));
+}
+
+#[test]
+fn patient_writes_are_given_up_after_a_minute() {
+    for health in [Health::Full, Health::Crowded, Health::Refusing(Refusal::Overloaded)] {
+        let mut world = World::new(0);
+        (0..1000).for_each(|_| _ = world.push(append("k"), Retry::Patiently));
+        world.run(health, 59_900);
+        assert!(world.ended.is_empty());
+        world.run(health, 100);
+        assert_eq!(world.ended.values().filter(|(it, _)| *it == Ending::Busy).count(), 1000);
+    }
+}
+
+#[test]
+fn a_write_to_another_key_passes_a_backlog() {
+    let mut world = World::new(0);
+    (0..100_000).for_each(|_| _ = world.push(append("k"), Retry::Patiently));
+    let [same, other] = ["k", "other"].map(|key| world.push(append(key), Retry::Briefly));
+    world.run(Health::Well, 1000);
+    assert!(world.is_saved(other));
+    assert_eq!((world.ended[&same].0, world.shard.log.len()), (Ending::Busy, 100_001));
+}
+
+#[test]
+fn a_full_shard_takes_the_deletes_and_flushes_that_come_after_refused_writes() {
+    let (mut world, flush) = (World::new(0), Write::new("*", Change::FlushAll(Duration::ZERO)));
+    let [a, b] = ["a", "b"].map(|key| world.push(append(key), Retry::Patiently));
+    (0..1000).for_each(|_| _ = world.push(append("c"), Retry::Patiently));
+    world.run(Health::Full, 500);
+    let delete = world.push(Write::delete("a"), Retry::Briefly);
+    world.run(Health::Full, 40);
+    assert!(world.is_saved(delete) && world.is_saved(a) && !world.ended.contains_key(&b));
+    world.push(flush.clone(), Retry::Briefly);
+    let later = world.push(append("later"), Retry::Patiently);
+    world.run(Health::Full, 40);
+    assert!((0..later).all(|tag| world.is_saved(tag)));
+    world.run(Health::Well, 500);
+    assert_eq!(world.shard.log, [Write::delete("a"), flush, append("later")]);
+}
+
+#[test]
+fn a_request_in_doubt_that_the_shard_cannot_take_holds_nothing_up() {
+    for with_delete in [false, true] {
+        let mut world = World::new(0);
+        world.push(append("first"), Retry::Briefly);
+        world.run(Health::Well, 10);
+        let patient = world.push(append("k"), Retry::Patiently);
+        if with_delete {
+            world.push(Write::delete("beside"), Retry::Patiently);
+        }
+        world.run(Health::Away, 100);
+        let in_doubt = std::mem::take(&mut world.delayed);
+        world.run(Health::Full, 200);
+        let delete = world.push(Write::delete("other"), Retry::Briefly);
+        world.run(Health::Full, 40);
+        assert!(world.is_saved(delete) && !world.ended.contains_key(&patient));
+        in_doubt.into_iter().for_each(|late| drop(world.shard.take(late, false, world.now)));
+        world.run(Health::Well, 200);
+        assert!(world.is_saved(patient));
+        assert_eq!(world.shard.log.iter().filter(|&write| *write == append("k")).count(), 1);
+    }
+}
+
+#[test]
+fn a_late_write_keeps_its_time_of_expiry() {
+    let (mut world, time) = (World::new(0), Duration::from_secs(10));
+    world.push(Write::new("k", Change::Touch(Some(3 * time))), Retry::Patiently);
+    world.push(Write::new("*", Change::FlushAll(time)), Retry::Patiently);
+    world.run(Health::Refusing(Refusal::NotLeader(None)), 20_000);
+    world.run(Health::Well, 100);
+    let Change::Touch(Some(left)) = world.shard.log[0].change else { panic!("it was not first") };
+    assert!(left.abs_diff(time) < Duration::from_millis(150), "{left:?}");
+    assert_eq!(world.shard.log[1].change, Change::FlushAll(Duration::ZERO));
+}
