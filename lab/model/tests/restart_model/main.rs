@@ -6,6 +6,7 @@
 //! assume.
 
 mod bad_disks;
+mod confirmation;
 mod evidence;
 mod forks;
 mod log;
