@@ -37,6 +37,9 @@ So a replica that both peers confirm supports no log that is behind either peer'
 
 That failed too at first, on seed 91 of the search with proved restarts. The replica announced its disk's new name, and crashed before it had saved it. Its old name then looked like a replaced disk, which made two bad disks. It is now silent until the name is saved.
 
+A small model, `restart_model/confirmation.rs`, then lost the same batch in 12 steps. G and H elect a leader, one of them confirms A for having heard the other, and G dies before H has the batch.
+So contact with the third counts only once both logs have an entry of the leader's term. That order was not reproduced in the simulation. Six weaker rules fail in the model.
+
 ## Cost
 
 - If a server stops, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.

@@ -166,7 +166,10 @@ impl Replica {
         } else if let Some(at) = self.send_times.sent_at(echo)
             && self.confirmation.contacts[rank].is_none_or(|last| last.at < at)
         {
-            let was_led = sender.trusted && sender.led;
+            // Until both have an entry of a new leader's term, one may hold a saved write that the
+            // other lacks, and that no mark shows.
+            let are_in_step = [sender.log_end.term, self.log_end().term] == [sender.term; 2];
+            let was_led = sender.trusted && sender.led && are_in_step;
             let contact = Contact { life: sender.incarnation, was_led, at };
             self.confirmation.contacts[rank] = Some(contact);
         }
