@@ -24,6 +24,7 @@ use super::driver::Driven;
 use super::holdings::{Holding, Order};
 use super::links::Links;
 use super::outlets::{Outlets, Queues};
+use super::roll_call::Clearance;
 use super::shared::{Input, Shared};
 use super::slot::Slot;
 use super::turned_away::Bound;
@@ -40,9 +41,8 @@ pub(super) struct Engine {
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
     memory_limit_bytes: u64,
-    /// Until the roll call is over, the replicas hold no recovery election.
-    is_map_in_doubt: bool,
-    awaits_witnesses: bool,
+    /// Until the roll call has cleared its shard, a replica holds no recovery election.
+    clearance: Clearance,
     /// The ends of requests whose writes are about to come.
     staged: VecDeque<Buffer>,
     /// A write that has waited longer for the engine goes back to wait at its sender.
@@ -87,8 +87,7 @@ impl Engine {
             shared,
             replicas,
             memory_limit_bytes,
-            is_map_in_doubt: true,
-            awaits_witnesses: true,
+            clearance: Clearance::default(),
             staged,
             wait_max,
             waits: Times::default(),
@@ -104,8 +103,7 @@ impl Engine {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
                     replica.handle_host_clocks(wall_clock::read());
                     holding.inform(&mut replica);
-                    replica.set_map_in_doubt(self.is_map_in_doubt);
-                    replica.set_witnesses_awaited(self.awaits_witnesses);
+                    self.clearance.inform(holding.shard_id, &mut replica);
                     self.outlets.publish(slot, Some(&replica), now);
                     self.shared.slot(slot).rank.store(rank as u8, Ordering::Relaxed);
                     self.replicas.join(slot, (self.shared.slot(slot).id, rank), *replica);
@@ -208,12 +206,11 @@ impl Engine {
             Input::Doubt { slot, span } => {
                 self.replicas.with_replica(slot, |replica| replica.doubt_span(span));
             }
-            Input::EndRollCall { is_by_copy } => {
-                (self.is_map_in_doubt, self.awaits_witnesses) = (is_by_copy, false);
-                self.replicas.with_replicas(|replica| {
-                    replica.set_map_in_doubt(is_by_copy);
-                    replica.set_witnesses_awaited(false);
-                });
+            Input::Clear(clearance) => {
+                for slot in self.shared.held_slots() {
+                    self.replicas.with_replica(slot.index, |it| clearance.inform(slot.id, it));
+                }
+                self.clearance = clearance;
             }
             Input::NewEpoch { slot, order, is_chosen, answer } => {
                 self.take_epoch(slot, (order, is_chosen), answer, now)
