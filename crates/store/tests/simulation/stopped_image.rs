@@ -1,6 +1,7 @@
 //! One machine is imaged while its server is stopped, and is later restored, proof and all.
 
-use oncue_store::Problem;
+use oncue_store::{Problem, Time};
+use rand::prelude::*;
 
 use crate::scenarios::{leader, problem};
 use crate::world::World;
@@ -66,7 +67,7 @@ fn a_peer_that_was_paused_vouches_for_no_start_however_quick_the_restore_was() {
         let mut world = settled(seed);
         world.kill(imaged);
         let image = world.servers[imaged].disk.clone();
-        world.servers[paused].paused_until = oncue_store::Time::MAX;
+        world.servers[paused].paused_until = Time::MAX;
         cut_off(&mut world, paused);
         world.start(imaged);
         world.await_write();
@@ -109,4 +110,45 @@ fn a_replica_that_was_long_down_goes_on_beside_one_that_has_only_just_died() {
         world.start(restarted);
         world.check();
     }
+}
+
+/// One machine keeps being restored from any of its images, amid crashes, reboots, pauses and
+/// partitions. Returns how many restores there were, and how many writes were saved.
+pub(crate) fn run(seed: u64) -> [u64; 2] {
+    let (mut world, imaged) = (World::new(seed, 3), seed as usize % 3);
+    let (mut images, mut restores) = (Vec::new(), 0);
+    world.proof_odds = 0.8;
+    while world.now.as_secs() < 20 {
+        let rank = world.random.random_range(0..3);
+        match world.random.random_range(0..14) {
+            0..=2 if world.status(imaged).is_some() => {
+                world.kill(imaged);
+                images.push(world.servers[imaged].disk.clone());
+                world.start(imaged);
+            }
+            3 if !images.is_empty() => {
+                world.crash(rank);
+                let image = images.iter().rev().take(2).choose(&mut world.random).unwrap();
+                world.swap_disk(imaged, image.clone());
+                world.servers[imaged].has_proof = true;
+                world.run_ms(2_000);
+                world.start(imaged);
+                restores += 1;
+            }
+            4 => world.crash(rank),
+            5 | 6 => cut_off(&mut world, rank),
+            7 => {
+                let pause = Time::from_millis(world.random.random_range(0..3_000));
+                world.servers[rank].paused_until = world.now + pause;
+            }
+            8..=10 => world.network.severed.clear(),
+            _ => (0..3).for_each(|rank| world.start(rank)),
+        }
+        let gap_ms = world.random.random_range(0..[60, 400][seed as usize % 2]);
+        world.run_ms(gap_ms);
+    }
+    world.network.severed.clear();
+    (0..3).for_each(|rank| world.start(rank));
+    world.check();
+    [restores, world.saved_since(0) as u64]
 }
