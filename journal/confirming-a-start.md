@@ -37,6 +37,10 @@ So a replica that both peers confirm supports no log that is behind either peer'
 
 That failed too at first, on seed 91 of the search with proved restarts. The replica announced its disk's new name, and crashed before it had saved it. Its old name then looked like a replaced disk, which made two bad disks. It is now silent until the name is saved.
 
+Seeds 1140 and 1617 of the search at the end of a move then stopped a shard for good. An incoming replica had restarted, and the others needed its vote. One of the two that had to confirm it was on an old disk, knew nothing of the move, and ignored it. A member now answers any such start.
+
+A search that restores one machine from random images, amid crashes, reboots, pauses and partitions, found nothing in 3,000 seeds, with 18,569 restores.
+
 ## Cost
 
 - If a server stops, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.

@@ -27,8 +27,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::admission::Incarnation;
+use super::forks::Verdict;
 use super::learner::LEARNER;
-use super::message::{Addressee, LogEnd, Standing};
+use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
 use super::settings::PRESENCE;
 use crate::{Member, REPLICAS_MAX, Time};
@@ -146,6 +147,17 @@ impl Replica {
     /// before its sender learned better.
     pub(super) fn unanswered_ranks(&self) -> impl Iterator<Item = usize> {
         self.peer_ranks().filter(|&rank| self.peers[rank].echo == 0)
+    }
+
+    /// A newcomer that has restarted needs the answers of both replicas that stay, and the shard
+    /// may need its vote. So one that knows nothing of its move, as on an old disk, still answers.
+    pub(super) fn answer_unknown_newcomer(&mut self, sender: &Standing) {
+        if !sender.confirmed && self.is_member() && sender.member.since > self.roster().version {
+            let (incarnation, echo, verdict) =
+                (sender.incarnation, sender.number, Verdict::Pending);
+            let addressee = Addressee { incarnation, echo, verdict, is_vouched_for: false };
+            self.post_to(sender.member, Some(addressee), Body::Hello);
+        }
     }
 
     /// Whether the only other replica that is here cannot be confirmed without the third.

@@ -43,7 +43,9 @@ impl Replica {
         self.stop_if_succeeded(&sender);
         let is_replaced = self.is_replaced(from, &sender);
         self.exchange_last_entries(&sender, &body);
-        let Some(from) = self.compare_rosters(from, &sender, &body) else { return };
+        let Some(from) = self.compare_rosters(from, &sender, &body) else {
+            return self.answer_unknown_newcomer(&sender);
+        };
         self.join_if_empty(&sender);
         let addressee = addressee.filter(|it| it.incarnation == self.life.incarnation);
         let echo = addressee.map(|it| it.echo);

@@ -189,6 +189,14 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
     [mover.made + mover.called_off, world.saved_since(0) as u64]
 }
 
+/// The newcomer restarts, the move is called off, and one stayer has lost the invitation.
+#[test]
+fn a_restarted_newcomer_is_answered_by_a_stayer_that_knows_nothing_of_its_move() {
+    for seed in [1140, 1617] {
+        assert!(run(seed)[0] > 0);
+    }
+}
+
 /// The first move is made or called off, and the second begins as soon as anyone knows which.
 pub(crate) fn lose_one_in_two_moves(seed: u64) -> [u64; 1] {
     let (mut world, mut mover) = about_to_move(seed, seed as usize % 3, seed / 3 % 8);
