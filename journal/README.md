@@ -51,6 +51,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
+- [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
 - [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
