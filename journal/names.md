@@ -70,6 +70,16 @@ The lease grew from 10 s to 20, so that a host which waits 8 s gets two tries. C
 
     cargo run --release -p oncue-names --example names_fleet -- 1000 6
 
+One run, beside builds on the same machine, and before the client below replaced `etcd-client`:
+
+| | time | etcd's cores |
+|---|---|---|
+| all start | 56.4 s | 1.93 |
+| idle, with 1.3 GB | | 0.47 |
+| etcd restarts, until all are back | 13.2 s | 1.17 |
+
+No lease expired.
+
 ### What broke it
 
 A second model then tried it on real etcds, with the tests in `crates/names/tests/names/etcd/faults.rs`. Freezing each of three members, killing one, and compacting meanwhile broke nothing. These did, as did [two faults of logins](etcd-client.md#a-client-of-our-own):
