@@ -5,6 +5,7 @@
 //! command is run again. A new shard takes the steps in the other order: see
 //! [`found`](crate::found).
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_lite::future::block_on;
@@ -70,12 +71,25 @@ fn members<'a>(
     (heard, silent)
 }
 
-/// Every replica of a shard that answered, whether or not the map lists it.
-pub(crate) fn all_replicas<'a>(
-    survey: &'a Survey,
-    (cache, shard): (&str, usize),
-) -> impl Iterator<Item = &'a ReplicaStatus> + Clone {
-    survey.servers.keys().filter_map(move |server| survey.replica(server, cache, shard))
+/// Every replica that answered, whether or not the map lists it, by cache and shard.
+pub(crate) struct AllReplicas<'a>(BTreeMap<(&'a str, usize), Vec<&'a ReplicaStatus>>);
+
+impl<'a> AllReplicas<'a> {
+    pub(crate) fn new(survey: &'a Survey) -> Self {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for replica in survey.servers.values().flatten() {
+            by_shard.entry((&*replica.cache, replica.shard)).or_default().push(replica);
+        }
+        Self(by_shard)
+    }
+
+    pub(crate) fn of(
+        &self,
+        cache: &'a str,
+        shard: usize,
+    ) -> impl Iterator<Item = &'a ReplicaStatus> + Clone {
+        self.0.get(&(cache, shard)).into_iter().flatten().copied()
+    }
 }
 
 /// Even the map in etcd may be from a backup, so all who could know of a later move must answer.
@@ -91,17 +105,20 @@ pub(crate) fn silent_witnesses<'a>(
 /// data of some shard. Nothing may be founded until there are none of those.
 pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String>) {
     let (mut choices, mut awaited) = (Vec::new(), Vec::new());
+    let replicas = AllReplicas::new(survey);
+    // They are awaited from the first empty shard on.
+    let mut witnesses = silent_witnesses(map, survey).cloned().fuse();
     for cache in &map.caches {
         for (shard, servers) in cache.shards.iter().enumerate() {
             let in_map = (cache.epoch(shard), map.roster(cache, shard));
             let (heard, silent) = members(map, survey, (cache, shard), in_map.1);
-            let mut all = all_replicas(survey, (&cache.name, shard));
+            let mut all = replicas.of(&cache.name, shard);
             if heard.iter().any(|it| it.log_end.1 > 0)
                 || all.any(|it| it.roster.version > in_map.1.version)
             {
                 continue;
             }
-            awaited.extend(silent_witnesses(map, survey).cloned());
+            awaited.extend(&mut witnesses);
             let first = heard.iter().find(|it| it.server == map.servers[servers[0]].name);
             match first.filter(|_| silent.is_empty()) {
                 Some(first) => choices.extend(Choice::new(first, &heard, silent, in_map, in_map.1)),
@@ -129,7 +146,8 @@ pub fn choose(
     };
     map.server_index(server)?;
     let in_map = (cache.epoch(shard), map.roster(cache, shard));
-    let all = all_replicas(survey, (name, shard));
+    let answered = AllReplicas::new(survey);
+    let all = answered.of(name, shard);
     // The shard may have made the move that the map asks for, but no other.
     let version_max = in_map.1.version + u32::from(map.wish(cache, shard).is_some());
     if let Some(witness) = all.clone().find(|it| it.roster.version > version_max) {

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use oncue::Client;
 use oncue_cache::{CacheEntry, Disk, Epoch, ReplicaStatus, ShardMap};
 
-use crate::epochs::{self, Choice, ORDER_TIME, all_replicas};
+use crate::epochs::{self, AllReplicas, Choice, ORDER_TIME};
 use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
 
@@ -61,17 +61,18 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
     loop {
         let map = source.refresh()?;
         let survey = Survey::take(client, &map);
+        let replicas = AllReplicas::new(&survey);
         let (choices, mut awaited) = epochs::empty_shards(&map, &survey);
         let shards = map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |at| (it, at)));
-        let stages: Vec<_> = shards.map(|shard| (shard, stage(&map, &survey, shard))).collect();
+        let stages: Vec<_> = shards.map(|shard| (shard, stage(&map, &replicas, shard))).collect();
         if stages.iter().any(|(_, stage)| !matches!(stage, Stage::Founded)) {
             awaited = epochs::silent_witnesses(&map, &survey).cloned().chain(awaited).collect();
             awaited = Vec::from_iter(BTreeSet::from_iter(awaited));
         }
         let mut forming = Vec::new();
         if awaited.is_empty() {
-            stages.iter().try_for_each(|(shard, _)| check_not_moved(&map, &survey, *shard))?;
-            let choices = choices.into_iter().map(|choice| resume(&map, &survey, choice));
+            stages.iter().try_for_each(|(shard, _)| check_not_moved(&map, &replicas, *shard))?;
+            let choices = choices.into_iter().map(|choice| resume(&map, &replicas, choice));
             let (mut lossy, new): (Vec<_>, Vec<_>) = choices.partition(|choice| choice.is_lossy);
             // Servers answer at different moments, so one that was just begun can look like that.
             lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
@@ -93,7 +94,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             let pending = stages.iter().filter(|(shard @ (cache, at), stage)| {
                 let is_begun_again = begun_again.contains(&map.shard_id(cache, *at));
                 matches!(stage, Stage::Forming)
-                    || is_begun_again && !all_have_logs(&map, &survey, *shard, cache.epoch(*at))
+                    || is_begun_again && !all_have_logs(&map, &replicas, *shard, cache.epoch(*at))
             });
             forming.extend(pending.map(|((cache, shard), _)| format!("{}/{shard}", cache.name)));
             if forming.is_empty() {
@@ -131,27 +132,37 @@ enum Stage {
     Formed(Epoch),
 }
 
-fn stage(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Stage {
-    let all = all_replicas(survey, (&cache.name, shard));
+fn stage(map: &ShardMap, replicas: &AllReplicas, (cache, shard): Shard) -> Stage {
+    let all = replicas.of(&cache.name, shard);
     if cache.epoch(shard).number > 0 || all.clone().any(|it| it.is_map_founded) {
         return Stage::Founded;
     }
     let latest = all.map(|it| it.latest_epoch).max().unwrap_or_default();
-    let has_formed = all_have_logs(map, survey, (cache, shard), latest);
+    let has_formed = all_have_logs(map, replicas, (cache, shard), latest);
     if has_formed { Stage::Formed(latest) } else { Stage::Forming }
 }
 
 /// Until then a replica's disk counts as lost, so a power cut would stop the shard.
-fn all_have_logs(map: &ShardMap, survey: &Survey, (cache, shard): Shard, epoch: Epoch) -> bool {
+fn all_have_logs(
+    map: &ShardMap,
+    replicas: &AllReplicas,
+    (cache, shard): Shard,
+    epoch: Epoch,
+) -> bool {
     cache.shards[shard].iter().all(|&server| {
-        let replica = survey.replica(&map.servers[server].name, &cache.name, shard);
+        let replica =
+            replicas.of(&cache.name, shard).find(|it| it.server == map.servers[server].name);
         replica.is_some_and(|it| it.epoch == epoch && it.log_end.1 > 0)
     })
 }
 
 /// Such a shard is neither founded here, nor can be.
-fn check_not_moved(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Result<(), Error> {
-    let mut all = all_replicas(survey, (&cache.name, shard));
+fn check_not_moved(
+    map: &ShardMap,
+    replicas: &AllReplicas,
+    (cache, shard): Shard,
+) -> Result<(), Error> {
+    let mut all = replicas.of(&cache.name, shard);
     let (has_log, version) =
         (all.clone().any(|it| it.log_end.1 > 0), map.roster(cache, shard).version);
     let Some(witness) = all.find(|it| !has_log && it.roster.version > version) else {
@@ -166,12 +177,12 @@ fn check_not_moved(map: &ShardMap, survey: &Survey, (cache, shard): Shard) -> Re
 
 /// Takes up the epoch of a founding that failed half way. Only an operator's order leaves a whole
 /// disk with an empty log, and no client was served under it if no map names an epoch.
-fn resume(map: &ShardMap, survey: &Survey, mut choice: Choice) -> Choice {
+fn resume(map: &ShardMap, replicas: &AllReplicas, mut choice: Choice) -> Choice {
     let &ReplicaStatus { ref cache, shard, disk, epoch, .. } = &choice.replica;
     let is_unnamed = map.cache(cache).is_ok_and(|cache| cache.epoch(shard).number == 0);
     let agrees = |it: &ReplicaStatus| !it.is_map_founded && it.latest_epoch <= epoch;
     let is_begun = disk == Disk::Whole && epoch.number > 0;
-    if is_begun && is_unnamed && all_replicas(survey, (cache, shard)).all(agrees) {
+    if is_begun && is_unnamed && replicas.of(cache, shard).all(agrees) {
         (choice.epoch, choice.is_lossy) = (epoch, false);
     }
     choice

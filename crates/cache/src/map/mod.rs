@@ -4,6 +4,7 @@ mod change;
 mod check;
 mod moves;
 mod server;
+mod spread;
 mod stewards;
 mod tables;
 
@@ -92,10 +93,9 @@ impl ShardMap {
     ///
     /// It puts shard *s* of every cache on servers *s*, *s* + 1 and *s* + 2, in a ring. So a server
     /// exchanges heartbeats with four others, however many there are. Failure domains are kept
-    /// apart.
+    /// apart, and the servers of a domain get equal shares.
     pub fn spread(servers: Vec<ServerEntry>, caches: &[&str], shards_per_cache: usize) -> Self {
-        let shards = server::spread(&servers, shards_per_cache, REPLICAS_MAX);
-        let shards = ShardTable::from_iter(shards.into_iter().map(Replicas::from_iter));
+        let shards = spread::spread(&servers, shards_per_cache);
         let cache = |name: &&str| CacheEntry {
             name: name.to_string(),
             shards: shards.clone(),

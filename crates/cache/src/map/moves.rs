@@ -82,9 +82,17 @@ impl ShardMap {
         counts
     }
 
+    /// Whether a server holds a replica or is being sent one. It reads no further than the first.
+    pub(super) fn has_replicas(&self, server: usize) -> bool {
+        self.caches.iter().any(|cache| {
+            cache.shards.iter().any(|servers| servers.contains(&server))
+                || cache.moves.values().any(|entry| entry.to == server)
+        })
+    }
+
     /// Takes a server out, unless it holds a replica or is being sent one.
     pub fn remove_server(&mut self, index: usize) -> Option<ServerEntry> {
-        if self.replica_counts()[index] > 0 {
+        if self.has_replicas(index) {
             return None;
         }
         self.remove_servers(&[index]).pop()

@@ -83,22 +83,3 @@ impl ServerEntry {
         self.name == other.name || self.domain.is_some() && self.domain == other.domain
     }
 }
-
-/// For each shard, servers that follow one another in a ring in which the domains take turns. A
-/// server is passed over if the shard has its domain already, unless there are too few domains.
-pub(super) fn spread(servers: &[ServerEntry], shards: usize, replicas: usize) -> Vec<Vec<usize>> {
-    let shares = |one: usize, other: usize| servers[one].shares_domain_with(&servers[other]);
-    let mut ring: Vec<_> = (0..servers.len()).collect();
-    ring.sort_by_cached_key(|&server| (0..server).filter(|&other| shares(server, other)).count());
-    let place = |shard: usize| {
-        let mut chosen = Vec::new();
-        for _ in 0..replicas.min(ring.len()) {
-            let onward = (0..ring.len()).map(|step| ring[(shard + step) % ring.len()]);
-            let mut free = onward.filter(|server| !chosen.contains(server));
-            let apart = free.clone().find(|&server| chosen.iter().all(|&it| !shares(server, it)));
-            chosen.extend(apart.or(free.next()));
-        }
-        chosen
-    };
-    (0..shards).map(place).collect()
-}

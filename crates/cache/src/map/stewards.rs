@@ -9,7 +9,6 @@ impl ShardMap {
     /// are enough. One that is drained or gone passes the duty on, so draining gets past three dead
     /// stewards.
     pub fn stewards(&self) -> Vec<usize> {
-        let counts = self.replica_counts();
         let mut chosen: Vec<usize> = Vec::new();
         for (must_be_apart, must_stay) in [(true, true), (false, true), (false, false)] {
             for (index, server) in self.servers.iter().enumerate() {
@@ -20,7 +19,7 @@ impl ShardMap {
                     chosen.iter().all(|&it| !self.servers[it].shares_domain_with(server));
                 let is_fit =
                     (!must_be_apart || is_apart) && (!must_stay || server.state.takes_shards());
-                if counts[index] > 0 && !chosen.contains(&index) && is_fit {
+                if is_fit && !chosen.contains(&index) && self.has_replicas(index) {
                     chosen.push(index);
                 }
             }

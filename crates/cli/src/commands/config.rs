@@ -44,7 +44,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 file.display()
             );
             let shards = shards.map_or(servers.len() * ShardMap::SHARDS_A_SERVER, usize::from);
-            ShardMap::spread(servers, &[DEFAULT_CACHE], shards).save(&file)?;
+            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], shards);
+            map.save(&file)?;
+            describe_weak_domain(&map).inspect(|warning| eprintln!("warning: {warning}"));
             let found = format!("oncue cluster found --map {}", file.display());
             Ok(writeln!(
                 std::io::stdout(),
@@ -52,6 +54,17 @@ pub(crate) fn run(command: Command) -> Result<()> {
             )?)
         }
     }
+}
+
+/// A warning, if some shard would lose its majority with one failure domain.
+fn describe_weak_domain(map: &ShardMap) -> Option<String> {
+    let weak = map.caches.iter().flat_map(|cache| &cache.shards).find_map(|shard| {
+        let servers = shard.iter().map(|&server| &map.servers[server]);
+        let lost_with = |one| servers.clone().filter(|it| it.shares_domain_with(one)).count();
+        servers.clone().find(|&server| 2 * lost_with(server) >= shard.len())
+    })?;
+    let name = weak.domain.as_ref().unwrap_or(&weak.name);
+    Some(format!("losing {name} would stop shards; put servers in three failure domains or more"))
 }
 
 fn check(file: &Path) -> Result<()> {

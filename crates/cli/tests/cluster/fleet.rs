@@ -476,6 +476,20 @@ fn a_server_names_the_sender_and_both_versions_when_it_hears_another_wire_format
 }
 
 #[test]
+fn a_new_map_comes_with_a_warning_if_one_domain_could_stop_a_shard() {
+    let folder = tempfile::tempdir().unwrap();
+    let warning = |last: &str| {
+        let (path, last) = (folder.path().join(last), format!("c=10.0.0.3:1@{last}"));
+        let path = path.to_str().unwrap();
+        let output = oncue(&["config", "map", path, "a=10.0.0.1:1@x", "b=10.0.0.2:1@y", &last]);
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(warning("y").contains("losing y would stop shards"));
+    assert!(!warning("z").contains("losing"));
+}
+
+#[test]
 fn a_new_map_keeps_racks_apart_and_has_shards_to_grow_into() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("map.toml");
