@@ -11,6 +11,7 @@
 pub mod batch;
 mod checkpoint;
 mod codec;
+mod date;
 mod edit;
 mod engine;
 mod epoch;
@@ -29,6 +30,7 @@ mod writer;
 
 pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
+pub use date::HostClocks;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
@@ -46,7 +48,7 @@ pub use table::{FIRST_CAS, ItemRef, Table};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };
-pub use writer::{Attempt, Ending, Hints, Step, Writer};
+pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Writer};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;

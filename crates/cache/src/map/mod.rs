@@ -2,6 +2,7 @@
 
 mod change;
 mod check;
+mod evidence;
 mod moves;
 mod server;
 mod spread;

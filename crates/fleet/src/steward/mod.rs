@@ -10,6 +10,7 @@ mod health;
 mod memory;
 mod placing;
 mod plan;
+mod saved_moves;
 mod sharing;
 mod survey;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use oncue::Client;
 use oncue_cache::{ServerState, ShardMap, exit_on_panic};
 pub use placing::{clashes, replicas_without_room};
 pub use plan::is_braked;
+pub use saved_moves::unsaved_map;
 pub use sharing::unshared_file;
 pub use survey::Survey;
 
