@@ -57,3 +57,26 @@ An index from ids to shards remains, since a write names its shard only by its i
 Two threads rewrite the map's file and `last.toml`. After each save they rest for twenty times as long as it took, up to a second.
 The folder's record of the map's version must never be ahead of `last.toml`, or a restart without etcd would refuse the only map that it has. So the same thread writes both, in that order.
 A change that brings or takes a replica still waits for both, since an earlier map would then not fit the folder.
+
+## Measured
+
+`oncue-map-bench --rounds 3`, with 1,000 servers and four caches, on a 32-core AMD EPYC virtual machine. The two programs ran in turn, three times each. Cells are the range of the runs' medians, with the worst single change in brackets.
+`67ca83f` needed etcd's limit on requests raised. Its bytes include half of the writer's own reading, so each follower's share is 1.9 MB. Its times include rewriting the files.
+
+| change | bytes | server, ms | gateway, ms |
+|---|---|---|---|
+| `67ca83f`, any | 2,803,000 | 255–350 (395) | 175–224 (243) |
+| a setting | 684–688 | 0.8–1.3 (1.4) | 0.35 (0.4) |
+| a server is added | 746–750 | 1.2–1.5 (2.0) | 0.5 (0.6) |
+| a move of one of its shards ends | 807–811 | 1.0–1.6 (1.7) | 0.4 (0.5) |
+| 64 moves end and 64 start | 2,183–2,200 | 1.2–1.7 (1.8) | 0.8 (0.9) |
+| a server is removed | 701–705 | **2.8–4.0 (4.2)** | **1.8–2.4 (2.5)** |
+| a replica comes to this server | 741–745 | **15–23 (24)** | 0.4 (0.5) |
+
+Rewriting one file takes 10 to 18 ms. The parts of the design were not timed one by one.
+
+Two kinds of change miss the 2 ms. Removing a server copies 1.3 MB of rows, and reads them up to three times. Indices that never change would end that, but a map's file names servers by their position.
+A server that is given a replica writes `last.toml` before it takes that up. Its other replicas have had the change by then.
+
+Bootstrapping is the one large change: every shard gets a random nonce, so each follower fetches a snapshot of about 350 KB, once.
+The command itself searched every server's replicas for every shard, which at this size is billions of comparisons for each look. It now indexes them.

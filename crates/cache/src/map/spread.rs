@@ -19,13 +19,13 @@ pub(super) fn spread(servers: &[ServerEntry], shards: usize) -> ShardTable<Repli
     let replicas = REPLICAS_MAX.min(ring.len());
     let mut by_domain = vec![Vec::new(); domains.len()];
     for (shard, rank) in itertools::iproduct!(0..shards, 0..replicas) {
-        let place = (shard + rank) % ring.len();
-        by_domain[ring[place]].push((place, shard, rank));
+        let (place, domain) = ring[(shard + rank) % ring.len()];
+        by_domain[domain].push((place, shard, rank));
     }
     let mut table = vec![Replicas::from_elem(0, replicas); shards];
     for (domain, mut wanted) in domains.iter().zip(by_domain) {
-        // Each server takes an equal run of its domain's replicas, in the ring's order. So it has
-        // few peers.
+        // Each server takes an equal run of its domain's replicas, place by place. So it has few
+        // peers.
         wanted.sort_unstable();
         let places = wanted.chunk_by(|one, other| one.0 == other.0);
         let is_shared = shards >= ring.len() && places.clone().count() < domain.len();
@@ -38,8 +38,7 @@ pub(super) fn spread(servers: &[ServerEntry], shards: usize) -> ShardTable<Repli
     table.into()
 }
 
-/// The largest first. Of only two, one that is over twice as large counts as two, since it takes
-/// two replicas of each shard.
+/// The largest first.
 fn domains(servers: &[ServerEntry]) -> Vec<Domain> {
     let mut domains = Vec::<Domain>::new();
     for (index, server) in servers.iter().enumerate() {
@@ -50,29 +49,32 @@ fn domains(servers: &[ServerEntry]) -> Vec<Domain> {
         }
     }
     domains.sort_by_key(|domain| Reverse(domain.len()));
-    if let [larger, smaller] = &mut domains[..]
-        && larger.len() > 2 * smaller.len()
-    {
-        let half = larger.split_off(larger.len().div_ceil(2));
-        domains.insert(1, half);
-    }
     domains
 }
 
-/// The domain of each place.
-fn ring(domains: &[Domain]) -> Vec<usize> {
+/// Each place's number in the order in which they were dealt, and its domain.
+fn ring(domains: &[Domain]) -> Vec<(usize, usize)> {
     let mut places = Vec::from_iter(domains.iter().map(Vec::len));
-    // Only the two largest can have over a third.
-    if places.len() >= REPLICAS_MAX {
-        places[1] = places[1].min(places[2..].iter().sum());
-        places[0] = places[0].min(places[1..].iter().sum::<usize>() / 2);
-    }
-    // The places are dealt in turn to the ring's segments, which each get one of the first domain.
-    let segments = places.first().copied().unwrap_or(1);
+    // The places are dealt in turn to the ring's segments.
+    let segments = match &mut places[..] {
+        [] | [_] => 1,
+        // Each shard is then in both.
+        [larger, smaller] => {
+            *larger = (*larger).min(2 * *smaller);
+            *smaller
+        }
+        // Only the two largest can have over a third.
+        [first, second, rest @ ..] => {
+            let rest = rest.iter().sum();
+            *second = (*second).min(rest);
+            *first = (*first).min((*second + rest) / 2);
+            *first
+        }
+    };
     let dealt = places.iter().enumerate().flat_map(|(domain, &count)| vec![domain; count]);
-    let mut dealt = Vec::from_iter(dealt.enumerate());
-    dealt.sort_by_key(|(number, _)| number % segments);
-    dealt.into_iter().map(|(_, domain)| domain).collect()
+    let mut ring = Vec::from_iter(dealt.enumerate());
+    ring.sort_by_key(|(number, _)| number % segments);
+    ring
 }
 
 #[cfg(test)]
