@@ -48,6 +48,9 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
     // Shards that are a replica short go first.
     leaving.sort_by_key(|&seat| placer.is_ready(seat, placer.holder(seat)));
     for seat in leaving {
+        if !placer.may_start_more() {
+            return;
+        }
         if let Some(to) = placer.is_movable(seat, ages).then(|| placer.refuge(seat, ages)).flatten()
         {
             placer.start(seat, to);
@@ -168,7 +171,11 @@ impl<'a> Placer<'a> {
     fn can_receive_now(&self, server: usize) -> bool {
         self.survey.has_disk_room(&self.map.servers[server].name)
             && self.incoming[server] < MOVES_TO_A_SERVER_MAX
-            && self.incoming.iter().sum::<usize>() < MOVES_MAX
+            && self.may_start_more()
+    }
+
+    fn may_start_more(&self) -> bool {
+        self.map.caches.iter().map(|cache| cache.moves.len()).sum::<usize>() < MOVES_MAX
     }
 
     /// Nothing is known of a server that is silent.
@@ -214,7 +221,7 @@ impl<'a> Placer<'a> {
 
     /// Takes replicas from the fullest servers, and any that it would part from their own domain.
     fn fill(&mut self, server: usize, ages: &Ages) {
-        loop {
+        while self.can_receive_now(server) {
             let gain = |&seat: &Seat| {
                 let holder = self.holder(seat);
                 let parted = self.clashes(seat, holder).checked_sub(self.clashes(seat, server))?;
@@ -227,15 +234,14 @@ impl<'a> Placer<'a> {
                 let key = (parted, self.load(holder), Reverse(self.loads[server][seat.rank]));
                 (is_better && !self.servers(seat).contains(&server)).then_some((key, seat))
             };
-            let wanted: Vec<_> = self.seats().iter().filter_map(gain).collect();
-            let ready = wanted.iter().filter(|(_, seat)| self.is_movable(*seat, ages));
-            match ready.max_by_key(|(key, _)| *key) {
-                Some(&(_, seat)) if self.can_receive_now(server) => self.start(seat, server),
+            let mut wanted: Vec<_> = self.seats().iter().filter_map(gain).collect();
+            wanted.sort_by_key(|(key, _)| *key);
+            match wanted.iter().rfind(|(_, seat)| self.is_movable(*seat, ages)) {
+                Some(&(_, seat)) => self.start(seat, server),
                 None if wanted.is_empty()
                     && self.incoming[server] == 0
                     && !self.is_shedding(server)
-                    && !self.could_part_a_moving_shard(server)
-                    && self.can_receive_now(server) =>
+                    && !self.could_part_a_moving_shard(server) =>
                 {
                     return self.map.servers[server].state = ServerState::Active;
                 }
