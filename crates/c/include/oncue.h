@@ -56,7 +56,8 @@ int oncue_service_handle(oncue_service *service, const oncue_method *method, onc
  * has taken over or oncue_service_stop was called, and every request is answered. Returns -1 if
  * the host refuses it or a handler hangs; the process should then exit.
  *
- * It installs a handler for SIGURG, and writes warnings to standard error. */
+ * It installs a handler for SIGURG, which also calls the one that was there before, such as Go's.
+ * It writes warnings to standard error. */
 int oncue_service_run(oncue_service *service);
 
 /* Safe in a signal handler. */

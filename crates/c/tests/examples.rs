@@ -1,10 +1,12 @@
-//! Compiles `examples/c` against the header and the library, and runs it against a real host.
+//! Compiles the C, C++ and Go examples against the library, and runs them against a real host.
 
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
-use oncue::{AttachConfig, Attachable, Config, Host, Method, RawMethod, Secret, Service};
+use futures_lite::future::{block_on, poll_once};
+use oncue::{AttachConfig, Attachable, Config, Cores, Host, Method, RawMethod, Secret, Service};
 use oncue_rig::{Launch, Scratch};
 use oncue_testing::{Need, require, wait_until};
 
@@ -68,6 +70,53 @@ fn a_client_in_cpp_calls_a_service_in_c_which_calls_one_in_rust() {
     let _second = shout.spawn().unwrap();
     assert!(first.wait().success());
     assert_eq!(ask(&["loud", "still here"]), "STILL HERE\n");
+}
+
+#[test]
+fn a_service_in_go_collects_its_garbage_and_gives_back_a_hung_handlers_core() {
+    if !require(Need::Go) {
+        return;
+    }
+    let scratch = Scratch::new().unwrap();
+    let folder = scratch.path();
+    for source in ["../../examples/go/main.go", "tests/faults.go"].map(Path::new) {
+        let copy = folder.join(source.file_name().unwrap());
+        std::fs::copy(Path::new(CRATE).join(source), copy).unwrap();
+    }
+    let mut build = Command::new("go");
+    build.args(["build", "-o", "shout", "main.go", "faults.go"]).current_dir(folder);
+    build.env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go")).env("GOPROXY", "off");
+    build.env("CGO_CFLAGS", format!("-I{CRATE}/include"));
+    build.env("CGO_LDFLAGS", format!("-L{0} -Wl,-rpath,{0}", libraries().display()));
+    assert!(build.status().unwrap().success());
+
+    let (socket, patience) = (folder.join("attach.sock"), Duration::from_secs(30));
+    let config = Config { core_wait_max: patience, ..Config::new("127.0.0.1:0".parse().unwrap()) };
+    let caller = Host::bind(config.clone()).unwrap().start().unwrap();
+    let attachments = AttachConfig::new(&socket, [Attachable::new("shout")]);
+    // The host must not get its only core back by detaching the service.
+    let attachments = AttachConfig { hang_limit: patience, ..attachments };
+    let host = Host::bind(Config { cores: Cores::Floating(1), ..config }).unwrap();
+    let hello = Service::new("hello").handle(GREET, |_, name| Ok(name));
+    let host = host.service(hello).attachments(attachments).start().unwrap();
+    let _shout = Launch::new(folder.join("shout")).args([&socket]).spawn().unwrap();
+
+    let client = caller.client().with_timeout(patience);
+    let shard = client.shard(&[host.address()]).unwrap();
+    let start = |method: RawMethod, body: &str| client.call(&shard, method, body.as_bytes().into());
+    let ask = |method, body| block_on(start(method, body)).into_result().map(|it| it.to_vec());
+    let [loud, collect, hang] = ["loud", "collect", "hang"].map(|it| Method::raw_read("shout", it));
+    wait_until("it has attached", || ask(loud, "hi").is_ok());
+    assert_eq!(ask(loud, "hello there").unwrap(), b"HELLO THERE");
+    assert_eq!(ask(loud, "").unwrap(), b"");
+    assert_eq!(ask(collect, "done").unwrap(), b"done");
+
+    let mark = folder.join("collected");
+    let mut hung = pin!(start(hang, mark.to_str().unwrap()));
+    assert!(block_on(poll_once(&mut hung)).is_none());
+    wait_until("it has collected garbage beside the hung handler", || mark.exists());
+    (0..20).for_each(|_| assert_eq!(ask(GREET, "Ada").unwrap(), b"Ada"));
+    assert!(block_on(poll_once(&mut hung)).is_none());
 }
 
 #[test]

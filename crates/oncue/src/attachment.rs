@@ -15,7 +15,8 @@ use crate::{Client, Error, Service};
 /// # Ok::<(), oncue::Error>(())
 /// ```
 ///
-/// It installs a handler for `SIGURG`, with which the host takes a core back.
+/// It installs a handler for `SIGURG`, with which the host takes a core back. That also calls any
+/// handler that the program had installed before.
 #[derive(Clone)]
 pub struct Attachment {
     uplink: Arc<Uplink>,

@@ -59,6 +59,7 @@ const PROTOBUF: Package =
 const REDIS: Package = Package { name: "redis-server", probe: &["redis-server", "--version"] };
 const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
 const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] };
+const GO: Package = Package { name: "golang-go", probe: &["go", "version"] };
 const EXT4_TOOLS: Package = Package { name: "e2fsprogs", probe: &["mkfs.ext4", "-V"] };
 
 /// Every package that the tests use.
@@ -73,6 +74,7 @@ pub const PACKAGES: &[Package] = &[
     PROTOBUF,
     REDIS,
     COMPILERS,
+    GO,
     ETCD,
     ETCDCTL,
     DNSMASQ,
@@ -118,6 +120,8 @@ pub enum Need {
     Redis,
     /// `gcc` and `g++`.
     Compilers,
+    /// `go`, with a C compiler for cgo.
+    Go,
     /// Starting a process as another user.
     OtherUsers,
     /// Making a cgroup with a CPU quota, under [`cpu_cgroup_root`].
@@ -157,6 +161,7 @@ impl Need {
             Need::Memcached => &[MEMCACHED],
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Compilers => &[COMPILERS],
+            Need::Go => &[GO, COMPILERS],
             Need::OtherUsers => {
                 // Without the capability this would also succeed for that very user.
                 let probe = ["setpriv", "--reuid=65534", "--inh-caps=+dac_override", "true"];

@@ -1,23 +1,13 @@
-//! Parking, waking and interrupting a thread of another process.
+//! Parking and waking a thread of another process.
 
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
+use std::ptr;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
-use std::{io, ptr};
 
 use libc::c_int;
-use nix::errno::Errno;
-use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
 use nix::sys::time::TimeSpec;
 use nix::unistd::Pid;
-
-/// Nothing else is likely to want it, and a stray one is ignored.
-const SIGNAL: Signal = Signal::SIGURG;
-
-// From <fcntl.h>. The libc crate lacks them.
-const F_SETSIG: c_int = 10;
-const F_SETOWN_EX: c_int = 15;
-const F_OWNER_TID: c_int = 0;
 
 /// Sleeps if `word` holds `value`, until it is woken. It may also return for no reason.
 pub(crate) fn wait_while(word: &AtomicU32, value: u32, timeout: Option<Duration>) {
@@ -31,29 +21,6 @@ pub(crate) fn wait_while(word: &AtomicU32, value: u32, timeout: Option<Duration>
 pub(crate) fn wake(word: &AtomicU32) {
     // SAFETY: the kernel uses only the word's address.
     unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAKE, c_int::MAX) };
-}
-
-/// Has the kernel run `handler` on this thread whenever `socket` is written to. Unlike `tgkill`,
-/// that works across users and PID namespaces, and gives the writer no other power over us.
-///
-/// `handler` must do only what is safe in a signal handler.
-pub(crate) fn signal_this_thread_on_input(
-    socket: BorrowedFd<'_>,
-    handler: extern "C" fn(c_int),
-) -> io::Result<()> {
-    let action = SigAction::new(SigHandler::Handler(handler), SaFlags::SA_RESTART, SigSet::empty());
-    // SAFETY: see the condition above.
-    unsafe { sigaction(SIGNAL, &action) }?;
-    SigSet::from(SIGNAL).thread_unblock()?;
-    let socket = socket.as_raw_fd();
-    // SAFETY: `owner` is a `struct f_owner_ex`, which the kernel only reads. The rest are numbers.
-    unsafe {
-        let owner = [F_OWNER_TID, libc::gettid()];
-        Errno::result(libc::fcntl(socket, F_SETOWN_EX, owner.as_ptr()))?;
-        Errno::result(libc::fcntl(socket, F_SETSIG, SIGNAL as c_int))?;
-        Errno::result(libc::fcntl(socket, libc::F_SETFL, libc::O_ASYNC | libc::O_NONBLOCK))?;
-    }
-    Ok(())
 }
 
 /// Throws away what has come on a socket that does not block. Safe in a signal handler.

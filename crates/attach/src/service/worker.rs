@@ -3,14 +3,13 @@
 //! When the host wants its core back, a signal interrupts the handler wherever it is. The signal's
 //! handler gives the core back and parks, and returns when the core is lent again.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::{io, ptr};
 
-use nix::errno::Errno;
 use nix::unistd::{Pid, gettid};
 use oncue_host::now;
 use oncue_proto::{Answer, Time};
@@ -23,6 +22,8 @@ use crate::seat::{Garbled, Seat, Side, TURN_BYTES_FULL};
 
 thread_local! {
     static WORKER: OnceCell<Worker> = const { OnceCell::new() };
+    /// A thread's first use of `WORKER` allocates, to register its destructor. This has none.
+    static IS_WORKER: Cell<bool> = const { Cell::new(false) };
 }
 
 struct Worker {
@@ -63,6 +64,7 @@ pub(super) fn run(
     let worker = Worker { session, core, recalls, turn, may_pause, paused_at_ns, outbox };
     WORKER.with(|cell| {
         let worker = cell.get_or_init(|| worker);
+        IS_WORKER.set(true);
         let listening = os::signal_this_thread_on_input(worker.recalls.as_fd(), on_signal);
         let _ = report.send(listening.map(|()| gettid()));
         drop(report);
@@ -89,15 +91,16 @@ pub(super) fn add_to_turn(session: &Session, message: &ToHost<'_>) -> bool {
 }
 
 /// It allocates nothing and takes no lock: only atomics and system calls.
-extern "C" fn on_signal(_: libc::c_int) {
-    let errno = Errno::last_raw();
+fn on_signal() {
+    if !IS_WORKER.get() {
+        return;
+    }
     let _ = WORKER.try_with(|cell| {
         if let Some(worker) = cell.get() {
             os::drain(worker.recalls.as_fd());
             worker.pause_if_recalled();
         }
     });
-    Errno::set_raw(errno);
 }
 
 impl Worker {
