@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use oncue_host::{ErrorKind, Outcome};
-use oncue_proto::{Answer, Buffer, Ending, REPLICAS_MAX, Refusal, Status};
+use oncue_proto::{Answer, Buffer, Ending, ErrorCode, REPLICAS_MAX, Refusal, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 6;
+pub(crate) const VERSION: u32 = 7;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -132,6 +132,8 @@ pub(crate) enum Verdict<'a> {
     Busy(#[serde(with = "RefusalCode")] Refusal),
     /// For a request, its handler declined it. For a call, it timed out.
     Nothing,
+    /// A response that reports an error, with that error's code.
+    Failed(u8, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,6 +163,7 @@ impl<'a> From<&'a Answer> for Verdict<'a> {
     fn from(answer: &'a Answer) -> Self {
         match answer {
             Answer::Response(status, body) => Self::Response(*status, body),
+            Answer::Failed(code, body) => Self::Failed(code.number(), body),
             Answer::Busy => Self::Busy(Refusal::Deadline),
             Answer::Declined => Self::Nothing,
         }
@@ -171,6 +174,7 @@ impl From<Verdict<'_>> for Answer {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Response(status, body) => Self::Response(status, body.into()),
+            Verdict::Failed(code, body) => Self::Failed(ErrorCode::new(code), body.into()),
             Verdict::Busy(_) => Self::Busy,
             Verdict::Nothing => Self::Declined,
         }
@@ -202,6 +206,7 @@ impl From<Verdict<'_>> for Outcome<Buffer> {
     fn from(verdict: Verdict<'_>) -> Self {
         match verdict {
             Verdict::Response(status, body) => Ending::Response(status, body.into()).into(),
+            Verdict::Failed(_, body) => Self::Response(Ok(body.into())),
             Verdict::Busy(why) => Self::Busy(why),
             Verdict::Nothing => Self::Timeout,
         }

@@ -1,8 +1,9 @@
 //! How each of a host's services is doing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use oncue_proto::{Histogram, Settings, Tally, prefix_budget};
+use oncue_proto::{ErrorCode, Histogram, Settings, Tally, prefix_budget};
 use oncue_sched::ServiceLoad;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,9 @@ pub struct ServiceStats {
     pub answered: u64,
     /// Requests that were answered with an error.
     pub failed: u64,
+    /// The same requests, by the [name](ErrorCode::name) of each code that has occurred.
+    #[serde(default)]
+    pub errors: BTreeMap<String, u64>,
     /// Requests that were refused for overload.
     pub refused: u64,
     /// Requests that were sent on to another replica.
@@ -59,6 +63,9 @@ pub struct MethodStats {
     pub answered: u64,
     /// Requests that were answered with an error.
     pub failed: u64,
+    /// The same requests, by the [name](ErrorCode::name) of each code that has occurred.
+    #[serde(default)]
+    pub errors: BTreeMap<String, u64>,
     /// Requests that were refused for overload.
     pub refused: u64,
     /// Requests that were sent on to another replica.
@@ -72,11 +79,18 @@ pub struct MethodStats {
 impl MethodStats {
     pub(crate) fn add_lane(&mut self, tally: &Tally) {
         self.answered += tally.answered;
-        self.failed += tally.failed;
+        self.failed += tally.errors.iter().sum::<u64>();
+        add_errors(&mut self.errors, tally);
         self.refused += tally.refused;
         self.redirected += tally.redirected;
         self.abandoned += tally.abandoned;
         self.latency.add(tally.latency.counts, tally.latency.sum_ns);
+    }
+}
+
+fn add_errors(errors: &mut BTreeMap<String, u64>, tally: &Tally) {
+    for (code, count) in ErrorCode::all().zip(tally.errors).filter(|&(_, count)| count > 0) {
+        *errors.entry(code.name().into()).or_default() += count;
     }
 }
 
@@ -138,7 +152,8 @@ impl ServiceStats {
 
     pub(crate) fn add_lane(&mut self, tally: &Tally) {
         self.answered += tally.answered;
-        self.failed += tally.failed;
+        self.failed += tally.errors.iter().sum::<u64>();
+        add_errors(&mut self.errors, tally);
         self.refused += tally.refused;
         self.redirected += tally.redirected;
         self.abandoned += tally.abandoned;

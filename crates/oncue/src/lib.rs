@@ -48,7 +48,7 @@ pub use oncue_host::{
     Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{
-    Buffer, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,
+    Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,
 };
 pub use oncue_sched::Lending;
 pub use part::{Part, Serving};

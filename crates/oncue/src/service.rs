@@ -12,7 +12,7 @@ use oncue_sched::{MethodSpec, ServiceSpec};
 
 use crate::method::Codec;
 use crate::part::Addressee;
-use crate::{Client, Error, Method, Time, Trace, Unanswered, trailer};
+use crate::{Client, Error, ErrorCode, Method, Time, Trace, Unanswered, trailer};
 
 /// Why a handler gives no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -159,6 +159,27 @@ impl Service {
         self.add(method, move |context, request| {
             let answering = handler(context, request);
             Started::Later(Box::pin(async move { answer(answering.await, method.response) }))
+        })
+    }
+
+    /// The same, for a protocol such as gRPC, whose responses can report errors. One that comes
+    /// with a code reaches its caller like any other, but the host counts it as failed.
+    pub fn handle_with_code<Request: 'static, Response: 'static, Answering>(
+        self,
+        method: Method<Request, Response>,
+        handler: impl Fn(Context, Request) -> Answering + Send + Sync + 'static,
+    ) -> Self
+    where
+        Answering: Future<Output = Result<(Response, Option<ErrorCode>), Failure>> + Send + 'static,
+    {
+        self.add(method, move |context, request| {
+            let (answering, codec) = (handler(context, request), method.response);
+            Started::Later(Box::pin(async move {
+                match answering.await {
+                    Ok((response, Some(code))) => Answer::Failed(code, (codec.encode)(response)),
+                    result => answer(result.map(|(response, _)| response), codec),
+                }
+            }))
         })
     }
 

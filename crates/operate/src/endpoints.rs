@@ -15,12 +15,14 @@ use oncue::Host;
 use crate::Report;
 
 pub(crate) type Check = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
+pub(crate) type Render = Box<dyn Fn() -> String + Send + Sync>;
 
 /// The host, and what is known of it besides.
 pub(crate) struct Subject {
     pub(crate) name: String,
     pub(crate) host: Host,
     pub(crate) check: Check,
+    pub(crate) metrics: Vec<Render>,
     pub(crate) is_draining: AtomicBool,
 }
 
@@ -49,7 +51,11 @@ async fn ready(State(subject): State<Arc<Subject>>) -> impl IntoResponse {
 }
 
 async fn scrape(State(subject): State<Arc<Subject>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, crate::metrics::CONTENT_TYPE)], subject.report().metrics().to_string())
+    let mut page = subject.report().metrics().to_string();
+    for render in &subject.metrics {
+        page.extend(render().lines().flat_map(|line| [line, "\n"]));
+    }
+    ([(CONTENT_TYPE, crate::metrics::CONTENT_TYPE)], page)
 }
 
 async fn stats(State(subject): State<Arc<Subject>>) -> impl IntoResponse {

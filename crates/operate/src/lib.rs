@@ -8,7 +8,7 @@
 //!
 //! That serves `/metrics`, `/ready`, `/healthz` and the `/stats` that `oncue top` reads. It returns
 //! once SIGTERM or SIGINT has come and the host has drained. An [`Operator`] adds a name, a check
-//! for readiness, and things to do before the drain.
+//! for readiness, the program's own metrics, and things to do before the drain.
 
 mod endpoints;
 pub mod metrics;

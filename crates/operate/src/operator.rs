@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
 
-use crate::endpoints::{Check, Subject, routes};
+use crate::endpoints::{Check, Render, Subject, routes};
 
 /// For requests that have started. It is well within the 30 s that Kubernetes allows by default.
 const FINISH_TIME_MAX: Duration = Duration::from_secs(10);
@@ -27,6 +27,7 @@ pub struct Operator {
     signals: [Signal; 2],
     name: Option<String>,
     check: Check,
+    metrics: Vec<Render>,
     before_drain: Vec<Box<dyn FnOnce() + Send>>,
     thread: Thread,
 }
@@ -55,8 +56,8 @@ impl Operator {
             signal(kind).map_err(|error| Error::System("catch signals", error))
         };
         let signals = [catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?];
-        let (check, before_drain) = (Box::new(|| Ok(())), Vec::new());
-        Ok(Self { listener: None, signals, name: None, check, before_drain, thread })
+        let (check, metrics, before_drain) = (Box::new(|| Ok(())), Vec::new(), Vec::new());
+        Ok(Self { listener: None, signals, name: None, check, metrics, before_drain, thread })
     }
 
     /// Where the endpoints are, with the port that it really got.
@@ -77,6 +78,13 @@ impl Operator {
         Self { check: Box::new(check), ..self }
     }
 
+    /// Adds the program's own metrics to `/metrics`. At each scrape, `render` gives them in
+    /// Prometheus's text format. It must not block, and no name may begin with `oncue_`.
+    pub fn with_metrics(mut self, render: impl Fn() -> String + Send + Sync + 'static) -> Self {
+        self.metrics.push(Box::new(render));
+        self
+    }
+
     /// Runs `step` once `/ready` fails for the drain, and while calls are still taken. It may
     /// block. This is the place to drop an announcement.
     pub fn before_drain(mut self, step: impl FnOnce() + Send + 'static) -> Self {
@@ -86,9 +94,9 @@ impl Operator {
 
     /// Serves the endpoints on a thread of its own, and drains `host` when the signal comes.
     pub fn start(self, host: Host) -> Operated {
-        let Self { listener, signals, name, check, before_drain, thread } = self;
+        let Self { listener, signals, name, check, metrics, before_drain, thread } = self;
         let name = name.unwrap_or_else(|| host.address().to_string());
-        let subject = Arc::new(Subject { name, host, check, is_draining: false.into() });
+        let subject = Arc::new(Subject { name, host, check, metrics, is_draining: false.into() });
         if let Some(listener) = listener {
             thread.runtime().spawn(crate::serve_http(listener, routes(Arc::clone(&subject))));
         }

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use futures_lite::FutureExt;
 use http::{Method, Request, Response, Uri, Version};
 use http_body::Body;
-use oncue::{Buffer, Context, Error, Failure, RawMethod, Service};
-use tonic::Status;
+use oncue::{Buffer, Context, Error, ErrorCode, Failure, RawMethod, Service};
 use tonic::server::NamedService;
+use tonic::{Code, Status};
 
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
@@ -75,12 +75,12 @@ impl Schema {
                 Kind::Read | Kind::Streaming => RawMethod::raw_read(name, method),
             };
             service = if kind == Kind::Streaming {
-                service.handle(declared, move |_, _| {
-                    Ok(failed(status::streaming(name, method)).encode())
+                service.handle_with_code(declared, move |_, _| async move {
+                    Ok(encode(&failed(status::streaming(name, method))))
                 })
             } else {
                 let (server, uri) = (server.clone(), Uri::from_static(path));
-                service.handle_async(declared, move |context, request| {
+                service.handle_with_code(declared, move |context, request| {
                     handle(server.clone(), (uri.clone(), kind), context, request)
                 })
             };
@@ -94,7 +94,7 @@ async fn handle(
     (uri, kind): (Uri, Kind),
     context: Context,
     request: Buffer,
-) -> Result<Buffer, Failure> {
+) -> Result<(Buffer, Option<ErrorCode>), Failure> {
     let deadline = context.deadline();
     let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
     let expiry = async {
@@ -110,7 +110,15 @@ async fn handle(
         status::forbid_retry(&mut response.headers);
         status::forbid_retry(&mut response.trailers);
     }
-    Ok(response.encode())
+    Ok(encode(&response))
+}
+
+/// A response's bytes, and the code of the error that it reports, if any.
+fn encode(response: &Envelope) -> (Buffer, Option<ErrorCode>) {
+    let fields = [&response.headers, &response.trailers];
+    let status = fields.into_iter().find_map(|it| it.get(Status::GRPC_STATUS));
+    let code = status.map(|it| Code::from_bytes(it.as_bytes())).filter(|&it| it != Code::Ok);
+    (response.encode(), code.map(|it| ErrorCode::new(it as u8)))
 }
 
 async fn answer(

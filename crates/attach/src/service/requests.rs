@@ -126,7 +126,7 @@ impl Requests {
 
 fn within_limit(answer: Answer) -> Answer {
     match answer {
-        Answer::Response(_, body) if body.len() > MESSAGE_BYTES_MAX => {
+        Answer::Response(_, body) | Answer::Failed(_, body) if body.len() > MESSAGE_BYTES_MAX => {
             let text = format!(
                 "the response is {} bytes and the limit is {MESSAGE_BYTES_MAX}; \
                  have the handler return it in parts",

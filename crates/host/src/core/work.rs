@@ -130,9 +130,9 @@ impl Core<'_> {
             self.note_unfinished(service);
         }
         let Some(Finished { lane, handle, answer }) = finished else { return };
-        if let Answer::Response(status, _) = answer {
+        if let Answer::Response(..) | Answer::Failed(..) = answer {
             self.figures.calls_answered.add(1);
-            self.figures.panics.add(u64::from(status == Status::Panicked));
+            self.figures.panics.add(matches!(answer, Answer::Response(Status::Panicked, _)).into());
         } else if let Answer::Busy = answer {
             // A guest looks at the clock once more before it calls the handler.
             self.figures.refused_after_admission.add(1);

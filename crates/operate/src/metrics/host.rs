@@ -1,8 +1,10 @@
 //! The names of a host's figures.
 
-use oncue::{MethodStats, ServiceStats, Stats};
+use oncue::{ErrorCode, MethodStats, ServiceStats, Stats};
 
 use super::{Page, seconds};
+
+const ERRORS: &str = "Failed requests, by their gRPC status code.";
 
 impl Page {
     /// All that a host knows of itself and of its services.
@@ -52,6 +54,10 @@ impl Page {
             let labels = [labels[0], labels[1], ("outcome", outcome)];
             self.counter("method_requests", "Requests, by how they ended.", &labels, count as f64);
         }
+        for (code, &count) in &method.errors {
+            let labels = [labels[0], labels[1], ("code", code)];
+            self.counter("method_errors", ERRORS, &labels, count as f64);
+        }
         let help = "The core time that one turn of its handler has lately taken.";
         self.gauge("method_cost_seconds", help, &labels, seconds(method.cost_ns));
         let help =
@@ -71,6 +77,11 @@ impl Page {
         for (outcome, count) in outcomes {
             let labels = [label, ("outcome", outcome)];
             self.counter("service_requests", "Requests, by how they ended.", &labels, count as f64);
+        }
+        // Prometheus misses a series' first increase unless it has seen the zero.
+        for code in ErrorCode::all().map(ErrorCode::name) {
+            let count = service.errors.get(code).copied().unwrap_or(0);
+            self.counter("service_errors", ERRORS, &[label, ("code", code)], count as f64);
         }
         let help = "Grants given for its requests' bytes.";
         self.counter("service_grants", help, &[label], service.grants as f64);

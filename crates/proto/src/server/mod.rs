@@ -13,11 +13,12 @@
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
 //! | `gaps` | which late attempts may still run |
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
-//! | `drain`, `tally` | stopping; counting |
+//! | `drain`, `tally`, `error_code` | stopping; counting |
 
 mod admit;
 mod defer;
 mod drain;
+mod error_code;
 mod gaps;
 mod grant;
 mod orphans;
@@ -41,6 +42,7 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 pub use self::drain::Drain;
+pub use self::error_code::ErrorCode;
 use self::grant::Line;
 use self::orphans::Orphans;
 use self::request::{Request, Stage};
@@ -53,7 +55,7 @@ use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
 use crate::tuning::TEND_EVERY;
 use crate::wire::Reason;
-use crate::{Arrival, Counters, Downlink, Machine, Settings, Time, Transmit};
+use crate::{Arrival, Counters, Downlink, Machine, Settings, Status, Time, Transmit};
 
 /// Receives requests, admits or refuses them, and sends their responses.
 ///
@@ -141,8 +143,10 @@ impl Server {
         let session = request.session;
         match answer {
             Answer::Response(status, body) => {
-                self.answers_saved = self.answers_saved.saturating_add(1);
-                self.take_response(now, handle.key, status, body);
+                self.take_response(now, handle.key, status, None, body)
+            }
+            Answer::Failed(code, body) => {
+                self.take_response(now, handle.key, Status::Ok, Some(code), body);
             }
             Answer::Busy => self.defer(now, handle.key),
             Answer::Declined => self.turn_down(handle.key, Reason::Declined),

@@ -15,7 +15,7 @@ use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Bar, Inbound, Outbound, unscheduled_bytes};
 use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Reason};
-use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
+use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
@@ -176,22 +176,31 @@ impl Request {
 
 impl Server {
     pub(super) fn respond(&mut self, key: usize, status: Status, body: Buffer) {
-        self.store_response(key, status, body);
+        self.store_response(key, status, None, body);
         self.send(key);
     }
 
-    pub(super) fn store_response(&mut self, key: usize, status: Status, body: Buffer) {
+    /// `code` is that of an error which `body` reports.
+    pub(super) fn store_response(
+        &mut self,
+        key: usize,
+        status: Status,
+        code: Option<ErrorCode>,
+        body: Buffer,
+    ) {
         if body.len() > MESSAGE_BYTES_MAX {
             let message = format!(
                 "the response is {} bytes and the limit is {MESSAGE_BYTES_MAX}; \
                  have the handler return it in parts",
                 body.len()
             );
-            return self.store_response(key, Status::TooLarge, message.into_bytes().into());
+            return self.store_response(key, Status::TooLarge, None, message.into_bytes().into());
         }
-        self.tallies.count(self.requests[key].target, |tally| match status {
-            Status::Ok => tally.answered += 1,
-            _ => tally.failed += 1,
+        self.tallies.count(self.requests[key].target, |tally| {
+            match code.or(ErrorCode::of(status)) {
+                None => tally.answered += 1,
+                Some(code) => tally.errors[code.index()] += 1,
+            }
         });
         let (size, grant) = (body.len() as u32, self.requests[key].announce.response_grant);
         let outbound = Outbound::new(size, unscheduled_bytes(size, grant));

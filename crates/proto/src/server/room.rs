@@ -12,7 +12,7 @@ use super::request::{Request, Stage};
 use crate::credit::Class;
 use crate::tuning::{REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::Reason;
-use crate::{Buffer, MESSAGE_BYTES_MAX, Status, Time};
+use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Status, Time};
 
 /// A response of this size takes no more than its record does, so it is always kept.
 const SMALL_RESPONSE_BYTES: usize = 256;
@@ -57,14 +57,22 @@ impl Server {
     }
 
     /// Keeps a handler's response until its caller has it, if there is room.
-    pub(super) fn take_response(&mut self, now: Time, key: usize, status: Status, body: Buffer) {
+    pub(super) fn take_response(
+        &mut self,
+        now: Time,
+        key: usize,
+        status: Status,
+        code: Option<ErrorCode>,
+        body: Buffer,
+    ) {
+        self.answers_saved = self.answers_saved.saturating_add(1);
         let Request { account, held_bytes, .. } = self.requests[key];
         let (more, peers) = (body.len().saturating_sub(held_bytes), &self.sessions.peers);
         if more == 0
             || !(SMALL_RESPONSE_BYTES..=MESSAGE_BYTES_MAX).contains(&body.len())
             || peers.has_room(account, Table::Bytes, more)
         {
-            self.store_response(key, status, body);
+            self.store_response(key, status, code, body);
         } else if !self.requests[key].target().is_write {
             // A read changed nothing. It runs again once room has been kept for this much.
             self.requests[key].room_bytes = body.len();
@@ -72,12 +80,12 @@ impl Server {
         } else if peers.has_any_room(account, Table::Spill, body.len()) {
             self.hold_bytes(key, 0);
             self.requests[key].table = Table::Spill;
-            self.store_response(key, status, body);
+            self.store_response(key, status, code, body);
         } else {
             self.counters.turned_away += 1;
             let message = "the write has run, but its server had no room for the response; \
                            have fewer large responses open at once";
-            self.store_response(key, Status::TooLarge, message.as_bytes().into());
+            self.store_response(key, Status::TooLarge, None, message.as_bytes().into());
         }
         self.send_response(now, key);
     }

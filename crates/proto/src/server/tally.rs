@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::{Server, Target};
+use super::{ErrorCode, Server, Target};
 
 /// Counts of times, in buckets that double.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,8 +15,8 @@ pub struct Histogram {
 }
 
 impl Histogram {
-    /// How many buckets there are.
-    pub const BUCKETS: usize = 14;
+    /// How many buckets there are. The last bound is the first beyond the longest timeout.
+    pub const BUCKETS: usize = 24;
     /// It makes 1 ms and 2 ms bounds, which are the times that are promised.
     const FIRST_BOUND_NS: u64 = 15_625;
 
@@ -45,8 +45,8 @@ pub struct Tally {
     pub service: usize,
     /// Answered by their handler.
     pub answered: u64,
-    /// Answered with an error.
-    pub failed: u64,
+    /// Answered with an error, for each of [`ErrorCode::all`].
+    pub errors: [u64; ErrorCode::COUNT],
     /// Refused for overload.
     pub refused: u64,
     /// Sent on to another replica.
@@ -84,6 +84,11 @@ impl Tallies {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_buckets_reach_the_longest_timeout() {
+        assert_eq!(Histogram::bounds().filter(|&bound| bound >= crate::TIMEOUT_MAX).count(), 1);
+    }
 
     #[test]
     fn a_bucket_ends_at_its_bound() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Buffer, MethodId, Status, Time};
+use crate::{Buffer, ErrorCode, MethodId, Status, Time};
 
 /// A method that this host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +116,8 @@ pub struct Job {
 pub enum Answer {
     /// It ran, and this is the result.
     Response(Status, Buffer),
+    /// It ran, and its response reports an error. That is sent as `Ok`, and counted as failed.
+    Failed(ErrorCode, Buffer),
     /// It had waited too long to be started. It goes back to wait at its sender.
     Busy,
     /// Its handler did nothing, and another replica may do better.
