@@ -78,5 +78,8 @@ Rewriting one file takes 10 to 18 ms. The parts of the design were not timed one
 Two kinds of change miss the 2 ms. Removing a server copies 1.3 MB of rows, and reads them up to three times. Indices that never change would end that, but a map's file names servers by their position.
 A server that is given a replica writes `last.toml` before it takes that up. Its other replicas have had the change by then.
 
+With a map of 10,000 servers the same changes took 684 to 2,417 bytes, and every copy came out right. That was one round of a development build on a crowded machine, so its times are rough:
+4 to 10 ms for a server's ordinary changes, 41 for a removal, and 245 for a replica that comes.
+
 Bootstrapping is the one large change: every shard gets a random nonce, so each follower fetches a snapshot of about 350 KB, once.
 The command itself searched every server's replicas for every shard, which at this size is billions of comparisons for each look. It now indexes them.
