@@ -62,10 +62,17 @@ enum Next {
     Send(Sending, Vec<u8>),
     /// It waits at this gate, for the replica of this rank.
     Queue(Arc<ServerGate>, usize),
-    /// It has no use for the place that this gate gave it.
-    Leave(Arc<ServerGate>),
     Pause,
     Wait,
+}
+
+/// What is left to do once the writer's lock is released.
+struct Decision {
+    next: Next,
+    /// The gate that gave it a place, unless it sends with that.
+    unused_place: Option<Arc<ServerGate>>,
+    ended: Vec<(Done, Ending)>,
+    needs_timer: bool,
 }
 
 /// An attempt, which holds a place at its server's gate.
@@ -115,7 +122,7 @@ impl ShardWriter {
 
     fn handle(self: &Arc<Self>, input: Input) {
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
-        let (next, ended, needs_timer) = self.decide(input);
+        let Decision { next, unused_place, ended, needs_timer } = self.decide(input);
         if needs_timer {
             let this = Arc::clone(self);
             pause::then(&self.routes.client, move || this.handle(Input::Timer));
@@ -126,12 +133,14 @@ impl ShardWriter {
             Next::Queue(gate, rank) => gate.watch(&self.routes.client, || {
                 self.routes.to_replica(self.shard, rank).map(Cow::into_owned)
             }),
-            Next::Leave(gate) => gate.leave(self.shard, None),
             Next::Pause => {
                 let this = Arc::clone(self);
                 pause::then(&self.routes.client, move || this.handle(Input::Resume));
             }
             Next::Wait => {}
+        }
+        if let Some(gate) = unused_place {
+            gate.leave(self.shard, None);
         }
         for (done, ending) in ended {
             done(match (ending, &error) {
@@ -143,8 +152,7 @@ impl ShardWriter {
         }
     }
 
-    /// Gives what to do, the writes that have ended, and whether to start a timer.
-    fn decide(self: &Arc<Self>, input: Input) -> (Next, Vec<(Done, Ending)>, bool) {
+    fn decide(self: &Arc<Self>, input: Input) -> Decision {
         let place = self.routes.place(self.shard);
         let crowd = &self.routes.cache.gates.crowd;
         let mut writer = self.writer.lock();
@@ -194,17 +202,17 @@ impl ShardWriter {
         });
         let next = match step {
             Step::Send(Attempt { replica: rank, request, deadline, size_time, places }) => {
-                let gate = passed.expect("it sends only with a place");
+                let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
                 let sending = Sending { gate, rank, deadline, sent_at: now, size_time, places };
                 Next::Send(sending, encode(request))
             }
             Step::Pause => Next::Pause,
-            Step::Wait => queue.or(passed.map(Next::Leave)).unwrap_or(Next::Wait),
+            Step::Wait => queue.unwrap_or(Next::Wait),
         };
         self.writers.note_sequence(writer.sequence());
         let needs_timer = writer.needs_timer() && !self.has_timer.swap(true, Relaxed);
-        (next, writer.take_ended(), needs_timer)
+        Decision { next, unused_place: passed, ended: writer.take_ended(), needs_timer }
     }
 
     fn push(
@@ -393,5 +401,42 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
         Answer::Unknown => oncue::Refusal::Unreachable,
         // It waited behind the writes that ran.
         Answer::Done(..) => oncue::Refusal::Deadline,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue::{Config, Host};
+
+    use super::*;
+    use crate::{Cache, ServerEntry, ShardMap};
+
+    /// Leaves a writer at its gate, for a write whose time is over by `now`. Its only other write
+    /// is a patient one, which a full shard has refused and which rests until long after.
+    fn wait_at_the_gate_in_vain(writer: &mut Writer<Done>, now: oncue_store::Time) {
+        let patient = Write::set("patient", "v");
+        writer.push_with(patient, now + RETRY_TIME, Retry::Patiently, Box::new(drop));
+        assert!(matches!(writer.poll(now + RETRY_TIME / 2), Step::Send(_)));
+        writer.handle_answer(Answer::Refused(Refusal::NoRoom));
+        writer.push(Write::set("prompt", "v"), now, Box::new(drop));
+        assert!(matches!(writer.poll_through(now / 2, |_, _, _| None), Step::Wait));
+    }
+
+    #[test]
+    fn a_writer_that_pauses_gives_back_the_place_that_it_was_just_given() {
+        let host = Host::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap().start().unwrap();
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", host.address())], &["test"], 1);
+        let routes = Routes::new(Cache::new(&map, "test").unwrap(), host.client());
+        let (writer, gate) = (ShardWriter::of(&Writers::shared(), &routes, 0), routes.gate(0, 0));
+        wait_at_the_gate_in_vain(&mut writer.writer.lock(), crate::now());
+
+        // Only a gate with no place in use admits a write whose time is over.
+        let (deadline, timeout, size_time) = Default::default();
+        let want = Want { shard: 0, deadline, timeout, crowd: 0, size_time };
+        let enter = || gate.enter(|| unreachable!(), want, false).unwrap();
+        let place = enter();
+        assert!(matches!((place, enter()), (Verdict::Go { .. }, Verdict::Refuse { .. })));
+        writer.take_verdict(place, &gate);
+        assert!(matches!(enter(), Verdict::Go { .. }), "the place was kept");
     }
 }
