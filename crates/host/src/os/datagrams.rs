@@ -16,7 +16,12 @@ use super::{Batch, Clocks, Emptied, Received};
 
 const BATCH: usize = oncue_sched::RECEIVES_A_READ;
 const SLOT_BYTES: usize = Batch::SLOT_BYTES;
-const SEND_TRIES: u32 = 3;
+/// Bounds the time that a stream of ICMP errors can take from one send. Linux holds up to about 250
+/// datagrams for a machine that is off, and then reports them all at once.
+const SEND_TRIES_MAX: u32 = 256;
+/// So many failures in a row with no report to explain them are the send's own. One is not, since
+/// another call may have taken its report.
+const UNEXPLAINED_FAILURES_MAX: u32 = 3;
 
 /// Room for a timestamp, a drop count, a segment size and an address, aligned for `cmsghdr`.
 type Control = [u64; 16];
@@ -159,15 +164,16 @@ pub(crate) fn is_too_large(error: &io::Error) -> bool {
 /// An ICMP error about any peer fails the socket's next call, which then sends nothing. So a dead
 /// peer would cost the live ones their datagrams, were those not tried again.
 fn send_bytes(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<()> {
-    let mut tries_left = SEND_TRIES;
+    let (mut tries, mut unexplained) = (0, 0);
     loop {
         let result = send_once(socket, transmit, bytes);
         if result.as_ref().err().is_none_or(is_queue_full) {
             return result;
         }
-        discard_errors(socket);
-        tries_left -= 1;
-        if tries_left == 0 {
+        // A datagram that is too large queues a report of its own.
+        let is_explained = discard_errors(socket) > 0 && !result.as_ref().is_err_and(is_too_large);
+        (tries, unexplained) = (tries + 1, if is_explained { 0 } else { unexplained + 1 });
+        if tries == SEND_TRIES_MAX || unexplained == UNEXPLAINED_FAILURES_MAX {
             return result;
         }
     }
@@ -247,5 +253,26 @@ mod tests {
         assert!(now - received.arrival.at >= wait);
         let received = inbox.received(0, now, wall + Duration::from_secs(3600));
         assert!(now - received.arrival.at < Duration::from_secs(1800), "nor older for one forward");
+    }
+
+    /// Such a burst comes when the kernel gives up on a machine that is off.
+    #[test]
+    fn a_burst_of_icmp_errors_fails_no_send_to_a_live_peer() {
+        let (sockets, _) = crate::os::bind_lanes(([127, 0, 0, 1], 0).into(), 1).unwrap();
+        let [live, dead] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (socket, closed) = (&sockets[0], dead.local_addr().unwrap());
+        // It keeps its port, and refuses everyone else's datagrams.
+        dead.connect(closed).unwrap();
+        let mut transmit = Transmit::default();
+        (transmit.remote, transmit.datagram_bytes) = (live.local_addr().unwrap(), 1);
+        for _ in 0..2_000 {
+            std::thread::scope(|scope| {
+                let draw_error = |_| _ = socket.send_to(&[0], &closed.into());
+                let burst = scope.spawn(move || (0..100).for_each(draw_error));
+                while !burst.is_finished() {
+                    send_bytes(socket, &transmit, &[0]).unwrap();
+                }
+            });
+        }
     }
 }

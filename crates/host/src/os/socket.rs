@@ -81,11 +81,12 @@ pub(super) fn set_buffers(socket: &Socket, bytes: c_int) -> io::Result<()> {
     Ok(())
 }
 
-/// Discards the reports that `IP_RECVERR` has queued. They take room from arriving datagrams.
-pub(super) fn discard_errors(socket: &Socket) {
+/// Discards the reports that `IP_RECVERR` has queued, which take room from arriving datagrams.
+/// Says how many they were.
+pub(super) fn discard_errors(socket: &Socket) -> usize {
     let discard = |_: &_| socket.recv_with_flags(&mut [], libc::MSG_ERRQUEUE).is_ok();
     // If any are left, the next call on the socket fails and comes here again.
-    (0..ERRORS_AT_ONCE).take_while(discard).for_each(drop);
+    (0..ERRORS_AT_ONCE).take_while(discard).count()
 }
 
 /// Has the kernel put each datagram on the socket of the lane that its header names.
