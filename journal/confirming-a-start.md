@@ -37,6 +37,8 @@ So a replica that both peers confirm supports no log that is behind either peer'
 
 That failed too at first, on seed 91 of the search with proved restarts. The replica announced its disk's new name, and crashed before it had saved it. Its old name then looked like a replaced disk, which made two bad disks. It is now silent until the name is saved.
 
+A small model, `restart_model/confirmation.rs`, then lost the same batch in 12 steps. G and H elect a leader, one of them confirms A for having heard the other, and G dies before H has the batch.
+So contact with the third counts only once both logs have an entry of the leader's term. That order was not reproduced in the simulation. Six weaker rules fail in the model.
 Seeds 1140 and 1617 of the search at the end of a move then stopped a shard for good. An incoming replica had restarted, and the others needed its vote. One of the two that had to confirm it was on an old disk, knew nothing of the move, and ignored it. A member now answers any such start.
 
 A search that restores one machine from random images, amid crashes, reboots, pauses and partitions, found nothing in 3,000 seeds, with 18,569 restores.
