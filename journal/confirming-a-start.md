@@ -26,7 +26,7 @@ An image of a *running* server has no start to confirm. If H is cut off from the
 The two seconds rest on one assumption: no machine starts a server, saves a write, is restored, and starts it again in less. A peer that was paused does not use them at all.
 Contact is dated by when H sent the envelope that the other echoes, so messages that waited in a socket prove nothing. Contact with the third counts too, if that had a leader, because two followers never speak.
 
-The right of a named peer is for one start. It lapses when that peer hears any other start of A, since A may then have gone on with G.
+The right of a named peer lapses when that peer hears a start that A's disk does not list, since A may then have gone on with G.
 
 ## A wrong guess
 
@@ -43,8 +43,16 @@ Seeds 1140 and 1617 of the search at the end of a move then stopped a shard for 
 
 A search that restores one machine from random images, amid crashes, reboots, pauses and partitions, found nothing in 3,000 seeds, with 18,569 restores.
 
+An audit on real processes found three more faults.
+
+- A start on an empty folder used up the named peer's right, so a forgotten mount beside a dead server stopped the shard. A disk that is not admitted now changes nothing.
+- So did a start that was killed before its first flush. A disk that names a peer now lists its latest starts, and each is silent until it is on that list.
+- With files in place of a machine, the whole cycle took 0.32 s, and 30 of 30 keys were missing. So a server that is told to stop names the first peer that answers it, and then no clock is involved.
+  An image of a *killed* server that is restored within two seconds still passes. That is the price of surviving a crash just after a death, by the argument above.
+
 ## Cost
 
-- If a server stops, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.
-- Each envelope is two bytes longer, and so is each flush. While a peer is away, both have about 16 more.
+- If a server is stopped cleanly and the peer that it named then dies, that shard waits for the peer or for `trust`.
+- If a server crashes, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.
+- Each envelope is two bytes longer, and so is each flush. While a peer is away, both have about 20 more.
 - A replica flushes once when it loses a peer, and once when it has it again.

@@ -10,4 +10,4 @@
 
 **Test.** `a_restored_image_of_a_stopped_server_goes_on_only_with_the_replica_that_knows_better`, and the rest of `simulation/stopped_image.rs`.
 
-**Cost.** A server that was already down when a second died cannot go on without that one, unless it is back within two seconds. `trust` lets it.
+**Cost.** A server that was already down when a second died may be unable to go on without that one. `trust` lets it.

@@ -14,10 +14,10 @@
 //! It is not enough for a peer to have heard the previous life end. Both may have, and one could
 //! then vouch for the next start, and the other for the restored image. So a peer vouches if:
 //!
-//! - The previous life saved that this was the [`OnlyPeer`] that it heard, and the peer has heard
-//!   no other life since. The other peer then never vouches.
-//! - Or else, it heard the same disk, or a third replica with current marks, within
-//!   [`RESTORE_TIME_MIN`].
+//! - The disk names it as the [`OnlyPeer`], and remembers the last start that it has heard. The
+//!   other peer then never vouches. A replica names one if it hears no other, or is stopping.
+//! - Or the disk names none, as after a crash, and it heard the same disk, or a third replica with
+//!   current marks, within [`RESTORE_TIME_MIN`].
 //!
 //! A start with no proof needs nobody to vouch, since its disk has to be admitted.
 
@@ -34,22 +34,24 @@ use super::recovery_election::Attendance;
 use super::settings::PRESENCE;
 use crate::{Member, REPLICAS_MAX, Time};
 
-/// In less, no machine can start a replica, save a write, be restored and start it again.
+/// In less, no machine is taken to start a replica, save a write, be restored and start it again.
 const RESTORE_TIME_MIN: Duration = Duration::from_secs(2);
 
-/// The one peer that a confirmed life of a replica still heard.
+/// The one peer that may vouch for a replica's next start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct OnlyPeer {
     member: Member,
-    /// Of that life.
-    start_id: u64,
+    /// The last confirmed start, and then the latest of any that have followed it.
+    start_ids: [u64; 4],
 }
 
 /// What a replica remembers of a peer's rank, through that peer's restarts.
 #[derive(Clone, Copy)]
 struct Contact {
-    /// The disk of the last confirmed life that it heard, and the last start that it heard at all.
-    life: Incarnation,
+    /// Of the last confirmed life that it heard.
+    disk_id: u64,
+    /// Of the last life that it heard, unless it would not vouch for that.
+    start_id: Option<u64>,
     /// That confirmed life led or had a leader, so its marks were current.
     was_led: bool,
     /// That confirmed life still ran at this time.
@@ -66,6 +68,8 @@ pub(super) struct Confirmation {
     contacts: [Option<Contact>; REPLICAS_MAX + 1],
     /// When the last pause of this process ended. It was deaf until then.
     awake_since: Time,
+    /// How many envelopes it had sent when it was told to stop.
+    sent_before_stop: u64,
 }
 
 impl Confirmation {
@@ -169,11 +173,16 @@ impl Replica {
 
     /// Takes the standing of a peer, which has had our envelope numbered `echo`.
     pub(super) fn note_contact(&mut self, rank: usize, sender: &Standing, echo: u64) {
+        self.peers[rank].needs_greeting |= !sender.confirmed;
+        if self.is_stand_in_disk(rank, sender) {
+            return;
+        }
         if !sender.confirmed {
             self.peers[rank].is_vouched_for |= self.can_vouch_for(rank, sender);
-            self.peers[rank].needs_greeting = true;
+            // A start that is refused may be an image, so no later one may rest on it.
+            let is_known = self.peers[rank].is_vouched_for;
             if let Some(contact) = &mut self.confirmation.contacts[rank] {
-                contact.life.start_id = sender.incarnation.start_id;
+                contact.start_id = is_known.then_some(sender.incarnation.start_id);
             }
         } else if let Some(at) = self.send_times.sent_at(echo)
             && self.confirmation.contacts[rank].is_none_or(|last| last.at < at)
@@ -182,27 +191,39 @@ impl Replica {
             // other lacks, and that no mark shows.
             let are_in_step = [sender.log_end.term, self.log_end().term] == [sender.term; 2];
             let was_led = sender.trusted && sender.led && are_in_step;
-            let contact = Contact { life: sender.incarnation, was_led, at };
+            let Incarnation { disk_id, start_id } = sender.incarnation;
+            let contact = Contact { disk_id, start_id: Some(start_id), was_led, at };
             self.confirmation.contacts[rank] = Some(contact);
+            self.peers[rank].is_vouched_for = true;
         }
+    }
+
+    /// Whether the sender runs on a disk that has yet to take the place of the admitted one, as
+    /// when a mount is missing. It can have saved nothing.
+    fn is_stand_in_disk(&self, rank: usize, sender: &Standing) -> bool {
+        let logged = &self.logged_admissions;
+        let is_other = |it: Incarnation| it.disk_id != sender.incarnation.disk_id;
+        !sender.trusted
+            && logged.last.get(rank).is_some_and(|last| last.is_some_and(is_other))
+            && !self.is_seated(rank, logged)
     }
 
     fn can_vouch_for(&self, rank: usize, start: &Standing) -> bool {
         let Confirmation { contacts, awake_since, .. } = self.confirmation;
         let is_recent = |other: usize| {
             contacts[other].is_some_and(|it| {
-                let is_same_disk = it.life.disk_id == start.incarnation.disk_id;
+                let is_same_disk = it.disk_id == start.incarnation.disk_id;
                 let would_know =
                     if other == rank { is_same_disk } else { it.was_led && rank != LEARNER };
                 would_know && awake_since <= it.at && self.now < it.at + RESTORE_TIME_MIN
             })
         };
         match start.only_peer {
-            Some(only) if only.member != self.settings.member => false,
-            Some(only) if contacts[rank].is_some_and(|it| it.life.start_id == only.start_id) => {
-                true
+            Some(OnlyPeer { member, start_ids }) => {
+                let last = contacts[rank].and_then(|it| it.start_id);
+                member == self.settings.member && last.is_some_and(|it| start_ids.contains(&it))
             }
-            _ => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(is_recent),
+            None => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(is_recent),
         }
     }
 
@@ -221,15 +242,55 @@ impl Replica {
     fn save_only_peer(&mut self) {
         let here = |rank: usize| Some((rank, self.peers[rank].present(self.now)?));
         let mut heard = self.peer_ranks().filter_map(here);
+        let named = self.promises.only_peer.map(|it| it.member);
         let member = match (heard.next(), heard.next()) {
-            (None, _) => self.promises.only_peer.map(|it| it.member),
+            _ if self.stopping && named.is_some() => named,
+            (None, _) => named,
             // Followers say nothing to each other, so they go by their leader.
             (Some((rank, it)), None) if self.follows(rank) && it.only_peer.is_none() => None,
             (Some((_, it)), None) => Some(it.member),
             (Some(_), Some(_)) => None,
         };
-        let start_id = self.life.incarnation.start_id;
-        let only_peer = member.map(|member| OnlyPeer { member, start_id });
+        self.name_only_peer(member);
+    }
+
+    /// Adds this start to those that its disk remembers, before any peer hears of it.
+    pub(super) fn list_start(&mut self) {
+        if let Some(OnlyPeer { start_ids: [_, later @ ..], .. }) = &mut self.promises.only_peer {
+            later.rotate_right(1);
+            later[0] = self.life.incarnation.start_id;
+            self.save_identity();
+        }
+    }
+
+    /// Tells the replica that its host is about to stop, so that another should lead.
+    pub fn prepare_to_stop(&mut self) {
+        if !std::mem::replace(&mut self.stopping, true) {
+            self.confirmation.sent_before_stop = self.envelopes_sent;
+            self.peer_ranks().for_each(|rank| self.send(rank, Body::Hello));
+        }
+    }
+
+    /// A replica that is stopping names the first peer that shows itself alive, and knows this
+    /// life. Its next start then rests on no clock.
+    pub(super) fn settle_stop(&mut self, from: usize, sender: &Standing, addressee: Addressee) {
+        if sender.stopping {
+            if !self.stopping && sender.only_peer.is_none() {
+                self.send(from, Body::Hello);
+            }
+        } else if self.stopping
+            && self.promises.only_peer.is_none()
+            && self.confirmation.is_given
+            && addressee.is_vouched_for
+            && addressee.echo > self.confirmation.sent_before_stop
+        {
+            self.name_only_peer(Some(sender.member));
+        }
+    }
+
+    fn name_only_peer(&mut self, member: Option<Member>) {
+        let start_ids = [self.life.incarnation.start_id, 0, 0, 0];
+        let only_peer = member.map(|member| OnlyPeer { member, start_ids });
         if std::mem::replace(&mut self.promises.only_peer, only_peer) != only_peer {
             self.save_promises();
         }

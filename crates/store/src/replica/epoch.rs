@@ -162,10 +162,6 @@ impl Replica {
         ready!(self.prepare_snapshot_for_epoch());
         roster.into_iter().for_each(|roster| self.adopt(roster));
         self.carry_log_into(epoch, Disk::Whole);
-        // Its last entries may be saved writes, so every snapshot that replaces a peer's data must
-        // hold them.
-        let last_index = self.log_end().index;
-        self.node.raft.raft_log.commit_to(last_index);
         // An operator's choice gets past a replica that is away. A new shard waits for all, so that
         // it does not begin with a disk that counts as lost.
         let quorum =
@@ -175,7 +171,8 @@ impl Replica {
         Poll::Ready(Ok(()))
     }
 
-    /// Enters `epoch` with the log that it has. `prepare_snapshot_for_epoch` must be ready.
+    /// Enters `epoch` with its own log, which is the chosen one or a prefix of what is committed.
+    /// `prepare_snapshot_for_epoch` must be ready.
     pub(super) fn carry_log_into(&mut self, epoch: Epoch, disk: Disk) {
         let (from, index) = self.promises.inherited.unwrap_or((self.promises.epoch, u64::MAX));
         let inherited = Some((from, index.min(self.state.summary.index)));
@@ -184,6 +181,10 @@ impl Replica {
             Promises { epoch, inherited, disk, marks, voted_out, has_forked, ..self.promises };
         self.enter_terms_of_epoch();
         self.become_suspect();
+        // The operator has committed the whole chosen log. Its last entries may be saved writes, so
+        // every snapshot that replaces a peer's data must hold them.
+        let last_index = self.log_end().index;
+        self.node.raft.raft_log.commit_to(last_index);
         // So that the disk soon needs nothing that it has inherited.
         if self.log_end().index > 0 {
             self.save_snapshot_soon();
@@ -204,10 +205,10 @@ impl Replica {
         epoch >= self.promises.heard_epoch && !epoch.is_foreign_to(self.latest_epoch())
     }
 
-    /// The replica says nothing until its epoch and its disk's name are saved, since others act on
-    /// news of either.
+    /// The replica says nothing until its epoch, its disk's name or its start is saved, since
+    /// others act on that news.
     pub(super) fn save_identity(&mut self) {
-        self.is_identity_saved = false;
-        self.save_then(AfterFlush::IdentitySaved(self.promises.epoch, self.promises.disk_id));
+        self.unsaved_identities += 1;
+        self.save_then(AfterFlush::IdentitySaved);
     }
 }

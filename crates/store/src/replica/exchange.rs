@@ -65,6 +65,7 @@ impl Replica {
         }
         if let Some(addressee) = addressee.filter(|_| from != LEARNER) {
             self.take_confirmation(&sender, addressee);
+            self.settle_stop(from, &sender, addressee);
         }
         self.doubt_span(sender.span_in_doubt);
         match body {
@@ -276,7 +277,7 @@ impl Replica {
     }
 
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<Addressee>, body: Body) {
-        if self.is_identity_saved {
+        if self.unsaved_identities == 0 {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
             let time = self.clock_reading_for(&body);

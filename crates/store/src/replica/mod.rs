@@ -146,7 +146,8 @@ pub struct Replica {
     recovery_election: RecoveryElection,
     /// Or the awaited epoch, if the map is behind that.
     epoch_in_map: Epoch,
-    is_identity_saved: bool,
+    /// It sends nothing until these flushes have ended; see `save_identity`.
+    unsaved_identities: u32,
     /// How far it has come with the log of a leaver or a newcomer; see `last_entries`.
     copied_index: u64,
     moving: moving::Moving,
@@ -181,7 +182,7 @@ impl Replica {
             && promises.roster.epoch <= promises.epoch;
         let admitted = promises.admitted(&state, settings.rank).filter(|_| is_member);
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
-        Self {
+        let mut replica = Self {
             node: start_library(&settings, log),
             serving: serving::Serving::default(),
             clock: clock::Clock::new(promises.date),
@@ -203,7 +204,7 @@ impl Replica {
             logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
             epoch_in_map: promises.awaited_epoch,
-            is_identity_saved: true,
+            unsaved_identities: 0,
             copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
@@ -217,17 +218,14 @@ impl Replica {
             receiving: incoming::Receiving::default(),
             outputs,
             garbage: Vec::new(),
-        }
+        };
+        replica.list_start();
+        replica
     }
 
     /// Tells the replica whether its host can take more.
     pub fn set_room(&mut self, room: Room) {
         self.room = room;
-    }
-
-    /// Tells the replica that its host is about to stop, so that another should lead.
-    pub fn prepare_to_stop(&mut self) {
-        self.stopping = true;
     }
 
     /// Does only the part of [`Replica::advance`] that other replicas and the disk wait for. A host

@@ -28,8 +28,7 @@ pub(super) enum AfterFlush {
     /// The library's `Ready` of this number.
     Persisted(u64),
     OwnVote(u64),
-    /// This epoch, and this name of the disk.
-    IdentitySaved(Epoch, Option<u64>),
+    IdentitySaved,
     BecomeTrusted,
     /// The data has been set aside, with so many entries applied.
     SetAside(u64),
@@ -252,9 +251,12 @@ impl Replica {
                 self.report_applied();
             }
             AfterFlush::OwnVote(term) => self.handle_recovery_vote(self.settings.rank, term),
-            AfterFlush::IdentitySaved(epoch, disk_id) => {
-                self.is_identity_saved =
-                    (epoch, disk_id) == (self.promises.epoch, self.promises.disk_id);
+            AfterFlush::IdentitySaved => {
+                self.unsaved_identities -= 1;
+                // The disk lists only a few starts, so each should be heard before it can die.
+                if !self.confirmation.is_given {
+                    self.greet_peers();
+                }
             }
             AfterFlush::BecomeTrusted => self.become_trusted(),
             AfterFlush::SetAside(index) => self.note_set_aside(index),

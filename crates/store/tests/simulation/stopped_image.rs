@@ -112,6 +112,60 @@ fn a_replica_that_was_long_down_goes_on_beside_one_that_has_only_just_died() {
     }
 }
 
+#[test]
+fn an_image_of_a_server_that_was_stopped_cleanly_waits_however_quick_the_restore_is() {
+    let mut restores = 0;
+    for (seed, [imaged, partner, absent]) in (0..24).zip(CASTS.into_iter().cycle()) {
+        let mut world = settled(seed);
+        world.replica(imaged).prepare_to_stop();
+        world.run_ms(15);
+        world.kill(imaged);
+        let (image, first) = (world.servers[imaged].disk.clone(), world.clients.sent.len());
+        cut_off(&mut world, absent);
+        world.start(imaged);
+        world.run_ms(600);
+        // Otherwise it has named the one that is cut off, and waits for that.
+        if world.saved_since(first) > 0 {
+            [imaged, partner].into_iter().for_each(|rank| world.kill(rank));
+            world.run_ms(5);
+            world.servers[imaged].disk = image;
+            world.network.severed.clear();
+            world.start(imaged);
+            world.run_ms(1_000);
+            assert_eq!(problem(&world, imaged), Some(Problem::Unconfirmed(vec![partner])));
+            restores += 1;
+        }
+        world.network.severed.clear();
+        world.start(partner);
+        world.check();
+    }
+    assert!(restores >= 8, "{restores}");
+}
+
+#[test]
+fn starts_that_are_cut_short_or_lack_their_mount_stop_no_shard_beside_a_dead_replica() {
+    for (seed, [restarted, _, dead]) in (0..60).zip(CASTS.into_iter().cycle()) {
+        let mut world = settled(seed);
+        world.crash(dead);
+        world.run_ms(400);
+        world.kill(restarted);
+        world.run_ms(3_000);
+        let own = std::mem::take(&mut world.servers[restarted].disk);
+        world.start(restarted);
+        world.run_ms(300);
+        world.kill(restarted);
+        world.servers[restarted].disk = own;
+        for _ in 0..8 {
+            world.start(restarted);
+            world.run_ms(seed);
+            world.kill(restarted);
+            world.run_ms(300);
+        }
+        world.start(restarted);
+        world.check();
+    }
+}
+
 /// One machine keeps being restored from any of its images, amid crashes, reboots, pauses and
 /// partitions. Returns how many restores there were, and how many writes were saved.
 pub(crate) fn run(seed: u64) -> [u64; 2] {
@@ -122,6 +176,10 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
         let rank = world.random.random_range(0..3);
         match world.random.random_range(0..14) {
             0..=2 if world.status(imaged).is_some() => {
+                if seed % 4 >= 2 {
+                    world.replica(imaged).prepare_to_stop();
+                    world.run_ms(15);
+                }
                 world.kill(imaged);
                 images.push(world.servers[imaged].disk.clone());
                 world.start(imaged);
