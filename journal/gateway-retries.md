@@ -47,13 +47,23 @@ It would then have held up all of the gateway's writes to the shard for a minute
 
 ## The backlog
 
-In a single queue, the writes left by an outage would make every other write `busy` until they had drained. So only one request's worth is ready at a time, and writes to other keys pass the rest.
+In a single queue, the writes left by an outage would make every other write `busy` until they had drained. So writes to other keys pass them, and they fill what room is left in each request.
 
 A full store was the hard case. Its refused sets wait for a minute, and `flush_all` must come after them, so a full store could never have been flushed while any client kept writing.
 When a shard says that it is full, deletes and flushes therefore go first, and replace the waiting writes that they would erase.
 
 A `noreply` write holds its place among the connection's replies for under half of a timeout. That keeps a bulk load in its socket while the store keeps up, so a `get` that follows finds no backlog.
 Releasing such writes at once when a probe is 10 ms overdue was considered. A slow flush would then have pulled tens of thousands of writes into memory, so the gateway waits until the shard has saved none for 200 ms.
+
+That was not enough. Once its writes had left the queue of replies, a loader had no window, and kept a full request in flight at every shard, with another ahead of any newcomer.
+Now a connection may have only 256 writes or 1 MiB under way at shards that are saving, and awaited writes go first in a request. The two were measured together.
+This share of a lone client's `set`s was saved beside `noreply` loaders at its gateway, at a load of about 190, in one run each. `67ca83f` dropped what it could not save of the load.
+
+| loaders | before | after | `67ca83f` |
+|---|---|---|---|
+| 8 of 100 bytes | 36% | 54% | 68% |
+| 4 of 100 KB | 37% | 65% | 90% |
+| 2 of 1 MB | 41% | 77% | 69% |
 
 When the backlog is full, bounded memory, losing nothing and reading on cannot all hold. The gateway stops reading.
 

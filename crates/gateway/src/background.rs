@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use oncue::Time;
-use oncue_cache::Reply;
+use oncue_cache::{Reply, VALUE_BYTES_MAX};
 use parking_lot::Mutex;
 
 use crate::memory::{Account, Charge, Pool};
@@ -27,6 +28,11 @@ const WRITE_COST_BYTES: usize = 1024;
 
 /// A connection may have this much waiting whatever the others have.
 const ALLOWANCE_BYTES: usize = 8 << 10;
+
+/// What a connection may have under way at shards that are saving. More would be saved no sooner,
+/// and would only delay the writes of others. It is more than any one write.
+const WINDOW_WRITES: usize = 256;
+const WINDOW_BYTES: usize = VALUE_BYTES_MAX + ALLOWANCE_BYTES;
 
 /// A shard that has saved none of them for this long has more than a slow flush or an election.
 const STALL_TIME: Duration = Duration::from_millis(200);
@@ -84,11 +90,13 @@ impl Background {
 pub(crate) struct Share {
     all: Arc<Background>,
     bytes: AtomicUsize,
+    /// The writes and their bytes, for each shard that has any.
+    by_shard: Mutex<HashMap<usize, (usize, usize)>>,
 }
 
 impl Share {
     pub(crate) fn new(all: &Arc<Background>) -> Arc<Self> {
-        Arc::new(Self { all: Arc::clone(all), bytes: 0.into() })
+        Arc::new(Self { all: Arc::clone(all), bytes: 0.into(), by_shard: Mutex::default() })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -101,6 +109,19 @@ impl Share {
         bytes > ALLOWANCE_BYTES && bytes + self.all.bytes.load(Relaxed) > self.all.bytes_max
     }
 
+    /// Whether it sends faster than the store saves. Shards that save nothing do not count, or they
+    /// would hold up its requests to the others.
+    pub(crate) fn is_ahead(&self) -> bool {
+        if self.bytes.load(Relaxed) <= WINDOW_WRITES * WRITE_COST_BYTES {
+            return false;
+        }
+        let (by_shard, now) = (self.by_shard.lock(), oncue::now());
+        let saving = by_shard.iter().filter(|&(&shard, _)| !self.all.is_stalled(shard, now));
+        let (writes, bytes) =
+            saving.fold((0, 0), |sum, (_, load)| (sum.0 + load.0, sum.1 + load.1));
+        writes > WINDOW_WRITES || bytes > WINDOW_BYTES
+    }
+
     /// Counts a write whose key and value take these `bytes`. It has been read, so there is no
     /// refusing it.
     pub(crate) fn admit(self: &Arc<Self>, shard: usize, bytes: usize, now: Time) -> Permit {
@@ -108,6 +129,8 @@ impl Share {
         charge.set(bytes);
         self.bytes.fetch_add(bytes, Relaxed);
         self.all.bytes.fetch_add(bytes, Relaxed);
+        let add = |load: &mut (usize, usize)| *load = (load.0 + 1, load.1 + bytes);
+        add(self.by_shard.lock().entry(shard).or_default());
         let mut record = self.all.shards[shard].lock();
         if record.writes == 0 {
             record.moved_at = now;
@@ -148,9 +171,34 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let Share { all, bytes } = &*self.share;
+        let Share { all, bytes, by_shard } = &*self.share;
+        let mut by_shard = by_shard.lock();
+        if let Some((writes @ 2.., bytes)) = by_shard.remove(&self.shard) {
+            by_shard.insert(self.shard, (writes - 1, bytes - self.bytes));
+        } else if by_shard.is_empty() {
+            by_shard.shrink_to_fit();
+        }
         bytes.fetch_sub(self.bytes, Relaxed);
         all.bytes.fetch_sub(self.bytes, Relaxed);
         all.shards[self.shard].lock().writes -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_shards_that_are_saving_hold_a_loader_back() {
+        let all = Background::new(&Arc::new(Stats::new(1)), &Pool::new(256 << 20), 2);
+        let (share, soon) = (Share::new(&all), oncue::now() + Duration::from_secs(60));
+        let _stalled = Vec::from_iter((0..1000).map(|_| share.admit(0, 100, oncue::now())));
+        std::thread::sleep(2 * STALL_TIME);
+        for (writes, bytes) in [(WINDOW_WRITES, 100), (1, VALUE_BYTES_MAX)] {
+            let _window = Vec::from_iter((0..writes).map(|_| share.admit(1, bytes, soon)));
+            assert!(!share.is_ahead());
+            let _one_more = share.admit(1, bytes, soon);
+            assert!(share.is_ahead());
+        }
     }
 }

@@ -5,8 +5,8 @@
 //! That depends on this connection alone. What the others do decides only whether a request starts
 //! at once, or [waits for a turn](crate::turns).
 //!
-//! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it goes
-//! on in the [background](crate::background). If it is dropped after all, the connection ends.
+//! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it
+//! goes on in the [background](crate::background). If it is dropped after all, the connection ends.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -124,7 +124,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether it has as many writes in the background as it may.
     pub(crate) fn is_backed_up(&self) -> bool {
-        self.calls.background.is_full()
+        let background = &self.calls.background;
+        background.is_full() || !self.is_short() && background.is_ahead()
+    }
+
+    fn is_short(&self) -> bool {
+        self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
+            && self.bytes_read < SHORT_PIPELINE_BYTES_MAX
     }
 
     /// Clients that come and go could leave any number of writes behind. So while there are too
@@ -171,8 +177,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         } else if self.is_empty() {
             return true;
         }
-        let is_short = self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
-            && self.bytes_read < SHORT_PIPELINE_BYTES_MAX;
         let load = self.queue.load;
         let value_bytes = self.value_bytes_mean.unwrap_or(VALUE_BYTES_MAX);
         let keeps_up = self.waiting.is_empty()
@@ -182,7 +186,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             && load.writes < WRITES_MAX
             && load.write_bytes < WRITE_BYTES_MAX
             && load.reads * value_bytes < READ_BYTES_MAX;
-        (is_short || keeps_up) && !self.account.must_save()
+        (self.is_short() || keeps_up) && !self.account.must_save()
     }
 
     /// While a request that has used half of its time holds up the reading, has the gateway find

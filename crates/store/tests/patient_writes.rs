@@ -225,6 +225,17 @@ fn a_write_to_another_key_passes_a_backlog() {
 }
 
 #[test]
+fn a_brief_write_waits_for_only_the_request_that_is_under_way() {
+    let mut world = World::new(0);
+    (0..100).for_each(|key| _ = world.push(Write::set([key], vec![0; 300_000]), Retry::Patiently));
+    world.run(Health::Well, 10);
+    let saved_before = world.shard.log.len();
+    world.push(append("brief"), Retry::Briefly);
+    world.run(Health::Well, 10);
+    assert!(world.shard.log[saved_before] == append("brief"));
+}
+
+#[test]
 fn a_full_shard_takes_the_deletes_and_flushes_that_come_after_refused_writes() {
     let (mut world, flush) = (World::new(0), Write::new("*", Change::FlushAll(Duration::ZERO)));
     let [a, b] = ["a", "b"].map(|key| world.push(append(key), Retry::Patiently));

@@ -173,8 +173,8 @@ impl Session {
 
     /// Like [`Session::write_to`], but the write may be tried for longer than its timeout. It still
     /// runs at most once, and before the session's later writes to its key. Use a
-    /// [shared sibling](Self::shared_sibling): for any other session, a shard that is away for a few
-    /// seconds forgets whether the write ran, and the outcome is `Timeout`.
+    /// [shared sibling](Self::shared_sibling): for any other session, a shard that is away for a
+    /// few seconds forgets whether the write ran, and the outcome is `Timeout`.
     ///
     /// # Panics
     /// If the cache has no such shard.

@@ -242,6 +242,7 @@ fn errors_that_noreply_hides_are_counted() {
         let sound = "add word 0 0 1 noreply\r\ny\r\n";
         let requests = format!("{long_key}incr word 1 noreply\r\n{sound}get k\r\n");
         client.expect(&requests, "END\r\n");
+        wait_until("they have ended", || client.stat("pending_noreply") == 0);
         assert_eq!(client.stat("failed_noreply"), 2);
     });
 }

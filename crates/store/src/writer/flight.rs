@@ -66,7 +66,6 @@ impl<Tag> Flight<Tag> {
             self.request.writes.push(write);
             self.callers.push(callers);
         });
-        waiting.refill(self.sent_at);
         self.recount();
     }
 

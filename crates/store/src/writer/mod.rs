@@ -269,7 +269,9 @@ impl<Tag> Writer<Tag> {
             Phase::Ready | Phase::MustPause => None,
         };
         self.end_due(due);
-        self.waiting.refill(now);
+        if self.flight.is_none() {
+            self.waiting.refill(now);
+        }
         let is_held = self.flight.as_ref().is_some_and(|flight| now < flight.held_until);
         let mut must_pause = self.phase == Phase::MustPause || is_held;
         while !must_pause && let Some((deadline, bytes)) = self.first() {

@@ -1,8 +1,8 @@
 //! The writes that wait for a request, none of which can have run.
 //!
 //! They go in the order in which they came, except that an outage can leave far more patient writes
-//! than could be saved within another write's timeout. So only one request's worth of those is
-//! ready at a time. The rest are in a [`Backlog`], which writes to other keys pass.
+//! than could be saved within another write's timeout. So those wait in a [`Backlog`], which writes
+//! to other keys pass, and fill what room is left when a request is made.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +15,9 @@ use crate::{Time, Write};
 
 /// How long patient writes stay back after a refusal that is likely to last.
 const REST: Duration = Duration::from_millis(100);
+
+/// Patient writes stop at this size in a request for which somebody waits.
+const TOP_UP_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(super) struct Queue<Tag> {
@@ -71,9 +74,8 @@ impl<Tag> Queue<Tag> {
 
     pub(super) fn push(&mut self, pending: Pending<Tag>) {
         let (write, callers) = &pending;
-        let may_pass = !callers.has_patient()
-            || self.totals.has_room_for_patient()
-                && (self.backlog.is_empty() || write.frees_memory());
+        let may_pass =
+            !callers.has_patient() || write.frees_memory() && self.totals.has_room_for_patient();
         if may_pass && !self.backlog.blocks(write) {
             return self.push_ready(pending);
         }
@@ -105,10 +107,12 @@ impl<Tag> Queue<Tag> {
         self.backlog.end_due(due, ended);
     }
 
-    /// Makes as much of the backlog ready as may be.
+    /// Makes as much of the backlog ready as the next request may have.
     pub(super) fn refill(&mut self, now: Time) {
+        let is_awaited = self.ready.len() > self.totals.patient_writes;
         while self.rests_until <= now
             && self.totals.has_room_for_patient()
+            && !(is_awaited && self.totals.patient_bytes >= TOP_UP_BYTES)
             && let Some(pending) = self.backlog.pop_front()
         {
             self.push_ready(pending);
