@@ -50,10 +50,6 @@ An audit on real processes found three more faults.
 - With files in place of a machine, the whole cycle took 0.32 s, and 30 of 30 keys were missing. So a server that is told to stop names the first peer that answers it, and then no clock is involved.
   An image of a *killed* server that is restored within two seconds still passes. That is the price of surviving a crash just after a death, by the argument above.
 
-Seeds 1140 and 1617 of the search at the end of a move then stopped a shard for good. An incoming replica had restarted, and the others needed its vote. One of the two that had to confirm it was on an old disk, knew nothing of the move, and ignored it. A member now answers any such start.
-
-A search that restores one machine from random images, amid crashes, reboots, pauses and partitions, found nothing in 3,000 seeds, with 18,569 restores.
-
 ## Cost
 
 - If a server is stopped cleanly and the peer that it named then dies, that shard waits for the peer or for `trust`.

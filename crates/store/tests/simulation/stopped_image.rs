@@ -166,6 +166,48 @@ fn starts_that_are_cut_short_or_lack_their_mount_stop_no_shard_beside_a_dead_rep
     }
 }
 
+#[test]
+#[ignore = "known bug: a-crash-loop-beside-a-dead-server-stops-the-shard"]
+fn starts_that_nobody_hears_stop_no_shard_beside_a_dead_replica() {
+    for (seed, [restarted, peer, dead]) in (0..60).zip(CASTS.into_iter().cycle()) {
+        let mut world = settled(seed);
+        world.crash(dead);
+        world.run_ms(400);
+        // With some seeds the peer hears this start, and it dies before it is confirmed.
+        world.kill(restarted);
+        world.start(restarted);
+        world.run_ms(seed / 6);
+        cut_off(&mut world, peer);
+        for _ in 0..3 {
+            world.kill(restarted);
+            world.start(restarted);
+            world.run_ms(20);
+        }
+        world.network.severed.clear();
+        world.check();
+    }
+}
+
+#[test]
+#[ignore = "known bug: a-killed-servers-image-passes-within-two-seconds"]
+fn an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is() {
+    for (seed, [imaged, partner, absent]) in (0..).zip(CASTS) {
+        let mut world = settled(seed);
+        world.kill(imaged);
+        let image = world.servers[imaged].disk.clone();
+        cut_off(&mut world, absent);
+        world.start(imaged);
+        world.await_write();
+        [imaged, partner].into_iter().for_each(|rank| world.kill(rank));
+        world.run_ms(5);
+        world.servers[imaged].disk = image;
+        world.network.severed.clear();
+        world.start(imaged);
+        world.run_ms(1_000);
+        assert_eq!(problem(&world, imaged), Some(Problem::Unconfirmed(vec![partner])));
+    }
+}
+
 /// One machine keeps being restored from any of its images, amid crashes, reboots, pauses and
 /// partitions. Returns how many restores there were, and how many writes were saved.
 pub(crate) fn run(seed: u64) -> [u64; 2] {

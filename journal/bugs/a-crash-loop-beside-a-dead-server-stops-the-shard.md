@@ -1,0 +1,17 @@
+# A crash loop beside a dead server stops the shard
+
+**How it showed.** One of three servers was dead. A second was killed 99 times, from 2 to 198 ms after each start, and was then left to run. In all five runs, shards then waited for the dead server. `67ca83f` went on.
+
+**Who found it.** An outside audit.
+
+**Cause.** A peer [confirms a start alone](../confirming-a-start.md) only if the disk lists the last start that this peer heard. The disk lists its last confirmed start, and the three latest since.
+If the peer hears a start that dies unconfirmed, three more that are saved but not heard push that one off the list. The disk then looks like a restored image.
+
+**Fix.** None yet. `shard trust` lets the shard go on, and loses nothing.
+
+- A list of 32 starts passed four of four runs, which confirms the cause. It was not kept, since it only moves the limit, and the list is copied with every envelope.
+- A start could first ask the peer which start it last heard, and save just that one and its own. The peer would move on only when it sees the new one saved. Two places would then be enough for any number of starts. That is untried, and needs the model.
+
+**Test.** `starts_that_nobody_hears_stop_no_shard_beside_a_dead_replica`, which is expected to fail.
+
+**Cost.** None.
