@@ -72,6 +72,8 @@ These are single runs of real processes with etcd, from the development profile,
 
 Of 200 keys that were saved before each cut, none was wrong or missing afterwards. Reads of 2% to 23% failed, about the share of shards that lacked a replica.
 
+With four caches, and 10 of 100 absent, all whole shards served after 10.1 s. An earlier attempt at that, under a load of about 270, could not found its cluster within 90 s.
+
 With 30 servers, two of a shard's were drained. Its three former servers then got their old folders, etcd was restored, the stewards' records were deleted, and both newcomers stayed off. No former replica became ready in 12 s.
 Another 30 were founded by `67ca83f`, which also drained one. Upgraded, with one absent, none was ready in 9 s. Once that one had started, all 30 copies were complete, and the next power cut did without it.
 
