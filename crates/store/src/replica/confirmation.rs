@@ -27,8 +27,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::admission::Incarnation;
+use super::forks::Verdict;
 use super::learner::LEARNER;
-use super::message::{Addressee, LogEnd, Standing};
+use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
 use super::settings::PRESENCE;
 use crate::{Member, REPLICAS_MAX, Time};
@@ -148,6 +149,17 @@ impl Replica {
         self.peer_ranks().filter(|&rank| self.peers[rank].echo == 0)
     }
 
+    /// A newcomer that has restarted needs the answers of both replicas that stay, and the shard
+    /// may need its vote. So one that knows nothing of its move, as on an old disk, still answers.
+    pub(super) fn answer_unknown_newcomer(&mut self, sender: &Standing) {
+        if !sender.confirmed && self.is_member() && sender.member.since > self.roster().version {
+            let (incarnation, echo, verdict) =
+                (sender.incarnation, sender.number, Verdict::Pending);
+            let addressee = Addressee { incarnation, echo, verdict, is_vouched_for: false };
+            self.post_to(sender.member, Some(addressee), Body::Hello);
+        }
+    }
+
     /// Whether the only other replica that is here cannot be confirmed without the third.
     pub(super) fn is_peer_unconfirmed(&self, attendance: &Attendance) -> bool {
         let waits =
@@ -166,7 +178,10 @@ impl Replica {
         } else if let Some(at) = self.send_times.sent_at(echo)
             && self.confirmation.contacts[rank].is_none_or(|last| last.at < at)
         {
-            let was_led = sender.trusted && sender.led;
+            // Until both have an entry of a new leader's term, one may hold a saved write that the
+            // other lacks, and that no mark shows.
+            let are_in_step = [sender.log_end.term, self.log_end().term] == [sender.term; 2];
+            let was_led = sender.trusted && sender.led && are_in_step;
             let contact = Contact { life: sender.incarnation, was_led, at };
             self.confirmation.contacts[rank] = Some(contact);
         }
