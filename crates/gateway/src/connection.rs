@@ -39,6 +39,13 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a gateway that is stopping waits for the rest of a request.
 const LAST_REQUEST_TIME: Duration = Duration::from_secs(1);
 
+/// Who wanted a connection to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EndedBy {
+    Client,
+    Gateway,
+}
+
 /// A memcached client.
 pub(crate) struct Connection<'a, Client, Session> {
     shared: &'a Shared,
@@ -60,7 +67,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         session: Session,
         shared: &Shared,
         progress: Progress,
-    ) -> io::Result<()> {
+    ) -> io::Result<EndedBy> {
         let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
@@ -88,9 +95,10 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         .await
     }
 
-    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
         if self.poll_work(context).is_ready() {
-            return Poll::Ready(Ok(()));
+            let is_ours = self.shared.is_stopping() || self.pipeline.has_dropped_write();
+            return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
         let is_sending = !self.socket.output.is_empty();
@@ -122,7 +130,8 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
             let has_read = self.read_requests(context);
             let owes_nothing = self.pipeline.is_empty() && self.socket.output.is_empty();
             if self.is_leaving && owes_nothing {
-                if self.pipeline.may_leave_writes() {
+                // A gateway that is stopping takes no new client who could leave more.
+                if self.pipeline.may_leave_writes() || self.shared.is_stopping() {
                     return Poll::Ready(());
                 }
                 self.socket.hang_up(context);

@@ -37,7 +37,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
 use background::Background;
-use connection::Connection;
+use connection::{Connection, EndedBy};
 use memory::Pool;
 use seats::{Progress, Seats};
 use silence::Silence;
@@ -197,8 +197,13 @@ async fn serve_tcp(
     shared: &Shared,
     progress: Progress,
 ) -> io::Result<()> {
-    tcp::prepare(&stream)?;
-    Connection::serve((stream, tcp::acknowledge), store, shared, progress).await
+    let mut socket = tcp::Accepted::new(stream)?;
+    let acknowledge = |stream: &&mut TcpStream| tcp::acknowledge(stream);
+    let served = Connection::serve((&mut socket.0, acknowledge), store, shared, progress);
+    if served.await? == EndedBy::Client {
+        socket.cancel_reset();
+    }
+    Ok(())
 }
 
 /// Serves one client until it leaves. It is for the fuzzers, and may change in any release.
@@ -209,7 +214,7 @@ pub async fn serve_one(
     limits: Limits,
 ) -> io::Result<()> {
     let shared = Shared::new(limits, store.clone());
-    Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await
+    Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await.map(drop)
 }
 
 /// A new socket has room for one line, so this does not wait.

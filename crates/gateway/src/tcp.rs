@@ -5,9 +5,12 @@
 //! spends 100 ms and more on its next large value.
 
 use std::io;
+use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use nix::libc::{self, c_int};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::setsockopt;
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use socket2::{SockRef, TcpKeepalive};
@@ -27,8 +30,42 @@ const TCP_DELACK_MAX_US: c_int = 46;
 
 sockopt_impl!(AcknowledgementDelayMax, Both, libc::IPPROTO_TCP, TCP_DELACK_MAX_US, usize);
 
-pub(crate) fn prepare(stream: &TcpStream) -> io::Result<()> {
+/// A client's socket, which is reset when it is dropped or the process dies.
+///
+/// After a plain close, the client's kernel would accept one more request. If that were a `noreply`
+/// write, it would be lost with no error.
+pub(crate) struct Accepted(pub(crate) TcpStream);
+
+impl Accepted {
+    pub(crate) fn new(stream: TcpStream) -> io::Result<Self> {
+        prepare(&stream).map(|()| Self(stream))
+    }
+
+    /// Has it closed plainly, so that the kernel goes on sending its last replies.
+    pub(crate) fn cancel_reset(&self) {
+        let _ = SockRef::from(&self.0).set_linger(None);
+    }
+
+    fn has_sent_all(&self) -> bool {
+        // With this limit, a socket is writable only if nothing waits to be sent.
+        let _ = SockRef::from(&self.0).set_tcp_notsent_lowat(1);
+        poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::POLLOUT)], PollTimeout::ZERO) == Ok(1)
+    }
+}
+
+impl Drop for Accepted {
+    fn drop(&mut self) {
+        if !self.has_sent_all() {
+            self.cancel_reset();
+        }
+        // A client that is reading then finds an ordinary end ahead of the reset.
+        let _ = SockRef::from(&self.0).shutdown(Shutdown::Write);
+    }
+}
+
+fn prepare(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    SockRef::from(stream).set_linger(Some(Duration::ZERO))?;
     // For what is left unread, which nothing else gets acknowledged. Older kernels do without.
     let is_taken = |delay| setsockopt(stream, AcknowledgementDelayMax, delay).is_ok();
     ACKNOWLEDGEMENT_DELAYS_US.iter().any(is_taken);

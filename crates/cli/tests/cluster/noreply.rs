@@ -1,6 +1,7 @@
 //! A gateway drops no write in silence.
 
-use std::net::{SocketAddr, TcpListener};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -156,6 +157,35 @@ fn a_gateway_that_is_asked_to_stop_first_saves_its_noreply_writes() {
     outage.end();
     assert!(outage.gateway.wait().success());
     assert_eq!(outage.counter(), "1000");
+}
+
+#[test]
+fn the_first_write_after_a_gateway_has_stopped_or_died_gets_an_error() {
+    for how in [Signal::SIGTERM, Signal::SIGKILL] {
+        let mut outage = Outage::begin(&[]);
+        let mut client = TcpStream::connect(outage.address).unwrap();
+        client.write_all(b"mn\r\n").unwrap();
+        client.read_exact(&mut [0; 4]).unwrap();
+        signal(outage.gateway.pid(), how);
+        outage.gateway.wait();
+        assert!(client.write_all(b"incr n 1 noreply\r\n").is_err(), "{how}");
+    }
+}
+
+#[test]
+fn a_gateway_that_stops_cuts_off_no_reply_to_a_slow_reader() {
+    let mut outage = Outage::begin(&[]);
+    outage.end();
+    let value = "v".repeat(300_000);
+    insist(&mut outage.connect(), &format!("set k 0 0 300000\r\n{value}\r\n"));
+    let (mut client, mut reply) = (TcpStream::connect(outage.address).unwrap(), String::new());
+    client.write_all(b"mg k v\r\n").unwrap();
+    client.peek(&mut [0]).unwrap();
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    thread::sleep(TIMEOUT);
+    client.read_to_string(&mut reply).unwrap();
+    assert!(reply == format!("VA 300000\r\n{value}\r\n"), "{} bytes: {reply:.30}", reply.len());
+    assert!(outage.gateway.wait().success());
 }
 
 #[test]
