@@ -114,10 +114,22 @@ fn a_replica_that_was_long_down_goes_on_beside_one_that_has_only_just_died() {
 
 #[test]
 fn an_image_of_a_server_that_was_stopped_cleanly_waits_however_quick_the_restore_is() {
+    expect_a_quick_restore_to_wait(true);
+}
+
+#[test]
+#[ignore = "known bug: a-stopped-servers-image-answers-wrongly"]
+fn an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is() {
+    expect_a_quick_restore_to_wait(false);
+}
+
+fn expect_a_quick_restore_to_wait(is_stop_clean: bool) {
     let mut restores = 0;
     for (seed, [imaged, partner, absent]) in (0..24).zip(CASTS.into_iter().cycle()) {
         let mut world = settled(seed);
-        world.replica(imaged).prepare_to_stop();
+        if is_stop_clean {
+            world.replica(imaged).prepare_to_stop();
+        }
         world.run_ms(15);
         world.kill(imaged);
         let (image, first) = (world.servers[imaged].disk.clone(), world.clients.sent.len());
