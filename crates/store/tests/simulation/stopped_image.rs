@@ -114,10 +114,22 @@ fn a_replica_that_was_long_down_goes_on_beside_one_that_has_only_just_died() {
 
 #[test]
 fn an_image_of_a_server_that_was_stopped_cleanly_waits_however_quick_the_restore_is() {
+    expect_a_quick_restore_to_wait(true);
+}
+
+#[test]
+#[ignore = "known bug: a-stopped-servers-image-answers-wrongly"]
+fn an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is() {
+    expect_a_quick_restore_to_wait(false);
+}
+
+fn expect_a_quick_restore_to_wait(is_stop_clean: bool) {
     let mut restores = 0;
     for (seed, [imaged, partner, absent]) in (0..24).zip(CASTS.into_iter().cycle()) {
         let mut world = settled(seed);
-        world.replica(imaged).prepare_to_stop();
+        if is_stop_clean {
+            world.replica(imaged).prepare_to_stop();
+        }
         world.run_ms(15);
         world.kill(imaged);
         let (image, first) = (world.servers[imaged].disk.clone(), world.clients.sent.len());
@@ -185,26 +197,6 @@ fn starts_that_nobody_hears_stop_no_shard_beside_a_dead_replica() {
         }
         world.network.severed.clear();
         world.check();
-    }
-}
-
-#[test]
-#[ignore = "known bug: a-killed-servers-image-passes-within-two-seconds"]
-fn an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is() {
-    for (seed, [imaged, partner, absent]) in (0..).zip(CASTS) {
-        let mut world = settled(seed);
-        world.kill(imaged);
-        let image = world.servers[imaged].disk.clone();
-        cut_off(&mut world, absent);
-        world.start(imaged);
-        world.await_write();
-        [imaged, partner].into_iter().for_each(|rank| world.kill(rank));
-        world.run_ms(5);
-        world.servers[imaged].disk = image;
-        world.network.severed.clear();
-        world.start(imaged);
-        world.run_ms(1_000);
-        assert_eq!(problem(&world, imaged), Some(Problem::Unconfirmed(vec![partner])));
     }
 }
 
