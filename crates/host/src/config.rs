@@ -96,6 +96,10 @@ pub struct Config {
     pub aliases: Vec<SocketAddr>,
     /// The cores for services and transport together.
     pub cores: Cores,
+    /// Whether a host that is polling on [pinned](Cores::Pinned) cores also keeps the CPUs that
+    /// pages are sent from awake, with threads of the lowest priority. It never does under a CPU
+    /// quota. Turn this off if other containers need those CPUs' idle time.
+    pub keep_callers_awake: bool,
     /// How datagrams reach them. Hosts need not agree.
     pub datapath: Datapath,
     /// The direct path's interface. Only a host that listens on every address needs to name it.
@@ -130,6 +134,7 @@ impl Config {
             secret: Secret::of_this_process(),
             aliases: Vec::new(),
             cores,
+            keep_callers_awake: true,
             datapath: Datapath::default(),
             interface: None,
             lending,

@@ -12,6 +12,7 @@ use oncue_sync::atomic::AtomicBool;
 use smallvec::smallvec;
 
 use crate::Sink;
+use crate::awake::Awake;
 use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
 use crate::os::RouteMtus;
 use crate::sleep::Sleep;
@@ -48,6 +49,7 @@ pub struct Dialer {
     pub(crate) duties: Box<[Arc<Duties>]>,
     pub(crate) link: Arc<Downlink>,
     pub(crate) sleep: Sleep,
+    pub(crate) awake: Awake,
     settings: Settings,
     address: SocketAddr,
     route_mtus: RouteMtus,
@@ -71,6 +73,7 @@ impl Dialer {
             duties,
             link: Arc::new(Downlink::new(&settings, lanes)),
             sleep,
+            awake: Awake::default(),
             settings,
             address,
             route_mtus,
@@ -158,6 +161,7 @@ impl Dialer {
             let refuse = |(_, token)| (token, Ending::Busy(Refusal::CallerOverloaded).into());
             return finish_at_once(Arc::clone(sink), calls.into_iter().map(refuse).collect());
         }
+        let started_at = latest.map(|call| call.started_at);
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         for (call, token) in calls {
             let lane = self.lane_of(&call);
@@ -178,6 +182,9 @@ impl Dialer {
             if let Some(piece) = pieces[lane].take_if(is_ready) {
                 self.post(lane, piece);
             }
+        }
+        if let Some(now) = started_at {
+            self.awake.note_page(now);
         }
     }
 

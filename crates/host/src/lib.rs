@@ -10,6 +10,7 @@
 //! Users want the `oncue` crate, which puts types and futures on top of this one.
 
 mod advice;
+mod awake;
 mod config;
 mod core;
 mod dialer;

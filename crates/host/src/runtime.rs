@@ -11,6 +11,7 @@ use oncue_sched::{Scheduler, ServiceSpec};
 use rand::TryRngCore;
 use socket2::Socket;
 
+use crate::awake::Awake;
 use crate::core::{self, Shared};
 use crate::direct::Direct;
 use crate::lane::Lane;
@@ -48,8 +49,9 @@ impl Runtime {
         let sleep = Sleep::new().map_err(|error| Error::System("make an epoll", error))?;
         let mtus =
             os::RouteMtus::new(address).map_err(|error| Error::System("open a socket", error))?;
-        let dialer = Arc::new(Dialer::new(config.settings(), address, lanes, sleep, mtus));
-        Ok(Self { config, dialer, sockets, shared: None, threads: Vec::new() })
+        let mut dialer = Dialer::new(config.settings(), address, lanes, sleep, mtus);
+        dialer.awake = Awake::new(&config);
+        Ok(Self { config, dialer: Arc::new(dialer), sockets, shared: None, threads: Vec::new() })
     }
 
     /// Its settings.

@@ -90,6 +90,7 @@ impl Core<'_> {
         let calls: u64 = self.shared.presences.iter().map(|presence| presence.calls.get()).sum();
         if (calls - desk.counted_calls) as f64 >= LOADED_CALLS_A_SECOND * elapsed.as_secs_f64() {
             self.shared.review.loaded_until_ns.store((now + LOADED_FOR).as_nanos(), Relaxed);
+            self.shared.dialer.awake.note_load(now + LOADED_FOR);
         }
         (desk.counted_at, desk.counted_calls) = (now, calls);
     }

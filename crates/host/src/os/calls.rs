@@ -66,6 +66,17 @@ pub(crate) fn unsent_bytes(socket: &Socket) -> usize {
     bytes as usize
 }
 
+/// Gives this thread the lowest priority that there is. That needs no privilege.
+pub(crate) fn run_only_when_idle() -> io::Result<()> {
+    // SAFETY: a C structure of integers, for which zero is a value.
+    let priority: libc::sched_param = unsafe { std::mem::zeroed() };
+    // SAFETY: this thread exists, and `priority` is only read, during the call.
+    let error = unsafe {
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &raw const priority)
+    };
+    if error == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(error)) }
+}
+
 /// `epoll_wait`, with a timeout finer than a millisecond where the kernel has that (5.11 on).
 pub(crate) fn wait_for_events(
     epoll: &Epoll,
