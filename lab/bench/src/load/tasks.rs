@@ -54,6 +54,15 @@ impl Tasks {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(workers).on_thread_start(settle).build();
         let runtime = runtime.context("cannot start the builder's threads")?;
+        if trial("yield") {
+            for _ in 0..own_cores {
+                runtime.spawn(async {
+                    loop {
+                        tokio::task::yield_now().await
+                    }
+                });
+            }
+        }
         let spawner = Spawner { handle: runtime.handle().clone(), unoffered: Arc::default() };
         Ok(Some(Self { runtime, own_cores, spawner }))
     }
@@ -91,12 +100,44 @@ impl Spawner {
         Task: Future<Output = ()> + Send + 'static,
     {
         self.unoffered.fetch_add(1, Relaxed);
-        self.handle.spawn(task(Unoffered(Arc::clone(&self.unoffered))));
+        let mut task = Box::pin(task(Unoffered(Arc::clone(&self.unoffered))));
+        if trial("inline")
+            && task
+                .as_mut()
+                .poll(&mut std::task::Context::from_waker(std::task::Waker::noop()))
+                .is_ready()
+        {
+            return;
+        }
+        self.handle.spawn(task);
     }
 }
 
 impl Drop for Unoffered {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+pub(super) fn trial(name: &str) -> bool {
+    static TRIAL: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
+    TRIAL.contains(name)
+}
+
+/// Writes the median and p99 of each stage to the file `stages`, once.
+pub(super) fn note_stages(stages: [u64; 4]) {
+    static ALL: parking_lot::Mutex<Vec<[u64; 4]>> = parking_lot::Mutex::new(Vec::new());
+    let mut all = ALL.lock();
+    all.push(stages);
+    if all.len() == 2200 {
+        let mut all = all[700..].to_vec();
+        std::thread::spawn(move || {
+            let quantiles = [0, 1, 2, 3].map(|at| {
+                all.sort_by_key(|it| it[at]);
+                format!("{}/{}", all[750][at] / 1000, all[1485][at] / 1000)
+            });
+            std::fs::write("stages", quantiles.join(" "))
+        });
     }
 }
