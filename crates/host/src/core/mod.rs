@@ -102,9 +102,10 @@ impl<'a> Core<'a> {
         let moved_datagrams = self.attend_lanes();
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
+        let ran_task = self.run_spawned();
         self.end_overdue_calls();
         self.review();
-        if !moved_datagrams && !ran_handler {
+        if !moved_datagrams && !ran_handler && !ran_task {
             self.idle();
         }
     }
