@@ -41,6 +41,7 @@ impl Tasks {
         let cores = node.cores.count();
         let workers = (cores / CORES_A_WORKER).max(WORKERS_MIN).min(cores / 2).max(1);
         let (cpus, own_cores) = match &mut node.cores {
+            _ if trial("host") => (node.spare_cores.clone(), 0),
             CoreSpec::Pinned(cpus) if node.server.is_none() && cpus.len() > workers => {
                 (cpus.split_off(cpus.len() - workers), workers)
             }
@@ -101,6 +102,9 @@ impl Spawner {
     {
         self.unoffered.fetch_add(1, Relaxed);
         let mut task = Box::pin(task(Unoffered(Arc::clone(&self.unoffered))));
+        if trial("host") {
+            return HOST.get().unwrap().spawn(task).unwrap();
+        }
         if trial("inline")
             && task
                 .as_mut()
@@ -141,3 +145,5 @@ pub(super) fn note_stages(stages: [u64; 4]) {
         });
     }
 }
+
+pub(super) static HOST: std::sync::OnceLock<oncue::Executor> = std::sync::OnceLock::new();
