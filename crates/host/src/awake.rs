@@ -103,11 +103,7 @@ impl Order {
     fn follow(&self) -> std::io::Result<()> {
         os::run_only_when_idle()?;
         let mut pinned_to = None;
-        let pauses = std::env::var("TRIAL").is_ok_and(|it| it.contains("pause"));
         while !self.is_stopped.load(Relaxed) {
-            if pauses {
-                (0..32).for_each(|_| std::hint::spin_loop());
-            }
             let cpu = self.cpu.load(Relaxed);
             if os::now().as_nanos() >= self.until_ns.load(Relaxed) {
                 thread::park();

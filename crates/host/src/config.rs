@@ -134,7 +134,7 @@ impl Config {
             secret: Secret::of_this_process(),
             aliases: Vec::new(),
             cores,
-            keep_callers_awake: std::env::var("TRIAL").is_ok_and(|it| it.contains("idle")),
+            keep_callers_awake: true,
             datapath: Datapath::default(),
             interface: None,
             lending,

@@ -13,7 +13,6 @@ use smallvec::smallvec;
 
 use crate::Sink;
 use crate::awake::Awake;
-use crate::executor::Tasks;
 use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
 use crate::os::RouteMtus;
 use crate::sleep::Sleep;
@@ -48,7 +47,6 @@ pub struct Dialer {
     pub(crate) callers: Box<[Station<HostCaller>]>,
     /// One for each of those.
     pub(crate) duties: Box<[Arc<Duties>]>,
-    pub(crate) tasks: Tasks,
     pub(crate) link: Arc<Downlink>,
     pub(crate) sleep: Sleep,
     pub(crate) awake: Awake,
@@ -73,7 +71,6 @@ impl Dialer {
         Self {
             callers: (0..lanes).map(station).collect(),
             duties,
-            tasks: Tasks::new(lanes),
             link: Arc::new(Downlink::new(&settings, lanes)),
             sleep,
             awake: Awake::default(),

@@ -77,7 +77,7 @@ impl Core<'_> {
     }
 
     /// Offers the lane to the next core that scans, unless the others may all be asleep.
-    pub(super) fn hand_on(&mut self, lane: usize) {
+    fn hand_on(&mut self, lane: usize) {
         if self.should_poll() {
             self.shared.lanes[lane].note_left();
         } else {

@@ -89,7 +89,7 @@ impl Shared {
     }
 
     pub(super) fn has_queued_work(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.queue.is_empty()) || !self.dialer.tasks.ready.is_empty()
+        self.lanes.iter().any(|lane| !lane.queue.is_empty())
     }
 
     /// When some core should next attend to a long queue.

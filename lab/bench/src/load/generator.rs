@@ -73,8 +73,7 @@ impl Generator {
         spec: &BuilderSpec,
         (binding, tasks): (&Binding, Option<Tasks>),
     ) -> Result<Self> {
-        let _ = super::tasks::HOST.set(binding.executor());
-        let workers = tasks.as_ref().map(Tasks::workers).filter(|_| !super::tasks::trial("host"));
+        let workers = tasks.as_ref().map(Tasks::workers);
         let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec, workers));
         let callers = |clients: &[Client], only_server, tasks: Option<&Tasks>| {
             let reach = Reach::new(&plan, node, only_server)?;

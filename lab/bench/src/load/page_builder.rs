@@ -62,22 +62,10 @@ impl Caller {
         }
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
         let mut asked = Vec::with_capacity(view.calls.len());
-        let (wave, mut first_ns, mut made_ns) =
-            (if super::tasks::trial("waves") { 96 } else { 9999 }, None, start_ns);
-        for round in view
-            .calls
-            .chunk_by(|one, next| one.is_large() == next.is_large())
-            .flat_map(|it| it.chunks(wave))
-        {
+        for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
             asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
-            made_ns = clock.now_ns();
             page.send();
-            first_ns.get_or_insert(clock.now_ns());
         }
-        super::tasks::note_stages(
-            [start_ns, first_ns.unwrap_or(0), made_ns, clock.now_ns()]
-                .map(|it| it.saturating_sub(view.intended_ns)),
-        );
         ledger.offer_all(view.offers(), Some(clock.now_ns()));
         drop(unoffered);
         page.all().await;

@@ -41,7 +41,6 @@ impl Tasks {
         let cores = node.cores.count();
         let workers = (cores / CORES_A_WORKER).max(WORKERS_MIN).min(cores / 2).max(1);
         let (cpus, own_cores) = match &mut node.cores {
-            _ if trial("host") => (node.spare_cores.clone(), 0),
             CoreSpec::Pinned(cpus) if node.server.is_none() && cpus.len() > workers => {
                 (cpus.split_off(cpus.len() - workers), workers)
             }
@@ -55,15 +54,6 @@ impl Tasks {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(workers).on_thread_start(settle).build();
         let runtime = runtime.context("cannot start the builder's threads")?;
-        if trial("yield") {
-            for _ in 0..own_cores {
-                runtime.spawn(async {
-                    loop {
-                        tokio::task::yield_now().await
-                    }
-                });
-            }
-        }
         let spawner = Spawner { handle: runtime.handle().clone(), unoffered: Arc::default() };
         Ok(Some(Self { runtime, own_cores, spawner }))
     }
@@ -101,19 +91,7 @@ impl Spawner {
         Task: Future<Output = ()> + Send + 'static,
     {
         self.unoffered.fetch_add(1, Relaxed);
-        let mut task = Box::pin(task(Unoffered(Arc::clone(&self.unoffered))));
-        if trial("host") {
-            return HOST.get().unwrap().spawn(task).unwrap();
-        }
-        if trial("inline")
-            && task
-                .as_mut()
-                .poll(&mut std::task::Context::from_waker(std::task::Waker::noop()))
-                .is_ready()
-        {
-            return;
-        }
-        self.handle.spawn(task);
+        self.handle.spawn(task(Unoffered(Arc::clone(&self.unoffered))));
     }
 }
 
@@ -122,28 +100,3 @@ impl Drop for Unoffered {
         self.0.fetch_sub(1, Relaxed);
     }
 }
-
-pub(super) fn trial(name: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.contains(name)
-}
-
-/// Writes the median and p99 of each stage to the file `stages`, once.
-pub(super) fn note_stages(stages: [u64; 4]) {
-    static ALL: parking_lot::Mutex<Vec<[u64; 4]>> = parking_lot::Mutex::new(Vec::new());
-    let mut all = ALL.lock();
-    all.push(stages);
-    if all.len() == 2200 {
-        let mut all = all[700..].to_vec();
-        std::thread::spawn(move || {
-            let quantiles = [0, 1, 2, 3].map(|at| {
-                all.sort_by_key(|it| it[at]);
-                format!("{}/{}", all[750][at] / 1000, all[1485][at] / 1000)
-            });
-            std::fs::write("stages", quantiles.join(" "))
-        });
-    }
-}
-
-pub(super) static HOST: std::sync::OnceLock<oncue::Executor> = std::sync::OnceLock::new();
