@@ -1,6 +1,31 @@
 # What the fixes cost
 
-[Each bug's page](bugs/README.md) has its own cost. This is all of them together, against `98c567c`. Nothing was tuned.
+[Each bug's page](bugs/README.md) has its own cost. This is all of them together, against the release before. Nothing was tuned.
+
+## At `1828e28`, against `67ca83f`
+
+We suspected the sockets' error queue and backlog signal, MTU probes, a read's look-up of its slot, and larger envelopes. The two took turns on a quiet AMD EPYC guest of 32 vCPUs, in three runs of 3 s each, with new seeds. Every run is shown.
+Bare UDP at 2,000 pages a second kept 100% within 2 ms before each, with 50 to 55% of the cores for transport, so it was a slow machine. No run held the SLO, and no answer was wrong.
+
+| | | `67ca83f` | `1828e28` |
+|---|---|---|---|
+| `steady`, slice at 1,600 | calls within 2 ms | 97.90, 90.33, 91.51% | 92.45, 97.49, 91.60% |
+| | transport, of the cores | 70, 70, 69% | 70, 69, 71% |
+| `peak`, cluster of 8 at 1,600 | calls within 2 ms | 98.23, 97.34, 98.29% | 98.54, 98.57, 97.10% |
+| | transport | 26, 27, 27% | 26, 24, 28% |
+| `peak`, one builder at 1,000 | calls within 2 ms | 92.79, 90.29, 92.54% | 90.95, 93.45, 88.63% |
+| | the median call | 1,087, 1,159, 1,127 µs | 1,119, 1,055, 1,183 µs |
+| `writes`, cluster of 8 | writes within 10 ms | 98.17, 93.31, 97.73% | 98.30, 98.66, 98.54% |
+| | the median write | 4.8, 4.5, 4.3 ms | 4.1, 3.9, 4.6 ms |
+| gateway, one connection | sets a second | 644, 622, 651 | 639, 662, 583 |
+| 32 connections, one set at a time on each | sets a second | 11,429, 12,054, 11,538 | 10,199, 10,510, 9,734 |
+| | p99 | 4.6, 4.4, 4.6 ms | 6.0, 5.6, 6.0 ms |
+| 8 connections, 50 at a time on each | sets a second | 45,833, 49,633, 49,500 | 56,333, 55,500, 57,066 |
+
+The gateway's rows are 1.5 s of 400-byte sets from Python processes to `oncue up --servers 3`. Keys were drawn log-uniformly from 100,000, and every set was stored.
+
+**Calls and pages show no cost beyond the spread of the runs**, which would hide one of a few percent. **Many connections that each wait for one set lost 12%**, and pipelines gained 14%.
+We put both down to connections now sharing one writer for each shard, but did not time that change by itself.
 
 ## At `4610934`
 
