@@ -36,7 +36,7 @@ const SMALL_VALUE_BYTES: usize = 4 << 10;
 /// How often a connection looks for what would not wake it, such as memory that others have freed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long a gateway that is stopping waits for the rest of a request.
+/// How long a gateway that is stopping waits for the rest of a request, or for a client to pause.
 const LAST_REQUEST_TIME: Duration = Duration::from_secs(1);
 
 /// Who wanted a connection to end.
@@ -128,8 +128,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
             let bytes_max = self.socket.output_bytes_max();
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
             let has_read = self.read_requests(context);
-            let owes_nothing = self.pipeline.is_empty() && self.socket.output.is_empty();
-            if self.is_leaving && owes_nothing {
+            if self.is_leaving && self.owes_nothing() {
                 // A gateway that is stopping takes no new client who could leave more.
                 if self.pipeline.may_leave_writes() || self.shared.is_stopping() {
                     return Poll::Ready(());
@@ -154,13 +153,13 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
                         self.pipeline.note_drained(now);
-                        self.is_leaving = self.shared.is_stopping() && !self.is_within_request(now);
+                        self.is_leaving = self.is_time_to_stop(now);
                         break;
                     }
                 }
             } else if self.starved_since.is_some_and(|since| now - since < RETRY_TIME) {
                 break;
-            } else if self.pipeline.is_empty() && self.socket.output.is_empty() {
+            } else if self.owes_nothing() {
                 self.shared.stats.add(Counter::OutOfMemory, 1);
                 let request = self.parser.abandon(&self.socket.input);
                 self.add(request, now);
@@ -188,11 +187,20 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
         has_room
     }
 
-    fn is_within_request(&self, now: Time) -> bool {
+    /// Whether a gateway that is stopping reads no more, now that the socket is empty. What comes
+    /// between that and the close is lost, so it waits for a moment at which it can close at once.
+    fn is_time_to_stop(&self, now: Time) -> bool {
+        let Some(&since) = self.shared.stopping_since.get() else { return false };
         let input = &self.socket.input;
         let has_begun = !input.is_empty() || self.parser.missing_bytes(input) > 0;
-        let since = self.shared.stopping_since.get().map_or(now, |&it| it.max(self.progress.at()));
-        has_begun && now - since < LAST_REQUEST_TIME
+        match has_begun {
+            true => now - since.max(self.progress.at()) >= LAST_REQUEST_TIME,
+            false => self.owes_nothing() || now - since >= LAST_REQUEST_TIME,
+        }
+    }
+
+    fn owes_nothing(&self) -> bool {
+        self.pipeline.is_empty() && self.socket.output.is_empty()
     }
 
     /// Giving up the thread within a line would add a wait that is not counted in its time. So that

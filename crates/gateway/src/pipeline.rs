@@ -346,6 +346,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if noreply {
             // It has left by the time that it would stop the reading.
             let wait = self.shared.timeout / 2 - self.shared.timeout / REVIEWS_PER_TIMEOUT;
+            is_worth_waiting &= !self.shared.is_stopping();
             let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
             self.queue.await_last_until(until);
         }

@@ -173,6 +173,20 @@ fn the_first_write_after_a_gateway_has_stopped_or_died_gets_an_error() {
 }
 
 #[test]
+fn a_gateway_that_stops_reads_a_connection_for_as_long_as_it_keeps_it_open() {
+    let mut outage = Outage::begin(&[]);
+    let mut client = TcpStream::connect(outage.address).unwrap();
+    // It is owed this reply for a whole timeout.
+    client.write_all(b"delete other\r\n").unwrap();
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    thread::sleep(TIMEOUT / 2);
+    let is_sent = client.write_all(b"incr n 1 noreply\r\n").is_ok();
+    outage.end();
+    assert!(outage.gateway.wait().success());
+    assert_eq!(outage.counter(), u8::from(is_sent).to_string());
+}
+
+#[test]
 fn a_gateway_that_stops_cuts_off_no_reply_to_a_slow_reader() {
     let mut outage = Outage::begin(&[]);
     outage.end();
