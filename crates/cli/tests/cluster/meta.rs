@@ -92,7 +92,9 @@ fn compare(requests: impl IntoIterator<Item = String>) {
     let cluster = Cluster::start(folder.path(), &[]);
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let flags = ["-u", "root", "-l", "127.0.0.1", "-p", &address.port().to_string()];
-    let _memcached = Launch::new("memcached").args(flags).spawn().unwrap();
+    // While one of these threads holds a counter, memcached counts in a copy, which has no marks.
+    let no_threads = ["-o", "no_lru_maintainer,no_lru_crawler"];
+    let _memcached = Launch::new("memcached").args(flags).args(no_threads).spawn().unwrap();
     let clients = [cluster.connect(0), Memcached::connect(address)];
     let [mut ours, mut theirs] = clients.map(|client| Side { client, versions: HashMap::new() });
     // After this, 1 is an old version to both.

@@ -138,21 +138,24 @@ fn metrics_count_the_keys_and_the_calls() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     cluster.connect(0).fill(50);
-    let total = |name: &str| -> f64 {
-        let page = cluster.http(0, "/metrics");
+    let total = |page: &str, name: &str| -> f64 {
         let samples = page.lines().filter(|line| line.starts_with(name));
         samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
     };
-    wait_until("every replica has every key", || total("oncue_replica_keys") == 50.0);
-    assert!(total("oncue_calls_answered_total") > 0.0);
+    let scrape = || cluster.http(0, "/metrics");
+    wait_until("every replica has every key", || total(&scrape(), "oncue_replica_keys") == 50.0);
+    assert!(total(&scrape(), "oncue_calls_answered_total") > 0.0);
     let answered = r#"oncue_service_requests_total{service="default",outcome="answered"}"#;
-    assert!(total(answered) > 0.0);
-    assert_eq!(total(r#"oncue_service_latency_seconds_count{service="default"}"#), total(answered));
-    // A slow write's attempt is given up for the next one, and its handler runs all the same.
-    assert_eq!(
-        total(r#"oncue_service_core_wait_seconds_count{service="default"}"#),
-        total(answered) + total(&answered.replace("answered", "abandoned"))
-    );
+    assert!(total(&scrape(), answered) > 0.0);
+    // Calls may still be arriving, so a scrape can find one that is only half counted.
+    wait_until("the histograms have counted each call once", || {
+        let page = scrape();
+        let total = |name: &str| total(&page, name);
+        // A slow write's attempt is given up for the next one, and its handler runs all the same.
+        let started = total(answered) + total(&answered.replace("answered", "abandoned"));
+        total(r#"oncue_service_latency_seconds_count{service="default"}"#) == total(answered)
+            && total(r#"oncue_service_core_wait_seconds_count{service="default"}"#) == started
+    });
     assert!(cluster.http(0, "/healthz").starts_with("HTTP/1.0 200"));
 
     let page = cluster.http(0, "/metrics");
