@@ -10,6 +10,7 @@ If the peer hears a start that dies unconfirmed, three more that are saved but n
 **Fix.** None yet. `shard trust` lets the shard go on, and loses nothing.
 
 - A list of 32 starts passed four of four runs, which confirms the cause. It was not kept, since it only moves the limit, and the list is copied with every envelope.
+- `8eab8c8` had the peer answer at once, and the start save its confirmation at once. Five of six runs then passed. It was taken back, since it only narrows the window, and `an_old_disk_with_the_latest_term_does_not_win_a_recovery_election` failed with it.
 - A start could first ask the peer which start it last heard, and save just that one and its own. The peer would move on only when it sees the new one saved. Two places would then be enough for any number of starts. That is untried, and needs the model.
 
 **Test.** `starts_that_nobody_hears_stop_no_shard_beside_a_dead_replica`, which is expected to fail.

@@ -98,10 +98,6 @@ impl Replica {
             true => self.confirmation.is_given = true,
             false => self.confirm_by_both(),
         }
-        // Until this is saved, later starts could push this one off the disk's list.
-        if self.confirmation.is_given && self.promises.only_peer.is_some() {
-            self.save_only_peer();
-        }
     }
 
     pub(super) fn confirm_if_all_have_answered(&mut self) {
@@ -182,10 +178,7 @@ impl Replica {
             return;
         }
         if !sender.confirmed {
-            if !self.peers[rank].is_vouched_for && self.can_vouch_for(rank, sender) {
-                self.peers[rank].is_vouched_for = true;
-                self.send(rank, Body::Hello);
-            }
+            self.peers[rank].is_vouched_for |= self.can_vouch_for(rank, sender);
             // A start that is refused may be an image, so no later one may rest on it.
             let is_known = self.peers[rank].is_vouched_for;
             if let Some(contact) = &mut self.confirmation.contacts[rank] {
