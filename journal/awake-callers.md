@@ -46,7 +46,7 @@ Spinners took the task's median start from 730–1,030 µs to about 170, but its
 
 ## The choice
 
-**Spinners are shipped, and are on by default for pinned hosts.** They gain a builder as many calls in time as any other design, with any executor and no change to an application or to the rig. They gain the cluster nothing that we can measure.
+**Spinners are shipped, and are on by default for pinned hosts.** They gain a builder as many calls in time as any other design, with any executor and no change to an application or to the rig. On a quiet machine they gain the cluster nothing that we can measure.
 
 - The executor is better for the worst service by one to three points, and on the cluster. But an application must move its tasks there, where they cannot block or make tokio's timers, and escape the services' shares.
   It is worth another look when a call's path is shorter and its 50 µs count for more.
@@ -55,6 +55,23 @@ Spinners took the task's median start from 730–1,030 µs to about 170, but its
 
 The spinners use CPU time that would have been idle, and it shows in the process's usage. `SCHED_IDLE` ranks them only within their cgroup, so they compete with other cgroups and count against a quota.
 So there are none on floating cores or under a quota, none below the load at which the host polls, and at most one for each of the host's cores. Each stops 50 ms after its CPU's last page.
+
+## Spinners against the commit before
+
+The two took turns in three runs of 5 s each, with new seeds, on a noisier guest. Bare UDP at 2,000 kept 61.18, 100 and 83.60% within 2 ms before the old commit's runs, and 100, 100 and 99.64% before the new one's.
+**So the old commit met more noise, and this table overstates the gain.** The quiet comparison above is the one to quote. No answer was wrong. In the old commit's first run of the builder, one outcome took 79 ms.
+
+| `peak` | | `180455f` | `436db9b` |
+|---|---|---|---|
+| one builder at 1,000 | within 2 ms, % | 73.70, 83.60, 68.59 | 80.26, 95.01, 96.71 |
+| | refused, % | 4.32, 0, 2.63 | 15.84, 0.02, 0 |
+| | steal, % | 1.5, 0.6, 1.8 | 1.1, 0.8, 0.2 |
+| cluster of 8 at 1,600 | within 2 ms, % | 61.14, 74.71, 91.64 | 94.75, 95.26, 96.43 |
+| | steal, % | 7.5, 5.7, 1.8 | 3.0, 1.9, 0.5 |
+| a builder and 8 played servers on two shared CPUs, scale 0.5, for 2 s | the median call, µs | 2,351, 2,463, 1,839 | 2,335, 2,399, 2,671 |
+| | within 2 ms, % | 24.85, 18.93, 61.63 | 29.27, 31.94, 16.40 |
+
+On two CPUs the cores float, so there is no spinner. We did not find out why one run with spinners refused 16% of its calls.
 
 ## What we guessed wrongly, and what is left
 
