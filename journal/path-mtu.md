@@ -37,7 +37,7 @@ Those without a commit were judged on paper.
   Now it tries again after 100 ms, and reports only what lasts.
 - **A probe has a send to itself.** A veth passes a segmented send whole, whatever its MTU, so a probe inside one would prove nothing.
 - **Echoes are the clock.** There is no timer to keep for each session, and a large probe is sent only in answer to an echo. A server that has nothing else to tell a caller echoes only in its spare time.
-- **A sound path pays nothing** but five bytes on first contact, and a few comparisons for each datagram.
+- **A sound path pays nothing** but a few comparisons for each datagram.
   In single simulated runs on 8 servers, 0.1 s of `peak.toml` made 341 probes beside 480,900 calls, and answered all of them, as `67ca83f` did.
   0.2 s of `overload.toml` made 289 beside 413,100, and answered 269,360 where `67ca83f` answered 268,698. The time that a call takes on real cores was not measured.
 
@@ -45,9 +45,34 @@ Those without a commit were judged on paper.
 So a failed call empties that queue and is made again. Each datagram for a dead peer's closed port now costs about three more system calls.
 Reading `SndbufErrors` instead would cost nothing, but it counts the whole machine's drops. `doctor` does that.
 
+## Probes in an overload
+
+When five times `peak` begins on one simulated server, its port drops packets of 2,000 callers, and all of them tested their paths at once. That cost 18% of the answers in the first 0.2 s.
+`no_more_than_a_few_calls_time_out_as_an_overload_begins` showed it by luck, since the timeouts hardly moved.
+
+| | answered, thousands: seeds 1 and 2 |
+|---|---|
+| `67ca83f` | 120, 127 |
+| as first built | 96, 101 |
+| no probes at all, to confirm the cause | 118, 124 |
+| no check after a cutoff is heard | 99, 104 |
+| the same, and an open trial is dropped | 100, 103 |
+| no echo from a server that has cutoffs | 99, 107 |
+| no echo from one whose link is booked | 97, 108 |
+| an echo does not end a silence | 98, 103 |
+| no trial after an echo that took over 1 ms | 107, 115 |
+| **no echo from a lane that is behind with its socket** | 124, 122 |
+
+Cutoffs come too late to help. Over six seeds the chosen rule answered 120,700 a run, as against 120,300 for `67ca83f`.
+
+The two tests of a hot key then failed on one of their 16 runs, by 99.893, 99.850 and 99.897% for three versions of the code, where 99.9% must be in time. Their limits and seeds are unchanged.
+They pass since a caller stopped naming the usual size on first contact, and stopped asking a server that it hears about loss. Both save bytes, but the pass is partly chance:
+seed 1 keeps only 99.90 to 99.93% either way, and in the short runs one stalled page is 0.14%. So any change to a call's bytes can fail them.
+
 ## What is left
 
 - While a path is being found, its caller wastes grants. If that takes over 10 ms, as under heavy loss, it can go on probation and have some calls declined.
   In simulation with 20% loss, and a tenth of the datagrams delayed, up to 33 of the next 100 calls were.
+- A path that loses nothing still gets about one probe for 600 calls in the simulator, probably since a datagram that is overtaken counts as lost for a moment.
 - Grants still count the headers of packets of the configured size, so at 576 bytes they book the link for 14% too little.
 - A queue that drops only some packets of a segmented send reports nothing.

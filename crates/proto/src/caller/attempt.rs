@@ -233,8 +233,9 @@ impl<T> Caller<T> {
         let longest = attempt.timeout.max(open.call.margin().min(TEND_EVERY));
         attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
         let session = &mut self.sessions[attempt.session];
+        let is_unheard = session.heard_at + attempt.timeout <= now;
         // A server with no capacity to spare ignores a hedge.
-        if session.heard_at + attempt.timeout <= now && !attempt.is_hedge && !attempt.is_throttled {
+        if is_unheard && !attempt.is_hedge && !attempt.is_throttled {
             session.route.note_silence(now);
             // A server may leave a request unanswered while it waits, but not a probe for it too.
             if attempt.rounds > 1 {
@@ -242,7 +243,8 @@ impl<T> Caller<T> {
             }
         }
         // A first silence is mostly a late answer, but a slow method has no time for a second.
-        if attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY {
+        // A server that is heard reports any loss by itself.
+        if is_unheard && (attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY) {
             session.note_stall(now);
         }
         let lost = session.lost();

@@ -5,7 +5,10 @@ use std::time::Duration;
 use super::attempt::Attempt;
 use super::{Call, Caller};
 use crate::credit::{Clearance, Message};
-use crate::wire::{Announce, Frame, Header, Kind, LAST_SILENT_VERSION, Packer, short_micros};
+use crate::wire::{
+    Announce, DATAGRAM_BYTES_DEFAULT, Frame, Header, Kind, LAST_SILENT_VERSION, Packer,
+    short_micros,
+};
 use crate::{Time, Transmit};
 
 impl<T> Caller<T> {
@@ -115,7 +118,7 @@ impl<T> Caller<T> {
         if offers_newer {
             packer.frame(Frame::MaxVersion { version: newest });
         }
-        if !is_bound || session.mtu.is_searching() {
+        if !is_bound && datagram_bytes != DATAGRAM_BYTES_DEFAULT || session.mtu.is_searching() {
             packer.frame(Frame::MaxDatagram { bytes: datagram_bytes });
         }
         session.owes_word = false;

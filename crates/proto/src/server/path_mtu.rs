@@ -1,15 +1,15 @@
 //! The server's part in finding a path's MTU. It reports loss, echoes probes, and uses the size
 //! that it is told.
 
-use crate::wire::{DATAGRAM_BYTES_MIN, Frame, Packer};
+use crate::wire::{DATAGRAM_BYTES_DEFAULT, DATAGRAM_BYTES_MIN, Frame, Packer};
 
 /// One session's. Sizes are of UDP payloads.
 #[derive(Default)]
 pub(super) struct PathMtu {
     /// What the caller has asked for, and the number of the datagram in which it did.
     asked: Option<(u64, u16)>,
-    /// Whether that is yet to be compared with this host's own limit.
-    is_newly_asked: bool,
+    /// Whether that has been compared with this host's own limit.
+    is_compared: bool,
     /// The count of lost datagrams that the caller was last sent.
     told_lost: u32,
     /// The round and the size of the last large probe, until it is echoed.
@@ -20,12 +20,16 @@ pub(super) struct PathMtu {
 impl PathMtu {
     /// The size of a full datagram, if this host's settings allow `bytes_max`.
     pub(super) fn bytes(&self, bytes_max: u16) -> u16 {
-        self.asked.map_or(bytes_max, |(_, bytes)| bytes.clamp(DATAGRAM_BYTES_MIN, bytes_max))
+        self.asked_bytes().clamp(DATAGRAM_BYTES_MIN, bytes_max)
+    }
+
+    fn asked_bytes(&self) -> u16 {
+        self.asked.map_or(DATAGRAM_BYTES_DEFAULT, |(_, bytes)| bytes)
     }
 
     /// Takes the size from the datagram with this `number`, unless a later one has overtaken it.
     pub(super) fn note_asked(&mut self, number: u64, bytes: u16) {
-        (self.asked, self.is_newly_asked) = (self.asked.max(Some((number, bytes))), true);
+        (self.asked, self.is_compared) = (self.asked.max(Some((number, bytes))), false);
     }
 
     pub(super) fn note_probe(&mut self, round: u32, bytes: usize) {
@@ -53,9 +57,7 @@ impl PathMtu {
         if std::mem::replace(&mut self.told_lost, lost) != lost {
             packer.frame(Frame::Lost { datagrams: lost });
         }
-        if std::mem::take(&mut self.is_newly_asked)
-            && self.asked.is_some_and(|(_, bytes)| bytes > bytes_max)
-        {
+        if !std::mem::replace(&mut self.is_compared, true) && self.asked_bytes() > bytes_max {
             packer.frame(Frame::MaxDatagram { bytes: bytes_max });
         }
     }

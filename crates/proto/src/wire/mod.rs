@@ -24,6 +24,9 @@ const TRAILER_BYTES: usize = 16;
 /// Every path is taken to carry this much. It is under the least MTU that ICMP can give a route.
 pub(crate) const DATAGRAM_BYTES_MIN: u16 = 512;
 
+/// The size that a caller uses unless it names one: that of IPv4 on an MTU of 1,500.
+pub(crate) const DATAGRAM_BYTES_DEFAULT: u16 = 1472;
+
 /// Splits a datagram that is in clear into its header and its frames.
 pub(crate) fn open(datagram: &[u8], direction: Direction) -> Option<(Header, Frames<'_>)> {
     let mut body = &datagram[..datagram.len().checked_sub(TRAILER_BYTES)?];
