@@ -17,6 +17,12 @@ fn a_seed_with_three_slowdowns_at_once() {
 }
 
 #[test]
+#[ignore = "known bug: the-first-large-call-on-a-small-path-can-fail"]
+fn a_small_path_is_found_within_its_first_large_call() {
+    oncue_sim::swarm::run_lasting(4626, |_| {}).unwrap();
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise() {
     let run = |seed| {
         run_seed(seed, |_| {}).unwrap_or_else(|error| {

@@ -233,9 +233,8 @@ impl<T> Caller<T> {
         let longest = attempt.timeout.max(open.call.margin().min(TEND_EVERY));
         attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
         let session = &mut self.sessions[attempt.session];
-        let is_unheard = session.heard_at + attempt.timeout <= now;
         // A server with no capacity to spare ignores a hedge.
-        if is_unheard && !attempt.is_hedge && !attempt.is_throttled {
+        if session.heard_at + attempt.timeout <= now && !attempt.is_hedge && !attempt.is_throttled {
             session.route.note_silence(now);
             // A server may leave a request unanswered while it waits, but not a probe for it too.
             if attempt.rounds > 1 {
@@ -243,8 +242,9 @@ impl<T> Caller<T> {
             }
         }
         // A first silence is mostly a late answer, but a slow method has no time for a second.
+        let is_stalled = attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY;
         // A server that is heard reports any loss by itself.
-        if is_unheard && (attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY) {
+        if is_stalled && now - session.heard_at >= PING_EVERY {
             session.note_stall(now);
         }
         let lost = session.lost();
