@@ -14,6 +14,7 @@ use smallvec::smallvec;
 use crate::Sink;
 use crate::awake::Awake;
 use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
+use crate::notes::Notes;
 use crate::os::RouteMtus;
 use crate::sleep::Sleep;
 
@@ -50,6 +51,7 @@ pub struct Dialer {
     pub(crate) link: Arc<Downlink>,
     pub(crate) sleep: Sleep,
     pub(crate) awake: Awake,
+    pub(crate) notes: Notes,
     settings: Settings,
     address: SocketAddr,
     route_mtus: RouteMtus,
@@ -74,6 +76,7 @@ impl Dialer {
             link: Arc::new(Downlink::new(&settings, lanes)),
             sleep,
             awake: Awake::default(),
+            notes: Notes::default(),
             settings,
             address,
             route_mtus,

@@ -21,6 +21,7 @@ mod handler;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod lane;
+mod notes;
 mod os;
 mod outcome;
 mod reactor;
@@ -43,6 +44,7 @@ pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};
 pub use lane::finish_at_once;
+pub use notes::{Listener, Messenger};
 pub use os::{fresh_salt, now, pin_to};
 pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};
 pub use reactor::Reactor;

@@ -97,6 +97,7 @@ impl Runtime {
         let shared = Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers);
         let shared = Arc::new(shared.with_direct(open_direct(config, &self.dialer)?));
         self.shared = Some(Arc::clone(&shared));
+        self.dialer.notes.host.get_or_init(|| Arc::downgrade(&shared));
         for index in 0..config.cores.count() {
             let (shared, reactor) = (Arc::clone(&shared), reactor.clone());
             let builder = std::thread::Builder::new().name(format!("oncue-{index}"));

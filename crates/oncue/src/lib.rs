@@ -36,6 +36,8 @@ mod trace;
 mod trailer;
 
 pub use attachment::Attachment;
+#[doc(hidden)]
+pub use client::Messenger;
 pub use client::{
     Answering, Client, Decode, Endpoint, FanOut, Handle, Page, Pending, Pool, Resolver, Reviewer,
     Shard, Step, Timed,
@@ -50,6 +52,8 @@ pub use oncue_host::{
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,
 };
+#[doc(hidden)]
+pub use oncue_proto::{NOTE_BYTES_MAX, Note};
 pub use oncue_sched::Lending;
 pub use part::{Part, Serving};
 pub use placement::scatter;

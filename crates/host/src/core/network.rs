@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use oncue_proto::{Arrival, Buffer, Direction, RequestHandle, Time, packet_header_bytes};
+use oncue_proto::{Arrival, Buffer, Direction, Note, RequestHandle, Time, packet_header_bytes};
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
@@ -16,6 +16,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(super) struct Network {
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,
+    notes: Vec<Note>,
     endings: Vec<Ended>,
     outcomes: Vec<(u64, Outcome<Buffer>)>,
     warn_at: Time,
@@ -24,8 +25,16 @@ pub(super) struct Network {
 
 impl Network {
     pub(super) fn new() -> Self {
-        let (jobs, abandoned, endings, outcomes) = Default::default();
-        Self { jobs, abandoned, endings, outcomes, warn_at: Time::ZERO, warn_of_mtu_at: Time::ZERO }
+        let (jobs, abandoned, notes, endings, outcomes) = Default::default();
+        Self {
+            jobs,
+            abandoned,
+            notes,
+            endings,
+            outcomes,
+            warn_at: Time::ZERO,
+            warn_of_mtu_at: Time::ZERO,
+        }
     }
 }
 
@@ -140,6 +149,7 @@ impl Core<'_> {
                 match news {
                     JobNews::Admitted(job) => core.queue_job(lane, job),
                     JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+                    JobNews::Note(note) => core.network.notes.push(note),
                 }
             }
         };
@@ -149,6 +159,9 @@ impl Core<'_> {
         if !self.network.abandoned.is_empty() {
             shared.scheduler.drop_abandoned(lane, &mut self.network.abandoned, &mut &**shared);
             self.network.abandoned.drain(..).for_each(|it| shared.post_answer(lane, it, None));
+        }
+        if !self.network.notes.is_empty() {
+            shared.dialer.notes.deliver(&mut self.network.notes);
         }
         had_work
     }

@@ -21,9 +21,9 @@ use crate::stats::CoreFigures;
 use crate::{Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, ServiceStats, Stats};
 
 pub(crate) struct Shared {
-    pub(super) config: Config,
+    pub(crate) config: Config,
     pub(super) dialer: Arc<Dialer>,
-    pub(super) lanes: Box<[Lane]>,
+    pub(crate) lanes: Box<[Lane]>,
     /// For each service, the work whose turns are long.
     long_queues: Box<[Queue]>,
     pub(super) direct: Option<Direct>,

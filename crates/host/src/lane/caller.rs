@@ -58,7 +58,7 @@ struct OpenPiece {
 }
 
 pub(crate) struct HostCaller {
-    calls: Caller<Place>,
+    pub(crate) calls: Caller<Place>,
     duties: Arc<Duties>,
     pieces: Slab<OpenPiece>,
     piece_of_cancel_id: FxHashMap<u64, usize>,

@@ -1,12 +1,13 @@
 //! What goes into and comes out of a lane's server.
 
-use oncue_proto::{Answer, Job, RequestHandle, Server, Time};
+use oncue_proto::{Answer, Job, Note, RequestHandle, Server, Time};
 
 use super::Half;
 
 pub(crate) enum JobNews {
     Admitted(Job),
     Abandoned(RequestHandle),
+    Note(Note),
 }
 
 impl Half for Server {
@@ -25,5 +26,6 @@ impl Half for Server {
         self.poll_job()
             .map(JobNews::Admitted)
             .or_else(|| self.poll_abandoned().map(JobNews::Abandoned))
+            .or_else(|| self.poll_note().map(JobNews::Note))
     }
 }

@@ -4,6 +4,7 @@ mod endpoint;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod link;
+mod notes;
 mod page;
 mod pending;
 mod pool;
@@ -19,6 +20,7 @@ use oncue_proto::{Call, TIMEOUT_MAX};
 
 pub use self::endpoint::{Answering, Endpoint};
 use self::link::Link;
+pub use self::notes::Messenger;
 pub use self::page::{Decode, FanOut, Handle, Page, Resolver, Reviewer, Step, Timed};
 pub use self::pending::Pending;
 use self::pending::Slot;

@@ -13,6 +13,7 @@
 //! | `origin` | what all lanes have learned of each method |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
 //! | `path_mtu` | finding how large a datagram a path carries |
+//! | `notes` | one-way messages |
 //! | `proxy` | telling others which calls they may end as `Busy` |
 //! | `unasked` | limiting what is sent unasked by what comes back |
 
@@ -23,6 +24,7 @@ mod cover;
 mod cutoffs;
 mod grant;
 mod hold;
+mod notes;
 mod origin;
 mod path_mtu;
 mod proxy;

@@ -128,6 +128,10 @@ impl Sessions {
         self.key_of_incarnation.get(&caller).copied()
     }
 
+    pub(super) fn of_route(&self, route: &Arc<Route>) -> Option<usize> {
+        self.key_of_route.get(&Arc::as_ptr(route).addr()).copied()
+    }
+
     /// The time from a send until its answer is read, less what the server held the call for.
     pub(super) fn round_trip(&self, key: usize) -> Duration {
         self[key].round_trip.or(self.round_trip).unwrap_or_default()

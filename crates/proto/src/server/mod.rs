@@ -11,6 +11,7 @@
 //! | `grant` | when its bytes may come |
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
+//! | `notes` | one-way messages |
 //! | `gaps` | which late attempts may still run |
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
 //! | `drain`, `tally`, `error_code` | stopping; counting |
@@ -21,6 +22,7 @@ mod drain;
 mod error_code;
 mod gaps;
 mod grant;
+mod notes;
 mod orphans;
 mod path_mtu;
 mod peers;
@@ -44,6 +46,7 @@ use slab::Slab;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
 use self::grant::Line;
+pub use self::notes::{NOTE_BYTES_MAX, Note};
 use self::orphans::Orphans;
 use self::request::{Request, Stage};
 use self::room::Aside;
@@ -78,6 +81,7 @@ pub struct Server {
     /// Recent answers that have not yet paid for a refusal.
     answers_saved: u8,
     jobs: VecDeque<Job>,
+    notes: VecDeque<Note>,
     orphans: Orphans,
     aside: Aside,
     unbooked_in: Unbooked,
@@ -114,6 +118,7 @@ impl Server {
             spare_time_at: Time::NEVER,
             answers_saved: 0,
             jobs: VecDeque::new(),
+            notes: VecDeque::new(),
             orphans: Orphans::default(),
             aside: Aside::default(),
             unbooked_in: Unbooked::default(),

@@ -46,6 +46,10 @@ impl Server {
                     let is_traced = matches!(frame, Frame::AnnounceTraced { .. });
                     self.on_announce(now, arrival, session, &announce, is_traced);
                 }
+                Frame::Note { size, offset, .. } => {
+                    let place = (size.into(), offset.into());
+                    self.on_note((now, arrival.at), (session, &header), place, bytes);
+                }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
                 Frame::Ping { sent_at } => {
                     self.pong(now, session, sent_at);

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::gaps::Gaps;
+use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use crate::support::{Rota, Seen, Timers, Window};
@@ -55,6 +56,7 @@ pub(super) struct Session {
     heard_at: Time,
     pub(super) seen: Seen,
     pub(super) mtu: PathMtu,
+    pub(super) partial_note: Option<Box<PartialNote>>,
     pub(super) peer: usize,
     is_due_a_trim: bool,
 }
@@ -187,6 +189,7 @@ impl Sessions {
             heard_at: now,
             seen: Seen::default(),
             mtu: PathMtu::default(),
+            partial_note: None,
             peer: self.peers.add_session(path.0.ip()),
             is_due_a_trim: false,
         });

@@ -183,6 +183,7 @@ frames! {
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
     18 => Unbar { attempt: u64, round: u32 },
+    24 => Note { size: u16, offset: u16, length: u16 },
     128 => MaxDatagram { bytes: u16 },
     129 => MtuProbe { round: u32 },
     130 => MtuEcho { round: u32 },
@@ -233,7 +234,10 @@ impl<'a> Iterator for Frames<'a> {
                 break frame;
             }
         };
-        let length = if let Frame::Data { length, .. } = frame { length.into() } else { 0 };
+        let length = match frame {
+            Frame::Data { length, .. } | Frame::Note { length, .. } => length.into(),
+            _ => 0,
+        };
         let bytes = rest.split_off(..length)?;
         self.0 = rest;
         Some((frame, bytes))

@@ -127,6 +127,23 @@ impl<'a> Packer<'a> {
         (bytes.len() - rest.len()) as u32
     }
 
+    /// Writes a whole note, in datagrams that follow each other.
+    pub(crate) fn note(&mut self, bytes: &[u8]) {
+        let (size, mut rest) = (bytes.len() as u16, bytes);
+        let frame_bytes = Frame::Note { size, offset: 0, length: 0 }.encoded_bytes();
+        loop {
+            assert!(self.make_room(frame_bytes + 1), "the largest note fits in one send");
+            let length = rest.len().min(self.limit - self.transmit.len - frame_bytes);
+            let offset = size - rest.len() as u16;
+            self.frame(Frame::Note { size, offset, length: length as u16 });
+            self.advance(length).copy_from_slice(&rest[..length]);
+            rest = &rest[length..];
+            if rest.is_empty() {
+                return;
+            }
+        }
+    }
+
     /// Begins a datagram, although no frame may follow.
     pub(crate) fn begin(&mut self) {
         self.make_room(1);
