@@ -72,11 +72,11 @@ impl Handlers {
         server: usize,
         target: Target,
         request: &[u8],
-        arrived_at: Time,
+        waited: Duration,
     ) -> Handled {
         let now = oncue::now();
         if !target.is_write && self.clock.ns_at(now) >= self.plan.measure_from_ns() {
-            waits::record(now - arrived_at);
+            waits::record(waited);
         }
         let handled = match self.methods[target.method] {
             "get" => self.get(server, request, now),

@@ -60,8 +60,14 @@ impl PlayedServer {
         datagram: &[u8],
         counts: &Counts,
     ) {
-        self.protocol.handle_datagram(now, arrival, datagram);
-        self.start_jobs(now, counts);
+        // The wait in the socket is behind other servers' datagrams, which a machine of its own
+        // would not have. It counts in the call's latency, but is no sign of this server's load.
+        self.protocol.handle_datagram(
+            now,
+            Arrival { at: now, has_more: false, ..arrival },
+            datagram,
+        );
+        self.start_jobs(now, now - arrival.at, counts);
     }
 
     /// Does what is due. Returns whether it has filled `transmit`.
@@ -75,11 +81,12 @@ impl PlayedServer {
         }
         self.protocol.handle_timers(now);
         let is_sending = self.protocol.poll_transmit(now, transmit);
-        self.start_jobs(now, counts);
+        self.start_jobs(now, Duration::ZERO, counts);
         is_sending
     }
 
-    fn start_jobs(&mut self, now: Time, counts: &Counts) {
+    /// `unread` is how long the datagram that brought them lay in the shared socket.
+    fn start_jobs(&mut self, now: Time, unread: Duration, counts: &Counts) {
         while let Some(Job { handle, claim, payload, arrived_at, .. }) = self.protocol.poll_job() {
             let waited = now - arrived_at;
             if waited > self.core_wait_max {
@@ -89,7 +96,7 @@ impl PlayedServer {
                 continue;
             }
             counts.core_wait_max_ns.fetch_max(waited.as_nanos() as u64, Relaxed);
-            let handled = self.handlers.handle(self.index, claim.target, &payload, arrived_at);
+            let handled = self.handlers.handle(self.index, claim.target, &payload, waited + unread);
             let ends_at = now + handled.work + handled.wait;
             self.running.push(Running { ends_at, handle, claim, handled });
         }
