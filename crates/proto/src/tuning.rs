@@ -34,66 +34,37 @@ pub(crate) const LEASE_MARGIN: Duration = Duration::from_micros(400);
 /// The burst of simultaneous senders whose prefixes must fit in the switch port's buffer.
 pub(crate) const INCAST_SENDERS: usize = 500;
 
-// Load, which is the share of recent time in which a service's queue was over that target.
+// Overload.
 
-/// The time constant of that average. It is the default deadline, since a queue that is gone within
-/// a deadline has cost no call its answer.
+/// How often a queue's controller looks at it.
+pub(crate) const SAMPLE_EVERY: Duration = Duration::from_millis(1);
+
+/// How far back a queue's load counts. It is the default deadline, since a queue that is gone
+/// within a deadline has cost no call its answer.
 pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
-
-/// One sample counts for this much of that at most, or a stall would pass for an overload.
-pub(crate) const LOAD_SAMPLE_MAX: Duration = Duration::from_millis(5);
-
-/// While a queue costs calls, the gap between two samples that find it counts for up to this much.
-/// So it takes five pages in a row to show an overload, and no one stall or burst does.
-pub(crate) const LOAD_GAP_MAX: Duration = Duration::from_millis(10);
-
-/// Above this load a queue is lasting, and a deadline that it costs begins an overload. A queue
-/// that never empties reaches it in 46 ms.
-pub(crate) const LOAD_LASTING: f32 = 0.9;
 
 /// Above this load a request is refused on a forecast. A queue that never empties reaches it in
 /// 10 ms, which is half of the default deadline.
 pub(crate) const LOAD_FORECAST: f32 = 0.4;
 
-/// The load that a cutoff aims for. Above it too many calls are deferred to be prompt, and below it
-/// the cores idle between one page's burst and the next.
-pub(crate) const LOAD_TARGET: f32 = 0.55;
+/// How full a cutoff keeps the fullest resource. The rest lets calls be prompt.
+pub(crate) const FULLNESS_TARGET: f32 = 0.95;
 
-/// The time in which a cutoff follows a change in the offered load. It must be well over the time
-/// that callers take to hear of it.
-pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(15);
+/// The time in which a cutoff follows a change in the offered load. It must be over the time that
+/// callers take to hear of it.
+pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 
-/// How fast the limit on a service's calls moves in a second, for each unit of load off its target.
-pub(crate) const LIMIT_RATE: f32 = 1.25;
+/// Callers that try again at once keep any cutoff up, so one that has stood for this long is lifted
+/// until a deadline is in danger again.
+pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
-/// A limit that has left the load under its target for this long is doubted, and rises steeply.
-pub(crate) const LIMIT_MEMORY: Duration = Duration::from_secs(1);
-
-/// The longest that a cutoff outlasts the last missed deadline. Finding out whether it is still
-/// needed costs about a tenth of a second of late calls.
-pub(crate) const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
-
-/// Until then it outlasts the last missed deadline by this many times the overload's length so far.
-pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
-
-/// An overloaded service that has lately refused this many calls of the top rank for each call that
-/// it has served refuses them at once. With fewer, a line may still outlast what keeps it waiting.
-pub(crate) const TOP_RANK_LOSS_MAX: f32 = 0.125;
-
-/// A call with over this many times the timeout of those that were lost may outlast their flood,
-/// so it still waits.
-pub(crate) const PATIENT_TIMEOUTS: f32 = 2.0;
-
-/// The cutoff that a page's later round is expected to meet is the mean of about this many.
-pub(crate) const MEAN_ROUNDS: f32 = 8.0;
-
-/// Beside an overloaded service, a neighbour serves pages that have a hole until its use of the
-/// cores has grown by this factor.
-pub(crate) const GROWTH_MAX: f32 = 1.15;
-
-/// That does not hold beside a flood: a service whose calls have grown this many times as much as
-/// the neighbour's own. In a surge of whole pages the two grow alike.
-pub(crate) const FLOOD_GROWTH: f32 = 2.0;
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
+    }};
+}
+pub(crate) use knob;
 
 // Choosing a replica.
 
@@ -198,5 +169,5 @@ pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
 pub(crate) const SEND_AGING_PARTS: u32 = 20;
 
 /// A wait of this many times the limit has missed any goal for latency. A message that has waited
-/// that long for the link lets the others pass, and a queue that long halves what a cutoff lets in.
+/// that long for the link lets the others pass.
 pub(crate) const LATE_AFTER_LIMITS: u32 = 3;

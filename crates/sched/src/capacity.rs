@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, Time};
 
-use crate::tuning::{HALF_WAIT, SHORT_AT_ONE_IN, USAGE_MEMORY};
+use crate::tuning::{AVAILABILITY_MEMORY, HALF_WAIT, SHORT_AT_ONE_IN, USAGE_MEMORY};
 use crate::{Lending, Presence, Scheduler};
 
 #[derive(Clone, Default)]
 struct Usage {
     used_ns: u64,
     cores: f64,
+    /// The same over a longer time, so that services can be compared.
+    usual_cores: f64,
     /// Whether it had a long turn at the last review.
     was_in_long_turn: bool,
     /// Whether its latest turns were long.
@@ -24,6 +26,9 @@ pub struct Reviewer {
     usage: Vec<Usage>,
     demands: Vec<f64>,
     availability: Vec<f64>,
+    /// Each core's idle clock at the last review, and how many cores have lately been idle.
+    idle_ns: Vec<i64>,
+    idle_cores: f64,
 }
 
 impl Reviewer {
@@ -32,7 +37,8 @@ impl Reviewer {
         let services = scheduler.shares.len();
         let usage = vec![Usage::default(); services];
         let (demands, availability) = (vec![0.0; services], vec![1.0; scheduler.pools.len()]);
-        Self { reviewed_at: Time::ZERO, usage, demands, availability }
+        let (idle_ns, idle_cores) = (vec![0; availability.len()], availability.len() as f64);
+        Self { reviewed_at: Time::ZERO, usage, demands, availability, idle_ns, idle_cores }
     }
 
     /// Takes the presence of each core, in order.
@@ -51,11 +57,22 @@ impl Reviewer {
             let stuck_ns = gone.map(|(core, _)| i64::from(core.stuck_ns(now, service))).sum();
             scheduler.ledger.set_stuck(service, stuck_ns);
         }
-        let overdue = presences.filter(|core| core.is_overdue(now)).count();
+        let overdue = presences.clone().filter(|core| core.is_overdue(now)).count();
         // One core alone is more likely in a long handler.
         let is_short = overdue > 1 && overdue * SHORT_AT_ONE_IN >= self.availability.len();
         scheduler.is_short.store(is_short, Relaxed);
-        self.measure(now, scheduler);
+        let elapsed = (now - self.reviewed_at).max(Duration::from_micros(1));
+        self.reviewed_at = now;
+        self.measure(elapsed, scheduler);
+        let idle = |(core, before): (&Presence, &mut i64)| {
+            let idle_ns = core.idle_ns(now) - std::mem::replace(before, core.idle_ns(now));
+            // One that stalled while it had nothing to do is no spare core.
+            if core.is_missed(now) { 0.0 } else { idle_ns as f64 / elapsed.as_nanos() as f64 }
+        };
+        let idle_cores: f64 = presences.zip(&mut self.idle_ns).map(idle).sum();
+        let weight = elapsed.div_duration_f64(USAGE_MEMORY).min(1.0);
+        self.idle_cores += weight * (idle_cores - self.idle_cores);
+        self.publish_fullness(scheduler);
         let availability = &self.availability;
         scheduler.capacity.set(availability.iter().sum());
         for service in 0..scheduler.shares.len() {
@@ -74,9 +91,26 @@ impl Reviewer {
         }
     }
 
-    fn measure(&mut self, now: Time, scheduler: &Scheduler) {
-        let elapsed = (now - self.reviewed_at).max(Duration::from_micros(1));
-        self.reviewed_at = now;
+    /// Fair sharing takes cores from whichever service has the most for its share. So that one is
+    /// as full as the host is, and the others are less so in proportion.
+    fn publish_fullness(&self, scheduler: &Scheduler) {
+        let working: f64 = self.availability.iter().map(|&it| f64::from(it > 0.0)).sum();
+        let busy = (1.0 - self.idle_cores / working.max(1.0)).clamp(0.0, 1.0);
+        scheduler.busy.set(busy);
+        let levels = self.usage.iter().zip(&scheduler.shares).map(|(it, of)| it.usual_cores / of);
+        static NOMINAL: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+        let highest = if *NOMINAL.get_or_init(|| std::env::var("NOMINAL").is_ok()) {
+            self.usage.iter().map(|it| it.usual_cores).sum::<f64>() / scheduler.shares.iter().sum::<f64>()
+        } else {
+            levels.clone().fold(0.0, f64::max)
+        };
+        for (fullness, level) in scheduler.fullness.iter().zip(levels) {
+            fullness.set(busy * (level / highest.max(f64::MIN_POSITIVE)).min(1.0));
+        }
+    }
+
+    fn measure(&mut self, elapsed: Duration, scheduler: &Scheduler) {
+        let slowly = elapsed.div_duration_f64(AVAILABILITY_MEMORY).min(1.0);
         let weight = elapsed.div_duration_f64(USAGE_MEMORY).min(1.0);
         for service in 0..scheduler.shares.len() {
             let (usage, used_ns) = (&mut self.usage[service], scheduler.ledger.used_ns(service));
@@ -86,6 +120,7 @@ impl Reviewer {
             *usage = Usage {
                 used_ns,
                 cores: usage.cores + weight * (cores - usage.cores),
+                usual_cores: usage.usual_cores + slowly * (cores - usage.usual_cores),
                 was_in_long_turn: is_in_long_turn,
                 has_long_turns: is_in_long_turn || usage.was_in_long_turn || has_had_no_other,
             };

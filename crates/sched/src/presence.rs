@@ -15,12 +15,15 @@ pub struct Presence {
     availability: AtomicU64,
     /// The service and the cost of the claim that it is running, as two halves.
     running: AtomicU64,
+    /// All the time for which it has had nothing to do, doubled. While it has nothing the lowest
+    /// bit is set, and the time at which that began has been taken off.
+    idle_ns: AtomicU64,
 }
 
 impl Default for Presence {
     fn default() -> Self {
         let availability = 1.0_f64.to_bits().into();
-        Self { missed_at_ns: u64::MAX.into(), availability, running: 0.into() }
+        Self { missed_at_ns: u64::MAX.into(), availability, running: 0.into(), idle_ns: 1.into() }
     }
 }
 
@@ -38,6 +41,22 @@ impl Presence {
         self.running.store(claim.map_or(0, pack), Relaxed);
     }
 
+    /// Says whether the core has had nothing to do since `at`.
+    #[inline]
+    pub fn note_idle(&self, at: Time, is_idle: bool) {
+        let before = self.idle_ns.load(Relaxed);
+        if (before & 1 == 1) != is_idle {
+            let change = if is_idle { at.as_nanos().wrapping_neg() } else { at.as_nanos() };
+            self.idle_ns.store((before ^ 1).wrapping_add(change << 1), Relaxed);
+        }
+    }
+
+    /// A clock that runs while the core has nothing to do.
+    pub(crate) fn idle_ns(&self, now: Time) -> i64 {
+        let idle = self.idle_ns.load(Relaxed);
+        idle.wrapping_add((idle & 1) * (now.as_nanos() << 1)) as i64 >> 1
+    }
+
     /// The work of `service` that has gone missing with this core.
     pub(crate) fn stuck_ns(&self, now: Time, service: usize) -> u32 {
         let running = self.running.load(Relaxed);
@@ -49,7 +68,7 @@ impl Presence {
         self.is_missed(now + (HALF_WAIT - REVIEW_EVERY))
     }
 
-    fn is_missed(&self, now: Time) -> bool {
+    pub(crate) fn is_missed(&self, now: Time) -> bool {
         now.as_nanos() > self.missed_at_ns.load(Relaxed)
     }
 

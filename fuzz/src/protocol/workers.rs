@@ -17,7 +17,8 @@ pub(super) struct Service {
 
 impl Workers for Service {
     fn find(&self, id: MethodId, _: bool) -> Option<Target> {
-        let target = Target { service: 0, method: id.method as usize, is_write: id == WRITE };
+        let (method, is_write) = (id.method as usize, id == WRITE);
+        let target = Target { service: 0, queue: 0, method, is_write };
         [READ, WRITE].contains(&id).then_some(target)
     }
 
@@ -45,8 +46,8 @@ impl Workers for Service {
         self.cost(target)
     }
 
-    fn used(&self, _: Target) -> Duration {
-        Duration::ZERO
+    fn fullness(&self, _: Target) -> f32 {
+        0.0
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -103,8 +103,10 @@ impl<'a> Core<'a> {
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
         self.end_overdue_calls();
+        let is_idle = !moved_datagrams && !ran_handler;
+        self.shared.presences[self.index].time.note_idle(began_at, is_idle);
         self.review();
-        if !moved_datagrams && !ran_handler {
+        if is_idle {
             self.idle();
         }
     }

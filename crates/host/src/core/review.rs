@@ -70,6 +70,7 @@ impl Core<'_> {
             let desk = &mut *desk;
             let presences = shared.presences.iter().map(|presence| &presence.time);
             desk.reviewer.review(now, &shared.scheduler, presences);
+            shared.dialer.link.note_busy_cores(shared.scheduler.busy_cores());
             self.count_load(now, desk);
         }
         if advice::IS_UNOPTIMISED && shared.lanes.iter().any(|it| it.server.counters().refused > 0)

@@ -12,10 +12,10 @@ use rand::Rng;
 use super::attempt::Attempt;
 use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
-use crate::credit::{Clearance, Overload};
-use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::credit::{Clearance, Event};
+use crate::tuning::{LOAD_FORECAST, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Reason, Report};
-use crate::{REPLICAS_MAX, Settings, Time};
+use crate::{REPLICAS_MAX, Time};
 
 const CALLS_MAX: usize = 1 << 16;
 const ATTEMPTS_MAX: u32 = 6;
@@ -51,24 +51,6 @@ impl Call {
     pub(super) fn margin(&self) -> Duration {
         (self.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
     }
-
-    /// Gives its method's controller the time that it has waited at this host, and `more`.
-    pub(super) fn note_own_wait(
-        &self,
-        now: Time,
-        more: Duration,
-        settings: &Settings,
-    ) -> &Overload {
-        let overload = &self.replicas.origin.estimate(self.method).overload;
-        // A page takes this long to leave an idle host, and no call is deferred for that.
-        let usual = settings.core_wait_max - settings.queue_target();
-        let wait = || ((now - self.started_at) + more).saturating_sub(usual);
-        let wait = overload.sample(now, settings, wait);
-        if wait.is_some_and(|wait| 2 * wait > self.deadline - self.started_at) {
-            overload.note_danger(now);
-        }
-        overload
-    }
 }
 
 impl<T> OpenCall<T> {
@@ -99,7 +81,7 @@ impl<T> Caller<T> {
     pub fn start(&mut self, now: Time, call: Call, token: T) {
         assert!(call.bytes_if_too_large().is_none());
         if call.deadline - call.margin() <= now {
-            call.note_own_wait(now, Duration::ZERO, &self.settings);
+            call.note_lost_here(now, self.lane);
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(Refusal::CallerOverloaded)));
         }
@@ -111,7 +93,7 @@ impl<T> Caller<T> {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
-        call.replicas.origin.estimate(call.method).overload.note_arrival();
+        call.count(self.lane, Event::Arrived, 1);
         let key = self.calls.insert(OpenCall {
             call,
             token,
@@ -164,6 +146,7 @@ impl<T> Caller<T> {
         }
         self.timers.cancel(key);
         let open = self.calls.remove(key);
+        open.call.count(self.lane, Event::Served, matches!(ending, Ending::Response(..)).into());
         self.endings.push_back((open.token, ending));
     }
 
@@ -222,8 +205,9 @@ impl<T> Caller<T> {
             Ending::Busy(Refusal::CallerOverloaded)
         };
         // A host that is behind hears too late, so a silence may be its own doing until it is long.
-        if !open.was_sent && !open.call.replicas.are_away(now) {
-            open.call.note_own_wait(now, Duration::ZERO, &self.settings);
+        let is_behind = self.own_wait(now) > self.settings.core_wait_max;
+        if (is_behind || !open.was_sent) && !open.call.replicas.are_away(now) {
+            open.call.note_lost_here(now, self.lane);
         }
         self.counters.shed += u64::from(!open.was_sent);
         // The top rank is for replication and health checks, which expect servers to be absent.
@@ -407,7 +391,7 @@ impl<T> Caller<T> {
             // After a burst another replica may have room. In an overload it would only be fed.
             Reason::Busy | Reason::Full => {
                 attempts.is_empty()
-                    && report.load() <= LOAD_TARGET
+                    && report.load() <= LOAD_FORECAST
                     && now - call.started_at < call.deadline - now
             }
             Reason::Declined | Reason::Forgotten | Reason::Overloaded => attempts.is_empty(),

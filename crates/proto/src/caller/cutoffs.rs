@@ -4,18 +4,47 @@
 //! Servers therefore publish the lowest priority that they take, and all callers drop the same
 //! pages.
 
-use super::{Call, Caller, Refusal};
-use crate::Time;
-use crate::credit::{Cutoff, Cutoffs};
-use crate::tuning::MEAN_ROUNDS;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-/// The mean cutoffs that the second to fourth rounds have met, of the pages that began alike.
+use super::{Call, Caller, Refusal};
+use crate::credit::{Cutoffs, Event, Overload, Reading};
+use crate::support::Dated;
+use crate::tuning::NEWS_MEMORY;
+use crate::{MethodId, Time};
+
+/// The lowest priority that is taken. It expires, since whoever named it may never be heard again.
+#[derive(Default)]
+pub(super) struct Cutoff(Dated);
+
+impl Cutoff {
+    pub(super) fn set(&self, now: Time, priority: u8) {
+        self.0.set(now, priority.into());
+    }
+
+    /// It hardly moves at first, so that it holds from one word of a server's to the next.
+    pub(super) fn get(&self, now: Time) -> Option<u8> {
+        let (priority, age) = self.0.get(now);
+        let faded = || (priority * (1.0 - age.div_duration_f32(NEWS_MEMORY).powi(4))).round();
+        (age < NEWS_MEMORY).then(|| faded() as u8)
+    }
+}
+
+/// Says that a cutoff has been heard or set. It writes seldom, since every call reads this.
+pub(super) fn note_cutoff(now: Time, cutoffs_until_ns: &AtomicU64) {
+    if cutoffs_until_ns.load(Relaxed) < (now + NEWS_MEMORY).as_nanos() {
+        cutoffs_until_ns.store((now + 2 * NEWS_MEMORY).as_nanos(), Relaxed);
+    }
+}
+
+/// The cutoffs that the second to fourth rounds last met, of the pages that began alike.
 pub(super) type LaterRounds = [Cutoff; 3];
 
 impl Call {
-    /// What a cutoff is held against: its service and its priority.
-    pub(super) fn rank(&self) -> (u32, u8) {
-        (self.method.service, self.priority)
+    /// What a cutoff is held against: its method and its priority.
+    pub(super) fn rank(&self) -> (MethodId, u8) {
+        (self.method, self.priority)
     }
 
     /// Whether its priority is under the cutoff of all its replicas, or under this host's own.
@@ -23,17 +52,50 @@ impl Call {
         self.cutoffs(now).filter(|(it, _)| self.priority < it.calls).map(|(_, why)| why)
     }
 
+    fn may_meet_a_cutoff(&self, now: Time) -> bool {
+        now.as_nanos() < self.replicas.origin.cutoffs_until_ns.load(Relaxed)
+    }
+
     /// The higher of those two and whose it is, if it has one to pass at all, however low.
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
-        let theirs = self.replicas.cutoffs(now, self.method.service);
-        let overload = &self.replicas.origin.estimate(self.method).overload;
-        let own = overload.cutoff.get(now).filter(|_| overload.is_present());
+        self.may_meet_a_cutoff(now).then_some(())?;
+        let theirs = self.replicas.cutoffs(now, self.method);
+        let own = self.overload().cutoff(now).filter(|&it| it > 0);
         let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
         let (calls, why) = match theirs {
             Some(theirs) if theirs.calls >= calls => (theirs.calls, Refusal::Overloaded),
             _ => (calls, Refusal::CallerOverloaded),
         };
         Some((Cutoffs { calls, partial_pages: u8::MAX }, why))
+    }
+
+    /// The controller of the queue in which its method's calls wait for this host's own resources.
+    fn overload(&self) -> &Overload {
+        &self.replicas.origin.estimate(self.method).overload
+    }
+
+    /// Counts so many `calls` of its method.
+    pub(super) fn count(&self, lane: u8, event: Event, calls: u32) {
+        self.overload().count((&self.replicas.origin.link, lane.into()), event, calls);
+    }
+
+    pub(super) fn note_lost_here(&self, now: Time, lane: u8) {
+        let timeout = self.deadline - self.started_at;
+        self.overload().note_loss((&self.replicas.origin.link, lane.into()), timeout);
+        self.note_own_wait(now, Duration::ZERO);
+    }
+
+    /// Gives that controller the time that it has waited at this host, and `more`.
+    pub(super) fn note_own_wait(&self, now: Time, more: Duration) {
+        let (origin, overload) = (&self.replicas.origin, self.overload());
+        let read = || Reading {
+            // A page takes nearly this long to leave an idle host.
+            wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max),
+            cores: origin.link.busy_cores.get(),
+        };
+        if overload.sample(now, &origin.link, read).is_some() && overload.is_present() {
+            note_cutoff(now, &origin.cutoffs_until_ns);
+        }
     }
 }
 
@@ -73,6 +135,10 @@ impl PageCutoffs {
     /// could be whole. That includes a hole that pages like it find in a later round.
     pub fn refuse<T>(&mut self, now: Time, round: &[(Call, T)]) -> Option<Refusal> {
         let (first, _) = round.first()?;
+        if !first.may_meet_a_cutoff(now) {
+            self.rounds += 1;
+            return None;
+        }
         let calls = || round.iter().map(|(call, _)| call);
         if self.rounds == 0 {
             let bit = |call: &Call| 1 << (call.method.method % u32::BITS);
@@ -108,7 +174,7 @@ impl PageCutoffs {
         let later =
             highest.map_or_else(|| later_rounds.find(opening), |_| Some(later_rounds.get(opening)));
         if let Some(cutoff) = later.and_then(|rounds| rounds.get(place)) {
-            cutoff.blend(now, highest.unwrap_or(0).into(), 1.0 / MEAN_ROUNDS);
+            cutoff.set(now, highest.unwrap_or(0));
         }
         0
     }

@@ -31,10 +31,11 @@ impl<T> Caller<T> {
         }
     }
 
-    /// How long answers are waiting at this host: unread in its socket, or for a grant.
-    pub(super) fn answers_wait(&self, now: Time) -> Duration {
+    /// How long answers wait in this lane's socket or for a grant, or requests for the link.
+    pub(super) fn own_wait(&self, now: Time) -> Duration {
         let eldest = self.line.keys.first().map(|&key| self.attempts[key].replied_at);
-        self.backlog.wait(now).max(eldest.map_or(Duration::ZERO, |at| now - at))
+        let answers = self.backlog.wait(now).max(eldest.map_or(Duration::ZERO, |at| now - at));
+        answers.max(self.send_queue.longest_wait(now))
     }
 
     pub(super) fn grant(&mut self, now: Time) {

@@ -49,7 +49,9 @@ pub(super) struct Booking {
 pub struct Origin {
     pub(super) source: Option<IpAddr>,
     pub(super) link: Arc<Downlink>,
-    settings: Settings,
+    pub(super) settings: Settings,
+    /// Until when some cutoff may hold, its own or a server's. Its routes share this.
+    pub(super) cutoffs_until_ns: Arc<AtomicU64>,
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: AtomicU64,
     estimates: Table<Estimate, 32>,
@@ -65,6 +67,7 @@ impl Origin {
             source,
             link,
             settings: *settings,
+            cutoffs_until_ns: Arc::default(),
             expected_until_ns: 0.into(),
             later_rounds: Table::default(),
             estimates: Table::default(),
@@ -77,7 +80,7 @@ impl Origin {
     }
 
     pub(super) fn estimate(&self, method: MethodId) -> &Estimate {
-        self.estimates.get(method.service ^ method.method.rotate_left(16))
+        self.estimates.get(method.id())
     }
 
     /// Whether the port has room for the response to one more call. Calls may run ahead of the link

@@ -7,8 +7,8 @@ use arrayvec::ArrayVec;
 
 use super::route::Class;
 use super::{Call, Origin, Route};
-use crate::Time;
 use crate::credit::Cutoffs;
+use crate::{MethodId, Time};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 8;
@@ -28,6 +28,9 @@ impl Replicas {
     pub fn new(origin: Arc<Origin>, routes: impl IntoIterator<Item = Arc<Route>>) -> Self {
         let routes: ArrayVec<_, REPLICAS_MAX> = routes.into_iter().collect();
         assert!(!routes.is_empty(), "a shard has a replica");
+        for route in &routes {
+            route.cutoffs_until_ns.get_or_init(|| Arc::clone(&origin.cutoffs_until_ns));
+        }
         Self { origin, routes, preferred: None }
     }
 
@@ -59,15 +62,15 @@ impl Replicas {
 
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
-        self.preferred_if_present(now)
-            .unwrap_or_else(|| self.choose_untried(now, (service, u8::MAX), entropy, 0))
+        let rank = (MethodId { service, method: 0 }, u8::MAX);
+        self.preferred_if_present(now).unwrap_or_else(|| self.choose_untried(now, rank, entropy, 0))
     }
 
     /// The lowest priorities that any replica takes, of those that are not away. `None` if one of
     /// them is not overloaded.
-    pub(super) fn cutoffs(&self, now: Time, service: u32) -> Option<Cutoffs> {
+    pub(super) fn cutoffs(&self, now: Time, method: MethodId) -> Option<Cutoffs> {
         let present = self.routes.iter().filter(|route| !route.is_away(now));
-        let mut cutoffs = present.map(|route| route.cutoffs(now, service));
+        let mut cutoffs = present.map(|route| route.cutoffs(now, method));
         let first = cutoffs.next()??;
         cutoffs.try_fold(first, |lowest, cutoff| Some(lowest.with(cutoff?, u8::min)))
     }
@@ -79,7 +82,7 @@ impl Replicas {
 
     /// Whether a replica that answers, and takes this priority, is not among the `tried`, which has
     /// a bit for each.
-    pub(super) fn has_untried(&self, now: Time, rank: (u32, u8), tried: u8) -> bool {
+    pub(super) fn has_untried(&self, now: Time, rank: (MethodId, u8), tried: u8) -> bool {
         let is_untried = |(replica, route): (usize, &Arc<Route>)| {
             tried & 1 << replica == 0 && route.class(now, rank) == Class::Willing
         };
@@ -104,7 +107,7 @@ impl Replicas {
     pub(super) fn choose_untried(
         &self,
         now: Time,
-        rank: (u32, u8),
+        rank: (MethodId, u8),
         entropy: u32,
         tried: u8,
     ) -> usize {
@@ -116,7 +119,7 @@ impl Replicas {
             .collect();
         let best_class = classes.iter().min();
         let weight = |(route, class): (&Arc<Route>, _)| {
-            if Some(class) == best_class { route.weight(now, rank.0) } else { 0.0 }
+            if Some(class) == best_class { route.weight(now, rank.0.service) } else { 0.0 }
         };
         let weights: ArrayVec<_, REPLICAS_MAX> =
             self.routes.iter().zip(&classes).map(weight).collect();

@@ -1,17 +1,18 @@
 //! What an origin believes about one server. Lanes share it without a lock.
 
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 use std::time::Duration;
 
-use crate::Time;
-use crate::credit::{Cutoff, Cutoffs};
+use super::cutoffs::{Cutoff, note_cutoff};
+use crate::credit::Cutoffs;
 use crate::settings::datagram_bytes;
 use crate::support::{Dated, Table};
 use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
+use crate::{MethodId, Time};
 
 /// One server, as one origin sees it.
 // A page looks at hundreds. All that it needs of a healthy one is in the first cache line, which is
@@ -36,6 +37,8 @@ pub struct Route {
     cutoffs: OnceLock<Box<Table<[Cutoff; 2], 64>>>,
     pub(super) address: SocketAddr,
     services: Table<LastReport, 8>,
+    /// Its origin's, once it is in a shard.
+    pub(super) cutoffs_until_ns: OnceLock<Arc<AtomicU64>>,
 }
 
 /// How a server stands with one call. A replica is chosen from the first class that has any.
@@ -72,6 +75,7 @@ impl Route {
             cutoffs,
             address,
             services,
+            cutoffs_until_ns: OnceLock::new(),
         }
     }
 
@@ -100,7 +104,7 @@ impl Route {
         self.is_silent() && self.silent_for(now) >= 2 * LOAD_MEMORY
     }
 
-    pub(super) fn class(&self, now: Time, rank: (u32, u8)) -> Class {
+    pub(super) fn class(&self, now: Time, rank: (MethodId, u8)) -> Class {
         if self.is_away(now) {
             Class::Away
         } else if self.is_cut_off(now, rank) {
@@ -152,19 +156,21 @@ impl Route {
     pub(super) fn note_cutoffs(&self, now: Time, service: u32, cutoffs: Cutoffs) {
         let known = self.cutoffs.get_or_init(Box::default).get_own(service);
         if let Some([calls, partial_pages]) = known {
-            calls.set(now, cutoffs.calls.into());
-            partial_pages.set(now, cutoffs.partial_pages.into());
+            calls.set(now, cutoffs.calls);
+            partial_pages.set(now, cutoffs.partial_pages);
+            self.cutoffs_until_ns.get().inspect(|it| note_cutoff(now, it));
         }
     }
 
-    /// Those that the service has lately named here, if any.
-    pub(super) fn cutoffs(&self, now: Time, service: u32) -> Option<Cutoffs> {
-        let [calls, partial_pages] = self.cutoffs.get()?.find(service)?;
+    /// Those that the method has lately named here, or else its service.
+    pub(super) fn cutoffs(&self, now: Time, method: MethodId) -> Option<Cutoffs> {
+        let known = self.cutoffs.get()?;
+        let [calls, partial_pages] = known.find(method.id()).or(known.find(method.service))?;
         Some(Cutoffs { calls: calls.get(now)?, partial_pages: partial_pages.get(now)? })
     }
 
-    pub(super) fn is_cut_off(&self, now: Time, (service, priority): (u32, u8)) -> bool {
-        self.cutoffs(now, service).is_some_and(|cutoffs| priority < cutoffs.calls)
+    pub(super) fn is_cut_off(&self, now: Time, (method, priority): (MethodId, u8)) -> bool {
+        self.cutoffs(now, method).is_some_and(|cutoffs| priority < cutoffs.calls)
     }
 
     /// Its chance of being chosen, over that of a server with no load. It is never zero.

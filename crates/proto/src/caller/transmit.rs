@@ -104,7 +104,7 @@ impl<T> Caller<T> {
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
         let round_trip = self.sessions.round_trip(key);
-        let own_wait = self.answers_wait(now).max(self.send_queue.longest_wait(now));
+        let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, remote) = (session.is_bound(), session.route.address);
         let datagram_bytes = session.mtu.bytes();
@@ -148,7 +148,7 @@ impl<T> Caller<T> {
                 attempt.note_first_send(now, &open.call);
             }
             if !std::mem::replace(&mut open.was_sent, true) {
-                open.call.note_own_wait(now, own_wait, &self.settings).note_served();
+                open.call.note_own_wait(now, own_wait);
             }
             let resends = &mut self.counters.resends;
             if !pack_attempt((now, round_trip), attempt, &open.call, &mut packer, resends) {

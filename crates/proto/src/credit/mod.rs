@@ -1,10 +1,8 @@
 //! Who may send what, and when: the link's budget, the prefix and the grant policies.
 
 mod downlink;
-mod growth;
 #[cfg(all(test, shuttle))]
 mod interleavings;
-mod load;
 mod overload;
 mod policy;
 mod prefix;
@@ -18,12 +16,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use downlink::Downlink;
-pub(crate) use overload::{Cutoff, Cutoffs, Overload};
+pub(crate) use overload::{Event, Overload, Reading};
 pub use policy::Grants;
 pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};
 pub(crate) use probation::Probation;
 pub(crate) use send_queue::{Clearance, Message, SendQueue};
+pub(crate) use service::Cutoffs;
 pub(crate) use uplink::{Unbooked, Uplink};
 
 use crate::Time;

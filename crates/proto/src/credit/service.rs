@@ -1,20 +1,40 @@
-//! What a host's lanes share about each of its services.
+//! What a host's lanes share about each of its queues, and the cutoffs that it tells callers of.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use super::growth::Growth;
-use super::{Cutoffs, Overload};
-use crate::Time;
-use crate::tuning::LEASE_MARGIN;
+use super::overload::{Overload, Reading, cutoff_at};
+use super::Downlink;
+use crate::support::Gauge;
+use crate::tuning::{CUTOFF_LAG, FULLNESS_TARGET, LEASE_MARGIN, NEWS_MEMORY, knob};
+use crate::{MethodId, Target, Time};
+
+/// The lowest priorities that a service takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Cutoffs {
+    /// Of any call.
+    pub(crate) calls: u8,
+    /// Of a page that has a hole in another service.
+    pub(crate) partial_pages: u8,
+}
+
+impl Cutoffs {
+    /// Picks each from these and `other`.
+    pub(crate) fn with(self, other: Self, pick: fn(u8, u8) -> u8) -> Self {
+        let partial_pages = pick(self.partial_pages, other.partial_pages);
+        Self { calls: pick(self.calls, other.calls), partial_pages }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ServiceState {
     pub(crate) overload: Overload,
-    pub(crate) growth: Growth,
-    /// Its name on the wire, once it has been overloaded.
-    pub(super) id: AtomicU32,
+    /// The level for pages that have a hole elsewhere.
+    partial_level: Gauge,
+    /// Its name on the wire, and until when callers may believe a cutoff that it has named.
+    id: AtomicU32,
+    news_until_ns: AtomicU64,
     /// When the service's cores would have started all that was granted, had it come at once.
     granted_until_ns: AtomicU64,
     /// When the eldest deferred request of all lanes was announced, and when its lane last said so.
@@ -22,15 +42,60 @@ pub(crate) struct ServiceState {
     eldest_seen_at_ns: AtomicU64,
 }
 
-impl ServiceState {
-    /// One that is overloaded itself has no time for any page that has a hole.
-    pub(super) fn cutoffs(&self, now: Time) -> Cutoffs {
-        Cutoffs {
-            calls: self.overload.cutoff.get(now).unwrap_or(0),
-            partial_pages: if self.overload.is_present() { u8::MAX } else { self.growth.cutoff() },
+impl Downlink {
+    pub(crate) fn service(&self, target: Target) -> &ServiceState {
+        &self.services[target.queue % self.services.len()]
+    }
+
+    /// Steps the controller of the queue that `method` waits in, if that is due.
+    pub(crate) fn watch(
+        &self,
+        now: Time,
+        (target, method): (Target, MethodId),
+        read: impl FnOnce() -> Reading,
+    ) {
+        let state = self.service(target);
+        let Some((reading, gap)) = state.overload.sample(now, self, read) else { return };
+        // Beside an overload, a service has only its fair share for pages that cannot be whole.
+        let level = if state.overload.is_present() {
+            7.0
+        } else if self.listed().any(|it| it.overload.cutoff(now).is_some_and(|it| it > 0)) {
+            let excess = (reading.cores - knob!("PT", FULLNESS_TARGET - 0.05)) * gap;
+            state.partial_level.get() + excess / knob!("PLAG", CUTOFF_LAG.as_secs_f32())
+        } else {
+            0.0
+        };
+        state.partial_level.set(level.clamp(0.0, 7.0));
+        let bit = 1 << (target.queue % self.services.len());
+        if level > 0.0 {
+            let id = if target.queue == target.service { method.service } else { method.id() };
+            state.id.store(id, Relaxed);
+            state.news_until_ns.store((now + NEWS_MEMORY).as_nanos(), Relaxed);
+            self.listed.fetch_or(bit, Relaxed);
+        } else if state.news_until_ns.load(Relaxed) < now.as_nanos() && self.listed.load(Relaxed) & bit != 0 {
+            self.listed.fetch_and(!bit, Relaxed);
         }
     }
 
+    fn listed(&self) -> impl Iterator<Item = &ServiceState> {
+        let mask = self.listed.load(Relaxed);
+        let indexes = (0..u64::BITS - mask.leading_zeros()).filter(move |it| mask >> it & 1 == 1);
+        indexes.map(|index| &*self.services[index as usize])
+    }
+
+    /// The queues that have a cutoff. A caller believes the last that it heard, so an end is named
+    /// for as long.
+    pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, Cutoffs)> {
+        let news = self.listed().filter(move |it| now.as_nanos() < it.news_until_ns.load(Relaxed));
+        news.map(move |it| {
+            let calls = it.overload.cutoff(now).unwrap_or(0);
+            let partial_pages = cutoff_at(it.partial_level.get());
+            (it.id.load(Relaxed), Cutoffs { calls, partial_pages })
+        })
+    }
+}
+
+impl ServiceState {
     /// How far grants have run ahead of the rate at which the service starts requests.
     pub(crate) fn granted_ahead(&self, now: Time) -> Duration {
         Time::from_nanos(self.granted_until_ns.load(Relaxed)) - now

@@ -7,7 +7,7 @@ use super::peers::{Account, Table};
 use super::request::{Arriving, Request, Stage};
 use super::session::Session;
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
-use crate::credit::Class;
+use crate::credit::{Class, Event, Reading};
 use crate::message::{Bar, Inbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::settings::counted_bytes;
@@ -79,30 +79,50 @@ impl Server {
     /// Notes the load that a new request finds, and says whether to treat it as lost. Even a
     /// refusal costs about as much as a cache's answer, so what nobody waits for gets none.
     fn ignores(&mut self, (now, at): (Time, Time), target: Target, announce: &Announce) -> bool {
-        let wait = || {
-            let start_in = |behind| self.workers.start_in(target, behind);
-            // Work that is a round trip away is no queue yet.
-            let behind_all = start_in(Commitment::Deferred).saturating_sub(announce.round_trip());
-            let for_a_core = behind_all.max(start_in(Commitment::Committed));
-            (now - at) + for_a_core + self.uplink_wait(now, target)
-        };
-        let overload = &self.link.service(target).overload;
-        overload.note_arrival();
-        if overload.sample(now, &self.settings, wait).is_some_and(|it| 2 * it > announce.timeout) {
-            self.link.note_danger(now, target, announce.method.service);
-        }
-        self.link.service(target).growth.note_arrival(announce.priority);
-        self.link.watch_growth(now, target, announce.method.service, || self.workers.used(target));
         if at + announce.timeout <= now {
             self.counters.expired += 1;
             return true;
         }
         // A hedge runs only on capacity that nobody else is waiting for. So no number of callers
         // can turn a stall into an overload.
-        let is_unwanted = announce.kind == Kind::Hedge
-            && (self.backlog.is_present(now) || wait() > self.settings.queue_target());
-        self.counters.hedges_ignored += u64::from(is_unwanted);
-        is_unwanted
+        let wait = || self.queue_wait(now, target, announce);
+        if announce.kind == Kind::Hedge
+            && (self.backlog.is_present(now) || wait() > self.settings.queue_target())
+        {
+            self.counters.hedges_ignored += 1;
+            return true;
+        }
+        self.watch(now, target, announce);
+        self.link.service(target).overload.count((&self.link, self.lane), Event::Arrived, 1);
+        false
+    }
+
+    /// Lets the controller of a request's queue look at it, if that is due.
+    pub(super) fn watch(&self, now: Time, target: Target, announce: &Announce) {
+        self.link.watch(now, (target, announce.method), || Reading {
+            wait: self.queue_wait(now, target, announce),
+            cores: self.workers.fullness(target),
+        });
+    }
+
+    /// How long a new request would wait in the socket, behind all the others, and for the link.
+    fn queue_wait(&self, now: Time, target: Target, announce: &Announce) -> Duration {
+        let start_in = |behind| self.workers.start_in(target, behind);
+        // Work that is a round trip away is no queue yet.
+        let behind_all = start_in(Commitment::Deferred).saturating_sub(announce.round_trip());
+        let for_a_core = behind_all.max(start_in(Commitment::Committed));
+        self.backlog.wait(now) + for_a_core + self.uplink_wait(now, target)
+    }
+
+    /// The work that a new request must start behind, if a prompt one would be behind `usual`.
+    fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
+        let is_last = !self.requests[key].was_granted && self.is_excluded(now, key);
+        if is_last { Commitment::Deferred } else { usual }
+    }
+
+    pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
+        let Announce { priority, timeout, .. } = self.requests[key].announce;
+        self.link.service(self.requests[key].target()).overload.excludes(now, priority, timeout)
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
@@ -120,7 +140,7 @@ impl Server {
     }
 
     fn await_grant(&mut self, now: Time, key: usize, target: Target) {
-        let wait = self.predict_wait(now, key, Commitment::Announced);
+        let wait = self.predict_wait(now, key, self.place(now, key, Commitment::Announced));
         if self.settings.grants.admits_early()
             && (wait > self.settings.core_wait_max || self.should_move(now, key, wait))
         {
@@ -139,7 +159,7 @@ impl Server {
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         debug_assert!(!self.requests[key].bar.is_down());
         let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
-        let start_in = self.workers.start_in(target, Commitment::Committed);
+        let start_in = self.workers.start_in(target, self.place(now, key, Commitment::Committed));
         let wait = (now - arrived_at) + start_in;
         if start_in > self.settings.queue_target() && self.is_brief(key) {
             self.answering_until = self.answering_until.max(now + start_in.min(limit));
@@ -198,7 +218,7 @@ impl Server {
     }
 
     /// Whether a session's table is filling up.
-    pub(super) fn is_crowded(&self, session: usize) -> bool {
+    fn is_crowded(&self, session: usize) -> bool {
         self.sessions[session].requests.len() >= CROWDED_REQUESTS
     }
 
@@ -238,6 +258,7 @@ impl Server {
         if !has_room {
             session.forgotten_before = session.forgotten_before.max(attempt + 1);
             self.counters.turned_away += 1;
+            target.inspect(|&it| self.note_loss(it, announce.timeout));
             return self.turn_away(session_key, attempt, Reason::Full);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);

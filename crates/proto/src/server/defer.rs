@@ -33,11 +33,6 @@ impl Server {
         if !self.is_brief(key) && wait > self.settings.queue_target() {
             self.send(key);
         }
-        let Request { session, announce, .. } = self.requests[key];
-        if self.is_crowded(session) {
-            // With long deadlines the line would fill the table first, and shut other services out.
-            self.link.note_danger(now, self.requests[key].target(), announce.method.service);
-        }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
     }
@@ -71,19 +66,13 @@ impl Server {
         // One that is already in line was let in, and the rest of its page may have been served.
         let is_new =
             matches!(self.requests[key].stage, Stage::Arriving(Arriving { place: None, .. }));
-        let overload = &self.link.service(target).overload;
-        let reason = if is_new && Some(announce.priority) < overload.cutoff.get(now) {
+        let reason = if is_new && self.is_excluded(now, key) {
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
-            overload.note_miss(now, announce.timeout);
-            self.link.note_danger(now, target, announce.method.service);
-            overload.note_loss(now, announce.priority, announce.timeout);
-            Reason::Busy
-        } else if is_new && self.would_be_passed(now, target, announce.timeout) {
-            // This does not prolong the overload, or callers that try again at once would keep it.
+            self.note_loss(target, announce.timeout);
             Reason::Busy
         } else {
             return false;
@@ -94,11 +83,8 @@ impl Server {
         true
     }
 
-    /// Whether prompt requests would pass a deferred one until its time was up. That takes a queue
-    /// for the cores: after a stall they may have nothing else to do.
-    fn would_be_passed(&self, now: Time, target: Target, timeout: Duration) -> bool {
-        self.link.service(target).overload.is_past_shedding(now, timeout)
-            && self.workers.start_in(target, Commitment::Granted) > self.settings.queue_target()
+    pub(super) fn note_loss(&self, target: Target, timeout: Duration) {
+        self.link.service(target).overload.note_loss((&self.link, self.lane), timeout);
     }
 
     /// The soonest that a request which is being deferred could start. A forecast rests on a mean
@@ -202,6 +188,7 @@ impl Server {
     pub(super) fn review(&mut self, now: Time, key: usize) {
         if now >= self.requests[key].deadline() {
             // Its caller has stopped waiting, and needs no word.
+            self.note_loss(self.requests[key].target(), self.requests[key].announce.timeout);
             return self.discard(key, Reason::Forgotten);
         }
         let request = &self.requests[key];
@@ -227,6 +214,7 @@ impl Server {
     /// uneven.
     pub(super) fn send_response(&mut self, now: Time, key: usize) {
         let request = &self.requests[key];
+        self.watch(now, request.target(), &request.announce);
         let has_company = self.sessions[request.session].running > 0;
         if !has_company || self.link.service(request.target()).overload.is_present() {
             return self.send(key);

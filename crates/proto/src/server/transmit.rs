@@ -2,7 +2,7 @@
 
 use super::request::{Request, Stage};
 use super::{Drain, Server};
-use crate::credit::{Clearance, Cutoffs, Message, prefix_budget};
+use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
 use crate::wire::{Frame, Packer, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
@@ -121,7 +121,9 @@ impl Server {
                 }
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
-                    request.target.inspect(|&it| link.service(it).overload.note_served());
+                    if let Some(target) = request.target {
+                        link.service(target).overload.count((link, self.lane), Event::Served, 1);
+                    }
                     self.tallies.count(request.target, |tally| tally.latency.record(latency));
                 }
             }

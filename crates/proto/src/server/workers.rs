@@ -9,6 +9,8 @@ use crate::{Buffer, ErrorCode, MethodId, Status, Time};
 pub struct Target {
     /// The service's index on this host.
     pub service: usize,
+    /// The queue that it waits in: its service's, or one beyond those if it has its own.
+    pub queue: usize,
     /// The method's index among all of this host's.
     pub method: usize,
     /// Whether the method must run at most once.
@@ -67,8 +69,8 @@ pub trait Workers: Send + Sync {
     /// The time from one start to the next, when the service has all the cores that it can get.
     fn interval(&self, target: Target) -> Duration;
 
-    /// All the core time that the service has had.
-    fn used(&self, target: Target) -> Duration;
+    /// From 0 to 1: how much the service has lately used of the core time that it could have had.
+    fn fullness(&self, target: Target) -> f32;
 
     /// A number that changes whenever another process takes over the service.
     fn version(&self, _target: Target) -> u64 {

@@ -1,5 +1,6 @@
 //! Workers whose queues a test sets by hand, or one core that has a queue of its own.
 
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
@@ -10,11 +11,14 @@ pub(crate) const READ: MethodId = MethodId::new("first", "read");
 pub(crate) const WRITE: MethodId = MethodId::new("first", "write");
 pub(crate) const OTHER_READ: MethodId = MethodId::new("second", "read");
 
+const USE_MEMORY_US: f32 = 2000.0;
+
 #[derive(Default)]
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
-    used_us: [AtomicU64; 2],
+    /// The time that each service has lately had of one core, which is its share. It fades.
+    used_us: Mutex<[f32; 2]>,
     /// Zero stands for any number of cores.
     cost_ns: AtomicU64,
     /// By commitment.
@@ -32,7 +36,16 @@ impl FakeWorkers {
     }
 
     pub(crate) fn add_used_us(&self, method: MethodId, micros: u64) {
-        self.used_us[self.find(method, false).unwrap().service].fetch_add(micros, Relaxed);
+        self.used_us.lock().unwrap()[self.find(method, false).unwrap().service] += micros as f32;
+    }
+
+    pub(crate) fn note_run(&self, claim: &Claim) {
+        self.used_us.lock().unwrap()[claim.target.service] += claim.cost_ns as f32 / 1000.0;
+    }
+
+    pub(crate) fn pass(&self, time: Duration) {
+        let kept = (-time.as_secs_f32() * 1e6 / USE_MEMORY_US).exp();
+        self.used_us.lock().unwrap().iter_mut().for_each(|used| *used *= kept);
     }
 
     pub(crate) fn open_claims(&self) -> i64 {
@@ -43,7 +56,7 @@ impl FakeWorkers {
 impl Workers for FakeWorkers {
     fn find(&self, id: MethodId, _: bool) -> Option<Target> {
         let method = [READ, WRITE, OTHER_READ].iter().position(|&known| known == id)?;
-        Some(Target { service: method / 2, method, is_write: id == WRITE })
+        Some(Target { service: method / 2, queue: method / 2, method, is_write: id == WRITE })
     }
 
     fn catalogue(&self) -> String {
@@ -72,8 +85,8 @@ impl Workers for FakeWorkers {
         self.cost(target)
     }
 
-    fn used(&self, target: Target) -> Duration {
-        Duration::from_micros(self.used_us[target.service].load(Relaxed))
+    fn fullness(&self, target: Target) -> f32 {
+        (self.used_us.lock().unwrap()[target.service] / USE_MEMORY_US).min(1.0)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -319,7 +319,9 @@ impl World {
             let due = (self.clients.iter().map(|client| client.caller.due_at()))
                 .chain(server_due.map(|at| at.max(self.stalled_until)))
                 .chain(self.wire.keys().next().map(|(at, _)| *at));
-            self.now = due.fold(end, Time::min).max(self.now);
+            let next = due.fold(end, Time::min).max(self.now);
+            self.host.workers.pass(next - self.now);
+            self.now = next;
             self.step();
             if self.now == end {
                 return;
@@ -421,6 +423,7 @@ impl World {
     }
 
     fn handle(&mut self, job: &Job) -> Answer {
+        self.host.workers.note_run(&job.claim);
         let request = &job.payload[..];
         if request.starts_with(GREEDY) {
             return Answer::Response(Status::Ok, vec![0; MESSAGE_BYTES_MAX].into());

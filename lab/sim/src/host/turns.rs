@@ -101,6 +101,7 @@ impl Host {
                     let scan_at = state.planner.idle_scan_at(self.clock.read(self.now_ns));
                     self.process.posts[core].scan_at_ns = self.clock.reaches(scan_at);
                     self.process.cores[core].presence.expect_back_at(self.gone_at(core));
+                    self.process.cores[core].presence.note_idle(self.clock.read(self.now_ns), true);
                     self.process.posts[core].busy_until_ns = None;
                     return;
                 }
@@ -121,6 +122,7 @@ impl Host {
                 }
             };
             let state = &mut self.process.cores[core];
+            state.presence.note_idle(self.clock.read(self.now_ns), false);
             state.overhead.note(Duration::from_nanos(work_ns), state.is_serving);
             let end_ns = self.cpus[core].finish(self.now_ns, work_ns);
             self.process.posts[core].busy_until_ns = Some(end_ns);
@@ -221,6 +223,7 @@ impl Host {
             state.presence.expect_back_at(now);
             let presences = process.cores.iter().map(|core| &core.presence);
             process.reviewer.review(now, &process.scheduler, presences);
+            process.link.note_busy_cores(process.scheduler.busy_cores());
         }
     }
 }
