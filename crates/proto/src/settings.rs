@@ -36,11 +36,14 @@ pub(crate) fn datagram_bytes(mtu: usize, remote: SocketAddr) -> u16 {
     u16::try_from(bytes).unwrap_or(u16::MAX).max(DATAGRAM_BYTES_MIN)
 }
 
-/// What a lone announcement takes in that buffer, from the Ethernet header to the trailer.
+/// What a lone call usually takes on a link, besides its request.
+pub(crate) const CALL_WIRE_BYTES: usize = 118;
+
+/// The most that a lone announcement takes in a buffer, from the Ethernet header to the trailer.
 pub(crate) const ANNOUNCEMENT_WIRE_BYTES: usize = 170;
 
 /// What a packet of a message's bytes takes besides them.
-const DATA_OVERHEAD_BYTES: u32 = 117;
+const DATA_OVERHEAD_BYTES: u32 = 94;
 
 /// The protocol's settings. Each is about this host, and none has to agree with its peers'.
 #[derive(Clone, Copy, Debug)]

@@ -21,7 +21,8 @@ impl<T> Caller<T> {
         if !self.settings.versions.contains(header.version) {
             return None;
         }
-        // Our incarnation is a nonce: whoever echoes it has heard from this very session.
+        // Our incarnation is a nonce: whoever echoes it has heard from this very session. The same
+        // goes for the server's that has answered it.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
         let session = &mut self.sessions[key];
         if session.is_bound() && session.header.server != header.server {
@@ -53,6 +54,13 @@ impl<T> Caller<T> {
             let attempts = &self.sessions[key].attempts;
             if let Some(attempt) = frame.attempt().and_then(|number| attempts.get(number)) {
                 self.on_frame(now, attempt, frame, bytes);
+            }
+            if let Frame::Reply { attempt, .. } = frame
+                && !bytes.is_empty()
+                && let Some(open) = self.sessions[key].attempts.get(attempt)
+            {
+                let data = Frame::Data { attempt, offset: 0, length: bytes.len() as u16 };
+                self.on_frame(now, open, data, bytes);
             }
         }
         let session = &mut self.sessions[key];
@@ -125,7 +133,7 @@ impl<T> Caller<T> {
 
     /// Ties a session to the incarnation that first answered it, which lets its writes go.
     fn bind(&mut self, session: usize, server: u128) {
-        self.sessions[session].header.server = server;
+        self.sessions.bind(session, server);
         let keys = self.sessions[session].attempts.keys();
         for key in keys
             .filter(|&key| !self.attempts[key].was_announced && !self.attempts[key].is_throttled)

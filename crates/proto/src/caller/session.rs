@@ -115,6 +115,7 @@ pub(super) struct Sessions {
     slab: Slab<Session>,
     /// By the route's address in memory, which the session's `Arc` keeps unique.
     key_of_route: FxHashMap<usize, usize>,
+    /// By its own, and by its server's too once its headers are short.
     key_of_incarnation: FxHashMap<Incarnation, usize>,
     expiries: Timers,
     /// The mean over all sessions, which stands in for those that have not been measured.
@@ -126,6 +127,15 @@ pub(super) struct Sessions {
 impl Sessions {
     pub(super) fn find(&self, caller: Incarnation) -> Option<usize> {
         self.key_of_incarnation.get(&caller).copied()
+    }
+
+    /// Ties a session to an incarnation of its server. A broken server could name two alike, and
+    /// the second then keeps the long header.
+    pub(super) fn bind(&mut self, key: usize, server: Incarnation) {
+        let header = &mut self.slab[key].header;
+        header.server = server;
+        header.is_short = !self.key_of_incarnation.contains_key(&server);
+        self.key_of_incarnation.entry(server).or_insert(key);
     }
 
     /// The time from a send until its answer is read, less what the server held the call for.
@@ -200,6 +210,9 @@ impl Sessions {
         assert_eq!(session.attempts.len(), 0);
         self.key_of_route.remove(&Arc::as_ptr(&session.route).addr());
         self.key_of_incarnation.remove(&session.header.caller);
+        if session.header.is_short {
+            self.key_of_incarnation.remove(&session.header.server);
+        }
         self.expiries.cancel(key);
         self.ready.leave(key);
     }

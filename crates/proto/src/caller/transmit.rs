@@ -35,7 +35,8 @@ impl<T> Caller<T> {
     #[cold]
     fn pack_version_query(&mut self, key: usize, transmit: &mut Transmit) {
         let session = &mut self.sessions[key];
-        let mut header = Header { version: LAST_SILENT_VERSION, server: 1, ..session.header };
+        let version = LAST_SILENT_VERSION;
+        let mut header = Header { version, is_short: false, server: 1, ..session.header };
         let path = (session.route.address, session.source);
         let mut packer = Packer::new(transmit, &mut header, path, session.mtu.bytes());
         packer.begin();
@@ -201,6 +202,8 @@ fn pack_attempt(
                 (false, true) => Kind::Hedge,
                 (false, false) => Kind::Read,
             },
+            is_traced: call.is_traced,
+            class: 0,
             priority: call.priority,
             size: call.payload.len() as u32,
             prefix: attempt.prefix_bytes,
@@ -211,16 +214,13 @@ fn pack_attempt(
             siblings: call.siblings,
             moves_after_us: attempt.moves_after.map_or(u16::MAX, short_micros),
         };
-        let frame = match call.is_traced {
-            true => Frame::AnnounceTraced { announce },
-            false => Frame::Announce { announce },
-        };
+        let frame = Frame::Announce { announce };
         // A probe repeats one packet of the prefix. If the announcement was lost then so was the
         // rest, and it takes a second announcement to make the server ask for that.
         if attempt.may_be_repaired && attempt.prefix_bytes as usize > packer.datagram_bytes() {
-            packer.frame(frame);
+            packer.message(frame, &[]);
         }
-        packer.head(frame, attempt.prefix_bytes);
+        attempt.request.pack_head(packer, frame, &call.payload);
     }
     attempt.request.pack(packer, attempt.number, &call.payload)
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 
 use super::RESENDS_MAX;
-use crate::wire::Packer;
+use crate::wire::{Frame, Packer};
 
 /// Only offsets. The bytes stay with the call or the response.
 pub(crate) struct Outbound {
@@ -45,6 +45,16 @@ impl Outbound {
             // If this is full, the receiver asks again.
             let _ = self.resends.try_push(range);
         }
+    }
+
+    /// Packs the message's `head`, with its first bytes if those are to be sent.
+    pub(crate) fn pack_head(&mut self, packer: &mut Packer<'_>, head: Frame, message: &[u8]) {
+        let (start, end) = match self.resends.iter_mut().find(|range| range.start == 0) {
+            Some(range) => (&mut range.start, range.end),
+            None if self.sent == 0 => (&mut self.sent, self.granted),
+            None => (&mut 0, 0),
+        };
+        *start = packer.message(head, &message[..end as usize]);
     }
 
     /// Packs what may be sent of `message`. Returns whether all of that fitted.

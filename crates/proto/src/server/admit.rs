@@ -9,7 +9,7 @@ use super::session::Session;
 use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
 use crate::credit::Class;
 use crate::message::{Bar, Inbound};
-use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
+use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
 use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
@@ -61,7 +61,7 @@ impl Server {
         if needs_grant && !self.may_claim(now, session) {
             return self.turn_down(key, Reason::Declined);
         }
-        if let Some(bytes) = self.unbooked_in.add(prefix as usize + ANNOUNCEMENT_WIRE_BYTES) {
+        if let Some(bytes) = self.unbooked_in.add(prefix as usize + CALL_WIRE_BYTES) {
             self.link.book(now, bytes.min(self.link.window_bytes()));
         }
         let window_bytes = self.link.window_bytes_at(announce.round_trip());

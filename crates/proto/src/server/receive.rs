@@ -40,11 +40,15 @@ impl Server {
         for (frame, bytes) in frames {
             match frame {
                 // A write must name this incarnation, or a copy could run again after a restart.
-                Frame::Announce { announce } | Frame::AnnounceTraced { announce }
+                Frame::Announce { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
-                Frame::Announce { announce } | Frame::AnnounceTraced { announce } => {
-                    let is_traced = matches!(frame, Frame::AnnounceTraced { .. });
-                    self.on_announce(now, arrival, session, &announce, is_traced);
+                Frame::Announce { announce } => {
+                    self.on_announce(now, arrival, session, &announce, announce.is_traced);
+                    if !bytes.is_empty() {
+                        let (attempt, length) = (announce.attempt, bytes.len() as u16);
+                        let data = Frame::Data { attempt, offset: 0, length };
+                        self.on_request_frame(now, arrival, session, data, bytes);
+                    }
                 }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
                 Frame::Ping { sent_at } => {

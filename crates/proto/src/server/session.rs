@@ -80,6 +80,8 @@ impl Session {
 pub(super) struct Sessions {
     slab: Slab<Session>,
     key_of_caller: FxHashMap<Incarnation, usize>,
+    /// By our own incarnation, which is all that a short header names.
+    key_of_server: FxHashMap<Incarnation, usize>,
     pub(super) peers: Peers,
     expiries: Timers,
     /// Sessions with something to send, served in turn.
@@ -111,8 +113,8 @@ impl Sessions {
         random: &mut impl Rng,
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
-        let known = self.key_of_caller.get(&header.caller).copied();
-        match known {
+        let keys = if header.is_short { &self.key_of_server } else { &self.key_of_caller };
+        match keys.get(&header.caller).copied() {
             Some(key) if header.server == 0 || header.server == self[key].header.server => {
                 if !self[key].seen.is_first(header.number) {
                     return Lookup::Replayed;
@@ -122,9 +124,10 @@ impl Sessions {
                     self[key].path = path;
                 }
                 self[key].heard_at = now;
+                self[key].header.is_short |= header.is_short;
                 Lookup::Found(key)
             }
-            _ if header.server != 0 => {
+            _ if header.server != 0 || header.is_short => {
                 Lookup::Stale { is_reset: self.reset((header, arrival), lanes, random) }
             }
             _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
@@ -191,6 +194,7 @@ impl Sessions {
             is_due_a_trim: false,
         });
         self.key_of_caller.insert(header.caller, key);
+        self.key_of_server.insert(header.server, key);
         self.expiries.set(key, now + IDLE_MAX);
         key
     }
@@ -226,6 +230,7 @@ impl Sessions {
                 self.unhurried.leave(key);
                 let session = self.slab.remove(key);
                 self.key_of_caller.remove(&session.header.caller);
+                self.key_of_server.remove(&session.header.server);
                 self.peers.remove_session(session.peer);
             }
         }

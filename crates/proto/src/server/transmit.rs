@@ -185,7 +185,8 @@ fn pack_request(
         Stage::Answered(answered) => {
             if std::mem::take(&mut answered.owes_reply) {
                 let (status, size) = (answered.status, answered.body.len() as u32);
-                packer.head(Frame::Reply { attempt, status, size, report }, size);
+                let reply = Frame::Reply { attempt, status, size, report, is_final: false };
+                answered.outbound.pack_head(packer, reply, &answered.body);
             }
             return answered.outbound.pack(packer, attempt, &answered.body);
         }

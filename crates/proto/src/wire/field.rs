@@ -1,13 +1,11 @@
-//! Fixed-size, little-endian fields, and macros that build records out of them.
+//! The fields of frames, and macros that build records out of them.
 
 use std::time::Duration;
 
 use crate::MethodId;
 
-/// A value whose encoding always has the same length.
+/// A value that a frame can hold.
 pub(crate) trait Field: Sized {
-    const BYTES: usize;
-
     /// Writes to the front of `out`, which must have room, and advances it.
     fn write(&self, out: &mut &mut [u8]);
 
@@ -15,24 +13,74 @@ pub(crate) trait Field: Sized {
     fn read(input: &mut &[u8]) -> Option<Self>;
 }
 
-macro_rules! integers {
+impl<const BYTES: usize> Field for [u8; BYTES] {
+    #[inline]
+    fn write(&self, out: &mut &mut [u8]) {
+        out.split_off_mut(..BYTES).expect("the packer made room").copy_from_slice(self);
+    }
+
+    #[inline]
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        input.split_off(..BYTES)?.try_into().ok()
+    }
+}
+
+macro_rules! little_endian {
     ($($integer:ty),*) => {$(
         impl Field for $integer {
-            const BYTES: usize = size_of::<Self>();
-
+            #[inline]
             fn write(&self, out: &mut &mut [u8]) {
-                let place = out.split_off_mut(..Self::BYTES).expect("the packer made room");
-                place.copy_from_slice(&self.to_le_bytes());
+                self.to_le_bytes().write(out);
             }
 
+            #[inline]
             fn read(input: &mut &[u8]) -> Option<Self> {
-                Some(Self::from_le_bytes(input.split_off(..Self::BYTES)?.try_into().ok()?))
+                Field::read(input).map(Self::from_le_bytes)
             }
         }
     )*};
 }
 
-integers!(u8, u16, u32, u64, u128);
+little_endian!(u8, u16, u128);
+
+/// A varint: seven bits to a byte, the lowest first, and the top bit set in all but the last.
+impl Field for u64 {
+    #[inline]
+    fn write(&self, out: &mut &mut [u8]) {
+        let mut rest = *self;
+        while rest >= 0x80 {
+            (rest as u8 | 0x80).write(out);
+            rest >>= 7;
+        }
+        (rest as u8).write(out);
+    }
+
+    #[inline]
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        let mut value = 0;
+        for shift in (0..Self::BITS).step_by(7) {
+            let byte = u8::read(input)?;
+            value |= Self::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(value);
+            }
+        }
+        None
+    }
+}
+
+/// A varint too.
+impl Field for u32 {
+    #[inline]
+    fn write(&self, out: &mut &mut [u8]) {
+        u64::from(*self).write(out);
+    }
+
+    #[inline]
+    fn read(input: &mut &[u8]) -> Option<Self> {
+        u64::read(input)?.try_into().ok()
+    }
+}
 
 /// Declares a struct whose encoding is that of its fields, in order.
 macro_rules! record {
@@ -44,12 +92,12 @@ macro_rules! record {
         }
 
         impl Field for $name {
-            const BYTES: usize = 0 $(+ <$type>::BYTES)*;
-
+            #[inline]
             fn write(&self, out: &mut &mut [u8]) {
                 $(self.$field.write(out);)*
             }
 
+            #[inline]
             fn read(input: &mut &[u8]) -> Option<Self> {
                 Some(Self { $($field: Field::read(input)?,)* })
             }
@@ -69,12 +117,11 @@ macro_rules! code {
         }
 
         impl Field for $name {
-            const BYTES: usize = 1;
-
             fn write(&self, out: &mut &mut [u8]) {
                 (*self as u8).write(out);
             }
 
+            #[inline]
             fn read(input: &mut &[u8]) -> Option<Self> {
                 match u8::read(input)? {
                     $($byte => Some(Self::$variant),)*
@@ -88,8 +135,6 @@ macro_rules! code {
 pub(crate) use {code, record};
 
 impl Field for bool {
-    const BYTES: usize = 1;
-
     fn write(&self, out: &mut &mut [u8]) {
         u8::from(*self).write(out);
     }
@@ -101,8 +146,6 @@ impl Field for bool {
 
 /// Whole microseconds, saturating at 71 minutes.
 impl Field for Duration {
-    const BYTES: usize = 4;
-
     fn write(&self, out: &mut &mut [u8]) {
         u32::try_from(self.as_micros()).unwrap_or(u32::MAX).write(out);
     }
@@ -112,15 +155,15 @@ impl Field for Duration {
     }
 }
 
+/// A hash would only grow as a varint.
 impl Field for MethodId {
-    const BYTES: usize = 8;
-
     fn write(&self, out: &mut &mut [u8]) {
-        self.service.write(out);
-        self.method.write(out);
+        self.service.to_le_bytes().write(out);
+        self.method.to_le_bytes().write(out);
     }
 
     fn read(input: &mut &[u8]) -> Option<Self> {
-        Some(Self { service: u32::read(input)?, method: u32::read(input)? })
+        let mut hash = || Field::read(input).map(u32::from_le_bytes);
+        Some(Self { service: hash()?, method: hash()? })
     }
 }

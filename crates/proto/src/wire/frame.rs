@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::field::{Field, code, record};
+use super::heads::{ANNOUNCE_TAG, Heads, REPLY_TAG};
 use crate::MethodId;
 
 code! {
@@ -54,29 +55,32 @@ code! {
     }
 }
 
-record! {
-    /// All that a server needs to rank or refuse a request before its bytes arrive.
-    struct Announce {
-        attempt: u64,
-        method: MethodId,
-        kind: Kind,
-        /// The page's priority. A handler passes it on to the calls that it makes.
-        priority: u8,
-        size: u32,
-        /// How much of the request is being sent without a grant.
-        prefix: u32,
-        /// The response's first grant.
-        response_grant: u32,
-        timeout: Duration,
-        /// The caller's clock, for the reply to echo.
-        sent_at: u16,
-        /// What the caller has measured of the path.
-        round_trip_us: u16,
-        /// A longer wait is worth the trip to another replica. The maximum means that it has none.
-        moves_after_us: u16,
-        /// Its page's other calls to this service here, or 255 if there are more.
-        siblings: u8,
-    }
+/// All that a server needs to rank or refuse a request before its bytes arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Announce {
+    pub(crate) attempt: u64,
+    pub(crate) method: MethodId,
+    pub(crate) kind: Kind,
+    /// Whether the request ends with a trailer.
+    pub(crate) is_traced: bool,
+    /// Two bits that are kept for the page's class. Zero is the normal one.
+    pub(crate) class: u8,
+    /// The page's priority. A handler passes it on to the calls that it makes.
+    pub(crate) priority: u8,
+    pub(crate) size: u32,
+    /// How much of the request is being sent without a grant.
+    pub(crate) prefix: u32,
+    /// The response's first grant.
+    pub(crate) response_grant: u32,
+    pub(crate) timeout: Duration,
+    /// The caller's clock, for the reply to echo.
+    pub(crate) sent_at: u16,
+    /// What the caller has measured of the path.
+    pub(crate) round_trip_us: u16,
+    /// A longer wait is worth the trip to another replica. The maximum means that it has none.
+    pub(crate) moves_after_us: u16,
+    /// Its page's other calls to this service here, or 255 if there are more.
+    pub(crate) siblings: u8,
 }
 
 impl Announce {
@@ -117,37 +121,32 @@ impl Report {
 /// frame if it does not know the tag, and any fields that follow those which it knows.
 const FIRST_SIZED_TAG: u8 = 128;
 
-/// The size of a frame whose fields take `field_bytes`.
-const fn frame_bytes(tag: u8, field_bytes: usize) -> usize {
-    u8::BYTES + if tag < FIRST_SIZED_TAG { 0 } else { u16::BYTES } + field_bytes
-}
+/// No frame but a head is longer, without the bytes that it carries.
+pub(super) const FRAME_BYTES_MAX: usize = 24;
 
 macro_rules! frames {
     ($($tag:literal => $name:ident { $($field:ident: $type:ty),* },)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub(crate) enum Frame {
+            Announce { announce: Announce },
+            /// It `is_final` if the server keeps no record of the attempt.
+            Reply { attempt: u64, status: Status, size: u32, report: Report, is_final: bool },
             $($name { $($field: $type),* },)*
         }
 
         impl Frame {
-            pub(super) fn encoded_bytes(&self) -> usize {
+            /// Writes any frame but a head, and returns its size.
+            #[inline]
+            pub(super) fn write(&self, place: &mut [u8]) -> usize {
                 match self {
-                    $(Self::$name { .. } => frame_bytes($tag, 0 $(+ <$type>::BYTES)*),)*
-                }
-            }
-
-            pub(super) fn write(&self, out: &mut &mut [u8]) {
-                match self {
+                    Self::Announce { .. } | Self::Reply { .. } => unreachable!("it is a head"),
                     $(Self::$name { $($field),* } => {
-                        <u8 as Field>::write(&$tag, out);
-                        if $tag >= FIRST_SIZED_TAG {
-                            <u16 as Field>::write(&(0 $(+ <$type>::BYTES as u16)*), out);
-                        }
-                        $($field.write(out);)*
+                        write_frame($tag, place, |_out| { $($field.write(_out);)* })
                     })*
                 }
             }
 
+            #[inline]
             fn read(tag: u8, input: &mut &[u8]) -> Option<Self> {
                 match tag {
                     $($tag => Some(Self::$name { $($field: Field::read(input)?),* }),)*
@@ -156,17 +155,30 @@ macro_rules! frames {
             }
         }
 
-        /// Each frame's tag, name and size in bytes, for tools and to keep the documents true.
-        pub fn frame_table() -> Vec<(u8, &'static str, usize)> {
-            vec![$(($tag, stringify!($name), frame_bytes($tag, 0 $(+ <$type>::BYTES)*))),*]
+        /// Each frame's tag, name and types of field, for tools and to keep the documents true.
+        /// `Announce` and `Reply` list none, since their flags say which they have.
+        pub fn frame_table() -> Vec<(u8, &'static str, &'static [&'static str])> {
+            vec![
+                (ANNOUNCE_TAG, "Announce", &[]),
+                (REPLY_TAG, "Reply", &[]),
+                $(($tag, stringify!($name), &[$(stringify!($type)),*])),*
+            ]
         }
     };
 }
 
+#[inline]
+fn write_frame(tag: u8, place: &mut [u8], fields: impl FnOnce(&mut &mut [u8])) -> usize {
+    let (room, start) = (place.len(), if tag < FIRST_SIZED_TAG { 1 } else { 3 });
+    let (before, mut out) = place.split_at_mut(start);
+    fields(&mut out);
+    let (end, length) = (room - out.len(), ((room - out.len() - start) as u16).to_le_bytes());
+    before.copy_from_slice(&[tag, length[0], length[1]][..start]);
+    end
+}
+
 // Tag 0 is padding, which runs to the end of the datagram.
 frames! {
-    1 => Announce { announce: Announce },
-    2 => Reply { attempt: u64, status: Status, size: u32, report: Report },
     3 => Data { attempt: u64, offset: u32, length: u16 },
     4 => Grant { attempt: u64, limit: u32 },
     5 => Resend { attempt: u64, start: u32, end: u32 },
@@ -178,7 +190,6 @@ frames! {
     11 => Reset {},
     12 => Running { attempt: u64 },
     13 => Leaving {},
-    14 => AnnounceTraced { announce: Announce },
     15 => Delayed { attempt: u64, by: Duration },
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
@@ -210,32 +221,41 @@ impl Frame {
 }
 
 /// Yields each frame with the bytes that it carries, until the padding or anything malformed.
-pub(crate) struct Frames<'a>(&'a [u8]);
+pub(crate) struct Frames<'a> {
+    rest: &'a [u8],
+    heads: Heads,
+}
 
 impl<'a> Frames<'a> {
     pub(super) fn new(body: &'a [u8]) -> Self {
-        Self(body)
+        Self { rest: body, heads: Heads::default() }
     }
 }
 
 impl<'a> Iterator for Frames<'a> {
     type Item = (Frame, &'a [u8]);
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = std::mem::take(&mut self.0);
-        let frame = loop {
-            let tag = u8::read(&mut rest)?;
-            if tag < FIRST_SIZED_TAG {
-                break Frame::read(tag, &mut rest)?;
-            }
-            let length = u16::read(&mut rest)?.into();
-            if let Some(frame) = Frame::read(tag, &mut rest.split_off(..length)?) {
-                break frame;
+        let mut rest = std::mem::take(&mut self.rest);
+        let (frame, length) = loop {
+            match u8::read(&mut rest)? {
+                ANNOUNCE_TAG => break self.heads.read_announce(&mut rest)?,
+                REPLY_TAG => break self.heads.read_reply(&mut rest)?,
+                tag @ ..FIRST_SIZED_TAG => match Frame::read(tag, &mut rest)? {
+                    frame @ Frame::Data { length, .. } => break (frame, length.into()),
+                    frame => break (frame, 0),
+                },
+                tag => {
+                    let length = u16::read(&mut rest)?.into();
+                    if let Some(frame) = Frame::read(tag, &mut rest.split_off(..length)?) {
+                        break (frame, 0);
+                    }
+                }
             }
         };
-        let length = if let Frame::Data { length, .. } = frame { length.into() } else { 0 };
         let bytes = rest.split_off(..length)?;
-        self.0 = rest;
+        self.rest = rest;
         Some((frame, bytes))
     }
 }

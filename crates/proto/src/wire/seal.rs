@@ -5,14 +5,13 @@
 
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
-use std::ops::RangeInclusive;
 
 use aegis::aegis256::Aegis256;
 use arrayvec::ArrayVec;
 
 use super::field::Field;
-use super::header::SALT_PLACES;
-use super::{Address, Direction, Header, TRAILER_BYTES, Transmit, Versions, is_version_query};
+use super::header::{LONG_HEADER_BYTES, SHORT_HEADER_BYTES, header_bytes, salt_places};
+use super::{Address, DIRECTION_OFFSET, Direction, Header, TRAILER_BYTES, Transmit, Versions, is_version_query};
 use crate::MTU_RANGE;
 
 /// 256 random bits.
@@ -20,8 +19,6 @@ pub type Key = [u8; 32];
 
 /// The most keys that a host holds: the old and the new, during a rotation.
 pub const KEYS_MAX: usize = 2;
-
-const DATAGRAM_BYTES: RangeInclusive<usize> = Header::BYTES + TRAILER_BYTES..=*MTU_RANGE.end();
 
 /// An IPv6 address and a port.
 const NAME_BYTES: usize = 18;
@@ -66,10 +63,9 @@ impl Keys {
         let remote = transmit.remote;
         for datagram in transmit.datagrams_mut() {
             write_salt(datagram, salt);
-            let header = Header::read(&mut &*datagram).expect("a machine packed it");
             let (head, body, tag) = split(datagram);
-            let cipher = Aegis256::new(&self.0[0], &nonce(&header));
-            *tag = cipher.encrypt_in_place(body, &associated(head, &header, remote));
+            let cipher = Aegis256::new(&self.0[0], &nonce(head));
+            *tag = cipher.encrypt_in_place(body, &associated(head, remote)[..head.len() + NAME_BYTES]);
         }
     }
 
@@ -91,8 +87,9 @@ impl Keys {
                 room.clear();
                 room.extend_from_slice(sealed);
                 let (head, body, tag) = split(room);
-                let cipher = Aegis256::new(key, &nonce(&header));
-                if cipher.decrypt_in_place(body, tag, &associated(head, &header, name)).is_ok() {
+                let cipher = Aegis256::new(key, &nonce(head));
+                let associated = &associated(head, name)[..head.len() + NAME_BYTES];
+                if cipher.decrypt_in_place(body, tag, associated).is_ok() {
                     write_salt(room, 0);
                     return Ok((header.address(), room));
                 }
@@ -110,7 +107,8 @@ impl fmt::Debug for Keys {
 }
 
 fn header_of(sealed: &[u8]) -> Option<Header> {
-    Header::read(&mut &*sealed).filter(|_| DATAGRAM_BYTES.contains(&sealed.len()))
+    let sizes = header_bytes(sealed) + TRAILER_BYTES..=*MTU_RANGE.end();
+    Header::read(&mut &*sealed).filter(|_| sizes.contains(&sealed.len()))
 }
 
 /// Few numbers are believed of a stranger, so that noise is seldom taken for a version.
@@ -123,44 +121,55 @@ fn reject(version: u8, sealed: &[u8]) -> Rejection {
 }
 
 fn split(datagram: &mut [u8]) -> (&[u8], &mut [u8], &mut [u8; TRAILER_BYTES]) {
-    let (head, rest) = datagram.split_at_mut(Header::BYTES);
+    let (head, rest) = datagram.split_at_mut(header_bytes(datagram));
     let (body, tag) = rest.split_last_chunk_mut().expect("a datagram has a trailer");
     (head, body, tag)
 }
 
 fn write_salt(datagram: &mut [u8], salt: u64) {
-    for (place, half) in SALT_PLACES.into_iter().zip([salt as u32, (salt >> 32) as u32]) {
+    let places = salt_places(header_bytes(datagram));
+    for (place, half) in places.into_iter().zip([salt as u32, (salt >> 32) as u32]) {
         datagram[place].copy_from_slice(&half.to_le_bytes());
     }
 }
 
-/// Only the end that drew an incarnation sends under it, and it counts what it sends. `header` is
-/// as on the wire, with half of the salt above each incarnation.
-fn nonce(header: &Header) -> [u8; 32] {
-    let (sender, receiver) = match header.direction {
-        Direction::ToServer => (header.caller, header.server),
-        Direction::ToCaller => (header.server, header.caller),
+fn is_to_server(head: &[u8]) -> bool {
+    head[DIRECTION_OFFSET] == Direction::ToServer as u8
+}
+
+/// An incarnation with the half of the salt that follows it, the number, the direction, the other
+/// half, and the header's form.
+///
+/// A long header gives the sender's incarnation. Only the end that drew it sends under that, and it
+/// counts what it sends. A short one gives the server's, which belongs to one session, and the
+/// direction then says which of its two ends has counted.
+fn nonce(head: &[u8]) -> [u8; 32] {
+    let is_short = head.len() == SHORT_HEADER_BYTES;
+    let (incarnation, number, other_half) = match is_short {
+        true => (8..24, 4..8, 24..28),
+        false if is_to_server(head) => (12..28, 4..12, 40..44),
+        false => (28..44, 4..12, 24..28),
     };
     let mut nonce = [0; 32];
-    let out = &mut &mut nonce[..];
-    sender.write(out);
-    header.number.write(out);
-    header.direction.write(out);
-    ((receiver >> 96) as u32).write(out);
+    nonce[..16].copy_from_slice(&head[incarnation]);
+    nonce[16..16 + number.len()].copy_from_slice(&head[number]);
+    nonce[24] = head[DIRECTION_OFFSET];
+    nonce[25..29].copy_from_slice(&head[other_half]);
+    nonce[29] = is_short.into();
     nonce
 }
 
 /// The header, and toward a server the address that was called, so that no other server can be
-/// given a copy and answer it. An answer is tied to its caller by that one's incarnation.
-fn associated(head: &[u8], header: &Header, to: SocketAddr) -> [u8; Header::BYTES + NAME_BYTES] {
-    let mut data = [0; Header::BYTES + NAME_BYTES];
-    data[..Header::BYTES].copy_from_slice(head);
-    if header.direction == Direction::ToServer {
+/// given a copy and answer it. An answer is tied to its caller by the incarnations.
+fn associated(head: &[u8], to: SocketAddr) -> [u8; LONG_HEADER_BYTES + NAME_BYTES] {
+    let mut data = [0; LONG_HEADER_BYTES + NAME_BYTES];
+    data[..head.len()].copy_from_slice(head);
+    if is_to_server(head) {
         let ip = match to.ip() {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
             IpAddr::V6(ip) => ip,
         };
-        let out = &mut &mut data[Header::BYTES..];
+        let out = &mut &mut data[head.len()..];
         ip.to_bits().write(out);
         to.port().write(out);
     }
@@ -178,6 +187,19 @@ mod tests {
 
     fn server(number: u8) -> SocketAddr {
         ([10, 0, 0, number], 7400).into()
+    }
+
+    /// Both forms, in both directions.
+    fn headers() -> [Header; 4] {
+        let first = Header::first(9, 0, 0);
+        let short = |header| Header { is_short: true, server: 5, ..header };
+        [first, first.answer(5, 1), short(first), short(first.answer(5, 1))]
+    }
+
+    fn nonce_of(header: Header, salt: u64) -> [u8; 32] {
+        let (mut datagram, _) = sealed(&[NEW], header);
+        write_salt(&mut datagram, salt);
+        nonce(split(&mut datagram).0)
     }
 
     /// One datagram for server 1: in clear, and sealed.
@@ -212,7 +234,7 @@ mod tests {
 
     #[test]
     fn any_changed_bit_or_length_is_rejected() {
-        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5, 1)] {
+        for header in headers() {
             let (_, sealed) = sealed(&[NEW], header);
             let is_opened = |datagram: &[u8]| open(&[NEW], datagram, &[server(1)]).is_ok();
             assert!(is_opened(&sealed) && !is_opened(&[&sealed[..], &[0]].concat()));
@@ -227,26 +249,27 @@ mod tests {
     #[test]
     fn the_sender_its_number_and_the_direction_each_change_the_nonce() {
         let first = Header::first(9, 0, 0);
+        let short = Header { is_short: true, server: 9, ..first };
         let headers = [
             first,
             Header { number: 1, ..first },
             Header::first(8, 0, 0),
             first.answer(9, 1),
             first.answer(7, 1),
+            short,
+            Header { number: 1, ..short },
+            Header { number: 1 << 32, ..short },
+            Header { server: 7, ..short },
+            Header { direction: Direction::ToCaller, ..short },
         ];
-        let nonces: std::collections::BTreeSet<_> = headers.iter().map(nonce).collect();
+        let nonces = std::collections::BTreeSet::from(headers.map(|it| nonce_of(it, 0)));
         assert_eq!(nonces.len(), headers.len());
     }
 
     #[test]
     fn every_bit_of_the_salt_changes_the_nonce() {
-        for header in [Header::first(9, 0, 0), Header::first(9, 0, 0).answer(5, 1)] {
-            let salted = |salt| {
-                let (mut datagram, _) = sealed(&[NEW], header);
-                write_salt(&mut datagram, salt);
-                nonce(&header_of(&datagram).unwrap())
-            };
-            assert!((0..64).all(|bit| salted(1 << bit) != salted(0)));
+        for header in headers() {
+            assert!((0..64).all(|bit| nonce_of(header, 1 << bit) != nonce_of(header, 0)));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Versions of the wire format. `docs/protocol.md` says how two hosts agree on one.
 
-use super::field::Field;
-use super::{Header, TRAILER_BYTES};
+use super::header::LONG_HEADER_BYTES;
+use super::{TRAILER_BYTES, header_bytes};
 
 /// The newest version that this release speaks.
 pub const WIRE_VERSION: u8 = 11;
@@ -41,5 +41,6 @@ impl Versions {
 /// Whether `datagram` has no frames. Such a one only asks whether its receiver has the version that
 /// it names, so it says nothing of its sender's.
 pub fn is_version_query(datagram: &[u8]) -> bool {
-    datagram.len() == Header::BYTES + TRAILER_BYTES
+    datagram.len() == LONG_HEADER_BYTES + TRAILER_BYTES
+        && header_bytes(datagram) == LONG_HEADER_BYTES
 }
