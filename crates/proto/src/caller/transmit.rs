@@ -203,7 +203,6 @@ fn pack_attempt(
                 (false, false) => Kind::Read,
             },
             is_traced: call.is_traced,
-            class: 0,
             priority: call.priority,
             size: call.payload.len() as u32,
             prefix: attempt.prefix_bytes,

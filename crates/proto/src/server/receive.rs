@@ -50,6 +50,10 @@ impl Server {
                         self.on_request_frame(now, arrival, session, data, bytes);
                     }
                 }
+                Frame::Note { size, offset, .. } => {
+                    let place = (size.into(), offset.into());
+                    self.on_note((now, arrival.at), (session, &header), place, bytes);
+                }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
                 Frame::Ping { sent_at } => {
                     self.pong(now, session, sent_at);

@@ -63,8 +63,6 @@ pub(crate) struct Announce {
     pub(crate) kind: Kind,
     /// Whether the request ends with a trailer.
     pub(crate) is_traced: bool,
-    /// Two bits that are kept for the page's class. Zero is the normal one.
-    pub(crate) class: u8,
     /// The page's priority. A handler passes it on to the calls that it makes.
     pub(crate) priority: u8,
     pub(crate) size: u32,
@@ -194,6 +192,7 @@ frames! {
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
     18 => Unbar { attempt: u64, round: u32 },
+    24 => Note { size: u16, offset: u16, length: u16 },
     128 => MaxDatagram { bytes: u16 },
     129 => MtuProbe { round: u32 },
     130 => MtuEcho { round: u32 },
@@ -243,7 +242,7 @@ impl<'a> Iterator for Frames<'a> {
                 ANNOUNCE_TAG => break self.heads.read_announce(&mut rest)?,
                 REPLY_TAG => break self.heads.read_reply(&mut rest)?,
                 tag @ ..FIRST_SIZED_TAG => match Frame::read(tag, &mut rest)? {
-                    frame @ Frame::Data { length, .. } => break (frame, length.into()),
+                    frame @ (Frame::Data { length, .. } | Frame::Note { length, .. }) => break (frame, length.into()),
                     frame => break (frame, 0),
                 },
                 tag => {

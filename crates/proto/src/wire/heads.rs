@@ -21,7 +21,6 @@ const ALIKE: u8 = 1 << 5;
 
 const KIND_BITS: u8 = 0b11;
 const TRAILER: u8 = 1 << 2;
-const CLASS_SHIFT: u32 = 6;
 
 const STATUS_BITS: u8 = 0b111;
 const FINAL: u8 = 1 << 6;
@@ -97,7 +96,6 @@ impl Heads {
             | flag(TRAILER, announce.is_traced)
             | flag(NEXT, is_next)
             | flag(ALIKE, is_alike)
-            | announce.class << CLASS_SHIFT
     }
 
     fn write_reply(&mut self, attempt: u64, report: Report, out: &mut &mut [u8]) -> u8 {
@@ -139,7 +137,6 @@ impl Heads {
             method,
             kind: Field::read(&mut &[flags & KIND_BITS][..])?,
             is_traced: flags & TRAILER != 0,
-            class: flags >> CLASS_SHIFT,
             priority,
             size,
             prefix,

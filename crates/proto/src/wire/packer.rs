@@ -140,14 +140,31 @@ impl<'a> Packer<'a> {
         while !rest.is_empty() && self.make_room(FRAME_BYTES_MAX + PIECE_BYTES_MIN.min(rest.len()))
         {
             let offset = offset + (bytes.len() - rest.len()) as u32;
-            self.frame(Frame::Data { attempt, offset, length: 0 });
-            // The frame ends with its length, which depends on the room that the frame has left.
-            let (end, length) = (self.transmit.len, rest.len().min(self.limit - self.transmit.len));
-            self.transmit.storage[end - 2..end].copy_from_slice(&(length as u16).to_le_bytes());
-            self.advance(length).copy_from_slice(&rest[..length]);
-            rest = &rest[length..];
+            rest = &rest[self.piece(Frame::Data { attempt, offset, length: 0 }, rest)..];
         }
         (bytes.len() - rest.len()) as u32
+    }
+
+    /// Writes a whole note, in datagrams that follow each other.
+    pub(crate) fn note(&mut self, bytes: &[u8]) {
+        let (size, mut rest) = (bytes.len() as u16, bytes);
+        loop {
+            assert!(self.make_room(FRAME_BYTES_MAX), "the largest note fits in one send");
+            let offset = size - rest.len() as u16;
+            rest = &rest[self.piece(Frame::Note { size, offset, length: 0 }, rest)..];
+            if rest.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Writes a frame that ends with a length, and as many of `bytes` as it has left room for.
+    fn piece(&mut self, frame: Frame, bytes: &[u8]) -> usize {
+        self.frame(frame);
+        let (end, length) = (self.transmit.len, bytes.len().min(self.limit - self.transmit.len));
+        self.transmit.storage[end - 2..end].copy_from_slice(&(length as u16).to_le_bytes());
+        self.advance(length).copy_from_slice(&bytes[..length]);
+        length
     }
 
     /// Begins a datagram, although no frame may follow.
@@ -221,8 +238,8 @@ pub fn split_frames(datagram: &[u8], parts_heads: bool, room: &mut Transmit) -> 
                 part(&|packer| _ = packer.message(frame, carried));
                 part(&|packer| _ = packer.data(attempt, 0, apart));
             }
-            Frame::Data { attempt, offset, .. } => part(&|it| _ = it.data(attempt, offset, bytes)),
-            _ => part(&|packer| packer.frame(frame)),
+            _ if bytes.is_empty() => part(&|packer| packer.frame(frame)),
+            _ => part(&|packer| _ = packer.piece(frame, bytes)),
         }
     }
     parts
@@ -247,7 +264,6 @@ mod tests {
             method: MethodId { service: number(0, 1), method: number(1, 2) },
             kind: if is(2) { Kind::Hedge } else { Kind::Read },
             is_traced: is(3),
-            class: number(4, 0) as u8 % 4,
             priority: number(5, 9) as u8,
             size,
             prefix: number(6, size),
