@@ -66,8 +66,7 @@ impl World {
             let settings = Settings { versions, ..settings };
             (Caller::new(settings, 0, [255 - caller as u8; 32]), origin, replicas.into())
         });
-        let headers = [2, 1]
-            .map(|direction| [&[WIRE_VERSION, direction][..], &[0; 42]].concat());
+        let headers = [2, 1].map(|direction| [&[WIRE_VERSION, direction][..], &[0; 42]].concat());
         Self {
             server: Server::new(settings, 0, service.clone(), link.clone(), [0; 32]),
             now: Time::from_nanos(1_000_000_000),

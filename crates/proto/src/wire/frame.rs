@@ -242,7 +242,9 @@ impl<'a> Iterator for Frames<'a> {
                 ANNOUNCE_TAG => break self.heads.read_announce(&mut rest)?,
                 REPLY_TAG => break self.heads.read_reply(&mut rest)?,
                 tag @ ..FIRST_SIZED_TAG => match Frame::read(tag, &mut rest)? {
-                    frame @ (Frame::Data { length, .. } | Frame::Note { length, .. }) => break (frame, length.into()),
+                    frame @ (Frame::Data { length, .. } | Frame::Note { length, .. }) => {
+                        break (frame, length.into());
+                    }
                     frame => break (frame, 0),
                 },
                 tag => {

@@ -75,8 +75,9 @@ impl Heads {
         let batch = |it: &Announce| (it.priority, it.timeout, it.sent_at, it.round_trip_us);
         let method = |it: &Announce| (it.method, it.response_grant, it.moves_after_us, it.siblings);
         let last = self.announce.as_ref();
-        let is_next = last
-            .is_some_and(|it| is_next(it.attempt, announce.attempt) && batch(it) == batch(announce));
+        let is_next = last.is_some_and(|it| {
+            is_next(it.attempt, announce.attempt) && batch(it) == batch(announce)
+        });
         let is_alike = last.is_some_and(|it| method(it) == method(announce));
         if !is_next {
             announce.attempt.write(out);

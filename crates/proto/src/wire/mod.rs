@@ -11,7 +11,9 @@ mod version;
 use field::Field;
 pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report, short_micros};
 pub use frame::{Status, frame_table};
-pub use header::{Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION_OFFSET, address_of, header_bytes};
+pub use header::{
+    Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION_OFFSET, address_of, header_bytes,
+};
 pub(crate) use header::{Header, Incarnation, new_incarnation};
 pub(crate) use packer::Packer;
 pub use packer::{Transmit, split_frames};

@@ -234,7 +234,8 @@ pub fn split_frames(datagram: &[u8], parts_heads: bool, room: &mut Transmit) -> 
         match frame {
             Frame::Announce { announce: super::Announce { attempt, .. } }
             | Frame::Reply { attempt, .. } => {
-                let (carried, apart) = if parts_heads { (&[][..], bytes) } else { (bytes, &[][..]) };
+                let (carried, apart) =
+                    if parts_heads { (&[][..], bytes) } else { (bytes, &[][..]) };
                 part(&|packer| _ = packer.message(frame, carried));
                 part(&|packer| _ = packer.data(attempt, 0, apart));
             }
@@ -315,7 +316,7 @@ mod tests {
                 1..40,
             ),
             mut attempt in prop::sample::select(&[0, 120, u64::MAX - 100]),
-            first_number in prop::sample::select(&[0, u64::from(u32::MAX) - 2]),
+            first_number in prop::sample::select(&[0_u64, (1 << 32) - 3]),
             datagram_bytes in DATAGRAM_BYTES_MIN..9188,
         ) {
             let mut transmit = Transmit::default();

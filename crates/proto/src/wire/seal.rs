@@ -11,7 +11,10 @@ use arrayvec::ArrayVec;
 
 use super::field::Field;
 use super::header::{LONG_HEADER_BYTES, SHORT_HEADER_BYTES, header_bytes, salt_places};
-use super::{Address, DIRECTION_OFFSET, Direction, Header, TRAILER_BYTES, Transmit, Versions, is_version_query};
+use super::{
+    Address, DIRECTION_OFFSET, Direction, Header, TRAILER_BYTES, Transmit, Versions,
+    is_version_query,
+};
 use crate::MTU_RANGE;
 
 /// 256 random bits.
@@ -65,7 +68,8 @@ impl Keys {
             write_salt(datagram, salt);
             let (head, body, tag) = split(datagram);
             let cipher = Aegis256::new(&self.0[0], &nonce(head));
-            *tag = cipher.encrypt_in_place(body, &associated(head, remote)[..head.len() + NAME_BYTES]);
+            *tag =
+                cipher.encrypt_in_place(body, &associated(head, remote)[..head.len() + NAME_BYTES]);
         }
     }
 

@@ -92,7 +92,11 @@ impl Duel {
             machine.handle_timers(self.now);
             while machine.poll_transmit(self.now, &mut self.transmit) {
                 for datagram in Vec::from_iter(self.transmit.datagrams().map(Vec::from)) {
-                    self.frames.extend(split_frames(&datagram, self.parts_heads, &mut self.transmit));
+                    self.frames.extend(split_frames(
+                        &datagram,
+                        self.parts_heads,
+                        &mut self.transmit,
+                    ));
                 }
             }
         }

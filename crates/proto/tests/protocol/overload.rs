@@ -371,9 +371,16 @@ fn a_cold_caller_starts_thousands_of_calls_and_sends_them_as_answers_come() {
     assert_eq!(world.counters().probes + world.counters().hedges, 0);
 }
 
-/// Where a datagram's first announcement begins, after the header and the floor.
-const ANNOUNCE_AT: usize = 53;
-const ANNOUNCE_BYTES: usize = 42;
+/// Where the `count` varints that start `at` this place end.
+fn after_varints(datagram: &[u8], at: usize, count: usize) -> usize {
+    (at..).filter(|&at| datagram[at] < 128).nth(count - 1).unwrap() + 1
+}
+
+/// Where a datagram's first announcement begins, if one follows the header and the floor.
+fn announce_at(datagram: &[u8]) -> Option<usize> {
+    let floor_at = Some(oncue_proto::header_bytes(datagram)).filter(|&at| datagram[at] == 8)?;
+    Some(after_varints(datagram, floor_at + 1, 1)).filter(|&at| datagram[at] == 1)
+}
 
 /// The mean latency of a caller that tampers, over that of an honest one in the same queue.
 fn latency_ratio(lanes: [u8; 2], tamper: fn(&mut Vec<u8>), request_bytes: usize) -> f64 {
@@ -410,8 +417,10 @@ fn assert_gains_nothing(tamper: fn(&mut Vec<u8>), request_bytes: usize) {
 #[test]
 fn a_caller_gains_nothing_by_overstating_its_round_trip() {
     let claim_5_ms = |datagram: &mut Vec<u8>| {
-        if datagram[ANNOUNCE_AT] == 1 {
-            datagram[ANNOUNCE_AT + 37..][..2].copy_from_slice(&5000_u16.to_le_bytes());
+        if let Some(at) = announce_at(datagram) {
+            let priority_at = after_varints(datagram, at + 2, 1);
+            let clock_at = after_varints(datagram, priority_at + 1, 1);
+            datagram[clock_at + 2..][..2].copy_from_slice(&5000_u16.to_le_bytes());
         }
     };
     assert_gains_nothing(claim_5_ms, 5000);
@@ -420,9 +429,11 @@ fn a_caller_gains_nothing_by_overstating_its_round_trip() {
 #[test]
 fn a_caller_gains_nothing_by_probing() {
     let probe_twice = |datagram: &mut Vec<u8>| {
-        if datagram[ANNOUNCE_AT] == 1 && datagram.len() < 1000 {
-            let (end, announce) = (datagram.len() - 16, ANNOUNCE_AT..ANNOUNCE_AT + ANNOUNCE_BYTES);
-            datagram.splice(end..end, datagram[announce].repeat(2));
+        if announce_at(datagram).is_some() && datagram.len() < 1000 {
+            let bare = &oncue_proto::split_frames(datagram, true, &mut <_>::default())[1];
+            let announce = &bare[oncue_proto::header_bytes(bare)..bare.len() - 16];
+            let end = datagram.len() - 16;
+            datagram.splice(end..end, announce.repeat(2));
         }
     };
     assert_gains_nothing(probe_twice, 50);

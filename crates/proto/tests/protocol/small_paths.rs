@@ -77,7 +77,7 @@ fn small_calls_that_share_large_datagrams_stop_being_late() {
     world.warm_up();
     world.path_mtus = [1400, ANY];
     let mut slowest_of_a_page = || {
-        let calls = [(); 14].map(|()| world.call(0, READ, (50, 50)));
+        let calls = [(); 27].map(|()| world.call(0, READ, (50, 50)));
         world.run_for(TIMEOUT);
         assert!(calls.iter().all(|&call| world.is_answered(call)));
         calls.map(|call| world.latency(call)).into_iter().max().unwrap()
