@@ -5,7 +5,8 @@ use std::sync::Arc;
 use oncue_proto::{Downlink, Server, Settings, Time};
 
 use crate::panics::{deliver, header};
-use crate::workers::{FakeWorkers, READ};
+use crate::rogue::{Announce, varint};
+use crate::workers::FakeWorkers;
 
 /// One session, whose floor never rises.
 struct Lane {
@@ -20,25 +21,20 @@ impl Lane {
         Self { server: Server::new(settings, 0, workers, link, [0; 32]), datagrams: 0 }
     }
 
-    fn send(&mut self, tag: u8, attempt: u64, rest: &[u8]) {
+    fn send(&mut self, frame: &[u8]) {
         self.datagrams += 1;
         let header = header(1, self.datagrams, &1_u128.to_le_bytes(), 0);
-        let frame = [&[tag], &attempt.to_le_bytes()[..], rest].concat();
-        deliver(&mut self.server, Time::from_nanos(1_000_000_000), &header, &frame);
+        deliver(&mut self.server, Time::from_nanos(1_000_000_000), &header, frame);
     }
 
     /// Announces an empty request, and says whether that became a job.
     fn runs(&mut self, attempt: u64) -> bool {
-        let method = [READ.service, READ.method].map(u32::to_le_bytes);
-        let sizes = [0, 0, 2000, 15_000_000].map(u32::to_le_bytes);
-        let times = [0, 0, u16::MAX].map(u16::to_le_bytes);
-        let parts = [method.as_flattened(), &[0, 0], sizes.as_flattened(), times.as_flattened()];
-        self.send(1, attempt, &[&parts.concat()[..], &[0]].concat());
+        self.send(&Announce::empty(attempt, 15_000_000).bytes());
         self.server.poll_job().is_some()
     }
 
     fn cancel(&mut self, attempt: u64) {
-        self.send(7, attempt, &[]);
+        self.send(&[&[7], &varint(attempt)[..]].concat());
     }
 }
 
