@@ -91,7 +91,7 @@ impl Runtime {
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
             let server = Server::new(config.settings(), lane, workers, link, fresh_seed());
-            Lane::new(socket, server, specs.len(), config.core_wait_max)
+            Lane::new(socket, server.with_brief_reads(), specs.len(), config.core_wait_max)
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
         let shared = Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers);

@@ -89,6 +89,8 @@ oncue_proto::with_counters! {
         stalled_ns: u64::wrapping_add,
         /// Requests that a handler answered.
         calls_answered: u64::wrapping_add,
+        /// Reads that ran on the core that read them, with no queue between.
+        brief_reads: u64::wrapping_add,
         /// Sends. One may carry several datagrams to one peer.
         sends: u64::wrapping_add,
         /// Those of them that went by the direct path.

@@ -27,8 +27,8 @@ pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
 pub use server::{
-    Answer, Claim, Commitment, Drain, ErrorCode, Histogram, Job, RequestHandle, Server, Tally,
-    Target, Workers,
+    Answer, BriefRead, Claim, Commitment, Drain, ErrorCode, Histogram, Job, RequestHandle, Server,
+    Tally, Target, Workers,
 };
 pub use settings::{
     MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX, TRAILER_ROOM_BYTES, packet_header_bytes,

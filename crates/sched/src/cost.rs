@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crate::tuning::{
-    FIRST_COST, HALF_WAIT, LONG_RUNS_IN_A_ROW, MEAN_OF_RUNS, OUTLIER_FACTOR, REVIEW_EVERY,
+    FIRST_COST, HALF_WAIT, LONG_RUNS_IN_A_ROW, MEAN_OF_RUNS, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW,
+    REVIEW_EVERY,
 };
 
 /// Where a turn stands in its call. The default is for a call that has only the one.
@@ -44,6 +45,8 @@ pub(crate) struct Cost {
     first_runs: AtomicU32,
     /// How many long runs there have been since a call ended that was not long itself.
     long_runs: AtomicU32,
+    /// How many calls in a row have ended in one turn that was not long.
+    plain_runs: AtomicU32,
 }
 
 impl Cost {
@@ -52,6 +55,7 @@ impl Cost {
             mean_ns: AtomicU64::new(FIRST_COST.as_nanos() as u64),
             first_runs: AtomicU32::new(0),
             long_runs: AtomicU32::new(0),
+            plain_runs: AtomicU32::new(0),
         }
     }
 
@@ -63,6 +67,11 @@ impl Cost {
     /// it: they would take a few slow calls for the cost of the hundreds of cheap ones that follow.
     pub(crate) fn has_turned_slow(&self) -> bool {
         self.long_runs.load(Relaxed) >= LONG_RUNS_IN_A_ROW
+    }
+
+    /// Whether it has run, and has lately neither waited nor been long.
+    pub(crate) fn is_plain(&self) -> bool {
+        self.plain_runs.load(Relaxed) >= PLAIN_RUNS_IN_A_ROW
     }
 
     /// Takes every run, but writes only if that changes something. A slow handler that awaits has
@@ -81,6 +90,12 @@ impl Cost {
         };
         if after != before {
             self.long_runs.store(after, Relaxed);
+        }
+        let is_plain = took <= short_max && !course.goes_on && course.earlier_turns == 0;
+        let before = self.plain_runs.load(Relaxed);
+        let after = if is_plain { (before + 1).min(PLAIN_RUNS_IN_A_ROW) } else { 0 };
+        if after != before {
+            self.plain_runs.store(after, Relaxed);
         }
     }
 

@@ -5,6 +5,7 @@
 //! [`Planner`], which says what it does next: which lane to visit, whom to help, whose request to
 //! run and when to send the answers. Neither takes a lock, so a core that stalls holds nobody up.
 
+mod brief;
 mod capacity;
 mod cost;
 mod directory;
@@ -23,6 +24,7 @@ mod shares;
 pub mod tuning;
 mod visit;
 
+pub use brief::Verdict;
 pub use capacity::Reviewer;
 pub use cost::Course;
 pub use directory::{Describe, list_methods};

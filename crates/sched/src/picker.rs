@@ -45,17 +45,26 @@ impl Picker {
         self.turns.iter().map(|turn| turn.service)
     }
 
+    /// Whether `service` has no savings left.
+    pub(crate) fn is_over_its_share(&self, service: usize) -> bool {
+        self.turns.iter().any(|turn| turn.service == service && turn.served_ns > self.frontier_ns)
+    }
+
     /// Records that `service` had this core for `took`.
     pub fn charge(&mut self, service: usize, took: Duration) {
         let position = self.turns.iter().position(|turn| turn.service == service);
-        let mut turn = self.turns.remove(position.expect("a core runs only what it picked"));
+        let mut position = position.expect("a core runs only what it picked");
+        let turn = &mut self.turns[position];
         let start_ns = turn.served_ns.max(self.frontier_ns - SAVINGS_MAX_NS);
         self.frontier_ns = self.frontier_ns.max(start_ns);
         // A stall in the middle of a handler should not cost its service many turns.
         let took_ns = took.min(WAIT).as_nanos() as f64;
         turn.served_ns = start_ns + took_ns / turn.weight;
-        let position = self.turns.partition_point(|other| other.served_ns <= turn.served_ns);
-        self.turns.insert(position, turn);
+        let served_ns = turn.served_ns;
+        while self.turns.get(position + 1).is_some_and(|next| next.served_ns <= served_ns) {
+            self.turns.swap(position, position + 1);
+            position += 1;
+        }
         self.rebase();
     }
 

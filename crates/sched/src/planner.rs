@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use oncue_proto::{Claim, Job, Time, Workers};
 
+use crate::brief::BriefTurn;
 use crate::picker::Picker;
 use crate::queue::too_late_at;
 use crate::tuning::{BUSY_TAKE_OVER_AFTER, IDLE_SCAN_EVERY, MERGE_WINDOW, TAKE_OVER_AFTER};
@@ -21,9 +22,10 @@ pub struct Scan {
 
 /// One core's decisions, and what it remembers from one to the next.
 pub struct Planner {
-    home: usize,
+    pub(crate) home: usize,
     lanes: usize,
-    picker: Picker,
+    pub(crate) picker: Picker,
+    pub(crate) brief: BriefTurn,
     /// A lane whose core needs help with its queue.
     helping: Option<usize>,
     /// Whether the last handler was more than brief, and the core has not scanned since.
@@ -46,6 +48,7 @@ impl Planner {
             home: core % lanes,
             lanes,
             picker: Picker::new(scheduler, core),
+            brief: BriefTurn::default(),
             helping: None,
             was_away: false,
             scanned_at: Time::ZERO,
@@ -230,7 +233,11 @@ impl Planner {
     ) -> bool {
         presence.expect_back_at(now + 2 * scheduler.cost(claim.target));
         presence.note_running(Some(claim));
-        let service = claim.target.service;
+        self.change_service(claim.target.service)
+    }
+
+    #[inline]
+    pub(crate) fn change_service(&mut self, service: usize) -> bool {
         self.last_service.replace(service).is_some_and(|last| last != service)
     }
 

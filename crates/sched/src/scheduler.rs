@@ -166,12 +166,17 @@ impl Scheduler {
 
     /// Releases a claim whose turn on a core took `took`, and learns from that.
     pub fn settle_turn(&self, claim: Claim, took: Duration, course: Course) {
+        self.note_turn(claim.lane, claim.target, took, course);
+        self.release(claim);
+    }
+
+    /// Learns from a turn of `target`, and adds it to what its service has used.
+    pub(crate) fn note_turn(&self, lane: usize, target: Target, took: Duration, course: Course) {
         let took_ns = took.as_nanos() as u64;
-        let used_before_ns = self.ledger.add_used(claim.lane, claim.target.service, took_ns);
-        let cost = &self.costs[claim.target.method];
+        let used_before_ns = self.ledger.add_used(lane, target.service, took_ns);
+        let cost = &self.costs[target.method];
         cost.learn(took_ns, used_before_ns);
         cost.note_run(took, course, self.wait_max / 2);
-        self.release(claim);
     }
 
     /// Records time that `service` had without a claim: the rest of a turn that was cut short.
@@ -248,6 +253,14 @@ impl Workers for Scheduler {
 
     fn is_brief(&self, target: Target) -> bool {
         self.cost(target) <= MERGE_WINDOW
+    }
+
+    /// An attached service may have any core wait for it, and a fixed pool has cores of its own.
+    fn runs_at_once(&self, target: Target) -> bool {
+        target.method < self.directory.named.len()
+            && self.lending == Lending::Lent
+            && self.costs[target.method].is_plain()
+            && self.is_brief(target)
     }
 
     fn interval(&self, target: Target) -> Duration {

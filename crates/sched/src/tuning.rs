@@ -52,6 +52,10 @@ pub const OUTLIER_FACTOR: u64 = 8;
 /// whole call's are short. Fewer are more likely a stall.
 pub const LONG_RUNS_IN_A_ROW: u32 = 4;
 
+/// A method's reads run on the core that read them after this many calls in a row that each ended
+/// in one short turn.
+pub const PLAIN_RUNS_IN_A_ROW: u32 = 16;
+
 // The rest follow from those, and from the promise.
 
 /// The default limit on the wait for a core. A host that raises its own limit should still notice
@@ -61,6 +65,9 @@ pub const WAIT: Duration = Duration::from_millis(1);
 /// The point at which half of a request's time is left to do something else about it. By then a
 /// late core counts as gone, a backlog should have been run, and shares matter more than age.
 pub const HALF_WAIT: Duration = half(WAIT);
+
+/// Once anything has waited this long for a core, shares decide whether a brief read may pass.
+pub const CONTENDED_AFTER: Duration = half(HALF_WAIT);
 
 /// A core with work of its own scans once in [`TAKE_OVER_AFTER`], and gives idle cores one such
 /// period to step in first.

@@ -1,6 +1,7 @@
 //! The loop that every core runs. No other kind of thread touches a call.
 
 mod backlog;
+mod brief;
 mod cipher;
 mod guests;
 mod idle;
@@ -82,7 +83,7 @@ impl<'a> Core<'a> {
             home: index % shared.lanes.len(),
             figures,
             meter: Meter::new(figures, &shared.presences[index].time),
-            network: Network::new(),
+            network: Network::default(),
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
             restore: RestoreWatch::get(),

@@ -3,30 +3,29 @@
 use std::io;
 use std::time::Duration;
 
-use oncue_proto::{Arrival, Buffer, Direction, RequestHandle, Time, packet_header_bytes};
+use oncue_proto::{
+    Arrival, BriefRead, Buffer, Direction, RequestHandle, Time, packet_header_bytes,
+};
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
 use super::{Core, Shared};
-use crate::lane::{Ended, Half, JobNews, Station};
+use crate::lane::{Ended, Half, JobEnd, JobNews, Station};
 use crate::{Outcome, advice, os};
 
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Buffers and timers that a core keeps between its turns at the lanes.
+#[derive(Default)]
 pub(super) struct Network {
+    pub(super) reads: Vec<BriefRead>,
+    /// For the next step of the lane whose reads those were.
+    pub(super) ends: Vec<JobEnd>,
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,
     endings: Vec<Ended>,
     outcomes: Vec<(u64, Outcome<Buffer>)>,
     warn_at: Time,
     warn_of_mtu_at: Time,
-}
-
-impl Network {
-    pub(super) fn new() -> Self {
-        let (jobs, abandoned, endings, outcomes) = Default::default();
-        Self { jobs, abandoned, endings, outcomes, warn_at: Time::ZERO, warn_of_mtu_at: Time::ZERO }
-    }
 }
 
 impl Core<'_> {
@@ -124,16 +123,23 @@ impl Core<'_> {
     }
 
     fn drive(&mut self, lane: usize, caller_sends: usize) -> bool {
+        let ran = self.serve_brief_reads(lane);
         let (shared, now) = (self.shared, self.meter.now());
         let served = shared.lanes[lane].server.due_at() <= now && self.drive_server(lane);
         let called =
             shared.dialer.callers[lane].due_at() <= now && self.drive_caller(lane, caller_sends);
-        served || called
+        ran || served || called
     }
 
     pub(super) fn drive_server(&mut self, lane: usize) -> bool {
+        self.drive_server_at(os::now(), lane)
+    }
+
+    /// The same, just after the clock has read `now`.
+    pub(super) fn drive_server_at(&mut self, now: Time, lane: usize) -> bool {
         let shared = self.shared;
         self.planner.note_flushed(lane);
+        let mut ends = std::mem::take(&mut self.network.ends);
         let mut jobs = std::mem::take(&mut self.network.jobs);
         let queue = |core: &mut Self, jobs: &mut Vec<_>| {
             for news in jobs.drain(..) {
@@ -143,12 +149,19 @@ impl Core<'_> {
                 }
             }
         };
-        let had_work =
-            self.drive_station((lane, SENDS_A_VISIT), &shared.lanes[lane].server, &mut jobs, queue);
-        self.network.jobs = jobs;
+        let (station, turn) = (&shared.lanes[lane].server, (now, lane, SENDS_A_VISIT));
+        let had_work = self.drive_station(turn, station, (&mut ends, &mut jobs), queue);
+        for end in ends.drain(..) {
+            shared.post_end(lane, end);
+            self.urgent_lanes |= 1 << lane;
+        }
+        (self.network.ends, self.network.jobs) = (ends, jobs);
         if !self.network.abandoned.is_empty() {
             shared.scheduler.drop_abandoned(lane, &mut self.network.abandoned, &mut &**shared);
-            self.network.abandoned.drain(..).for_each(|it| shared.post_answer(lane, it, None));
+            self.network
+                .abandoned
+                .drain(..)
+                .for_each(|it| shared.post_end(lane, JobEnd::Dropped(it)));
         }
         had_work
     }
@@ -169,8 +182,8 @@ impl Core<'_> {
             }
             shared.dialer.duties[lane].deliver(ended, &mut core.network.outcomes);
         };
-        let had_work =
-            self.drive_station((lane, sends_max), &shared.dialer.callers[lane], &mut endings, end);
+        let (station, turn) = (&shared.dialer.callers[lane], (os::now(), lane, sends_max));
+        let had_work = self.drive_station(turn, station, (&mut Vec::new(), &mut endings), end);
         self.network.endings = endings;
         had_work
     }
@@ -178,16 +191,18 @@ impl Core<'_> {
     /// Steps a machine while it is due. Its outputs go first, so that others can start on them.
     fn drive_station<M: Half>(
         &mut self,
-        (lane, sends_max): (usize, usize),
+        (mut now, lane, sends_max): (Time, usize, usize),
         station: &Station<M>,
-        outputs: &mut Vec<M::Output>,
+        (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> bool {
         let mut had_work = false;
         for _ in 0..sends_max {
-            let now = os::now();
             self.keep_home(now);
-            let Some(is_sending) = station.step(now, outputs, &mut self.transmit) else { break };
+            let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
+            else {
+                break;
+            };
             had_work |= is_sending || !outputs.is_empty();
             if !outputs.is_empty() {
                 take(self, outputs);
@@ -198,6 +213,7 @@ impl Core<'_> {
             if station.due_at() > now {
                 break;
             }
+            now = os::now();
         }
         had_work
     }

@@ -85,7 +85,9 @@ impl Shared {
     }
 
     pub(super) fn lane_due_at(&self, lane: usize) -> Time {
-        self.lanes[lane].server.due_at().min(self.dialer.callers[lane].due_at())
+        let server = &self.lanes[lane].server;
+        let server_at = if server.has_reads_to_run() { Time::ZERO } else { server.due_at() };
+        server_at.min(self.dialer.callers[lane].due_at())
     }
 
     pub(super) fn has_queued_work(&self) -> bool {

@@ -13,7 +13,7 @@ use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
 use oncue_sched::Course;
 
 use super::Shared;
-use crate::lane::Work;
+use crate::lane::{JobEnd, Work};
 use crate::panicked;
 
 /// How many of a service's requests may be waiting at once. More are refused.
@@ -32,7 +32,7 @@ impl Drop for Place {
         if let Some(shared) = self.shared.upgrade() {
             shared.tasks[self.service].fetch_sub(1, Relaxed);
             if let Some((lane, handle)) = self.unanswered {
-                shared.post_answer(lane, handle, None);
+                shared.post_end(lane, JobEnd::Dropped(handle));
                 shared.dialer.sleep.wake_one();
             }
         }
@@ -66,11 +66,11 @@ pub(super) fn run(task: Runnable) -> (Option<Finished>, Course) {
     (FINISHED.take(), COURSE.take().unwrap_or_default())
 }
 
-/// Makes a task of a handler's `future`, ready for its first turn, which began at `started_at`.
+/// Makes a task of a handler's `future`, ready for a turn, which may have begun at `started_at`.
 pub(super) fn spawn(
     shared: &Arc<Shared>,
     (lane, handle): (usize, RequestHandle),
-    (target, started_at): (Target, Time),
+    (target, started_at): (Target, Option<Time>),
     future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Runnable {
     shared.tasks[target.service].fetch_add(1, Relaxed);
@@ -92,9 +92,9 @@ pub(super) fn spawn(
 /// Times the turns of `future`, and leaves word of them for the core after each.
 fn with_course<F: Future + Unpin>(
     mut future: F,
-    started_at: Time,
+    started_at: Option<Time>,
 ) -> impl Future<Output = F::Output> {
-    let (mut course, mut first_at) = (Course::default(), Some(started_at));
+    let (mut course, mut first_at) = (Course::default(), started_at);
     poll_fn(move |context| {
         let began_at = first_at.take().unwrap_or_else(crate::now);
         let poll = future.poll(context);
@@ -138,7 +138,7 @@ mod tests {
         });
         let (queue, woken) = std::sync::mpsc::channel();
         let schedule = move |task| queue.send(task).unwrap();
-        let (task, _join) = async_task::spawn(with_course(handler, crate::now()), schedule);
+        let (task, _join) = async_task::spawn(with_course(handler, None), schedule);
         task.schedule();
         for (turn, goes_on) in [(0, true), (1, true), (2, false)] {
             let (_, course) = run(woken.try_recv().unwrap());

@@ -1,6 +1,7 @@
 //! A core's turn at the handlers: queue, pick, run, answer.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Target, Workers};
 use oncue_sched::Course;
@@ -9,14 +10,14 @@ use super::guests::Pick;
 use super::meter::Spent;
 use super::task::{self, Finished};
 use super::{Core, Shared};
-use crate::lane::{Half, Work};
+use crate::lane::{Half, JobEnd, Work};
 use crate::{Order, Request, Started, panicked};
 
 impl Shared {
     /// Leaves the end of a job for the lane's next step. A job counts toward its caller's share of
     /// memory until then, so this may not be lost, and for once we wait.
-    pub(super) fn post_answer(&self, lane: usize, handle: RequestHandle, answer: Option<Answer>) {
-        let (station, mut end) = (&self.lanes[lane].server, (handle, answer));
+    pub(super) fn post_end(&self, lane: usize, mut end: JobEnd) {
+        let station = &self.lanes[lane].server;
         while let Err(back) = station.post(crate::dialer::thread_stripe(), end) {
             if let Some(mut server) = station.lock_briefly() {
                 server.apply(crate::now(), back);
@@ -26,6 +27,11 @@ impl Shared {
             end = back;
         }
         station.kick();
+    }
+
+    pub(super) fn call_handler(&self, target: Target, request: Request) -> Started {
+        catch_unwind(AssertUnwindSafe(|| self.handlers[target.method](request)))
+            .unwrap_or_else(|panic| Started::Done(panicked(&*panic)))
     }
 }
 
@@ -37,7 +43,7 @@ impl Core<'_> {
         {
             self.figures.refused_after_admission.add(1);
             shared.scheduler.release(job.claim);
-            shared.post_answer(lane, job.handle, Some(Answer::Busy));
+            shared.post_end(lane, JobEnd::Answered(job.handle, Answer::Busy));
         }
     }
 
@@ -105,22 +111,24 @@ impl Core<'_> {
             waited = at.map_or(waited, |at| at - arrived_at);
             started
         } else {
-            let handler = &shared.handlers[claim.target.method];
-            catch_unwind(AssertUnwindSafe(|| handler(request)))
-                .unwrap_or_else(|panic| Started::Done(panicked(&*panic)))
+            shared.call_handler(claim.target, request)
         };
         let (finished, course) = match started {
             Started::Done(answer) => (Some(Finished { lane, handle, answer }), Course::default()),
             Started::Later(future) => {
-                task::run(task::spawn(shared, (lane, handle), (claim.target, now), future))
+                task::run(task::spawn(shared, (lane, handle), (claim.target, Some(now)), future))
             }
         };
         self.end_turn(service, finished);
+        self.count_start(service, waited);
+        (claim, Some(course))
+    }
+
+    pub(super) fn count_start(&self, service: usize, waited: Duration) {
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
-        shared.waits[self.index][claim.target.service].record(waited.as_nanos() as u64);
-        shared.presences[self.index].calls.add(1);
-        (claim, Some(course))
+        self.shared.waits[self.index][service].record(waited.as_nanos() as u64);
+        self.shared.presences[self.index].calls.add(1);
     }
 
     pub(super) fn end_turn(&mut self, service: usize, finished: Option<Finished>) {
@@ -130,6 +138,11 @@ impl Core<'_> {
             self.note_unfinished(service);
         }
         let Some(Finished { lane, handle, answer }) = finished else { return };
+        self.count_answer(&answer);
+        self.answer(lane, handle, answer);
+    }
+
+    pub(super) fn count_answer(&self, answer: &Answer) {
         if let Answer::Response(..) | Answer::Failed(..) = answer {
             self.figures.calls_answered.add(1);
             self.figures.panics.add(matches!(answer, Answer::Response(Status::Panicked, _)).into());
@@ -137,13 +150,12 @@ impl Core<'_> {
             // A guest looks at the clock once more before it calls the handler.
             self.figures.refused_after_admission.add(1);
         }
-        self.answer(lane, handle, answer);
     }
 
     fn answer(&mut self, lane: usize, handle: RequestHandle, answer: Answer) {
         let station = &self.shared.lanes[lane].server;
         let Some(mut server) = station.lock_briefly() else {
-            self.shared.post_answer(lane, handle, Some(answer));
+            self.shared.post_end(lane, JobEnd::Answered(handle, answer));
             self.urgent_lanes |= 1 << lane;
             return;
         };
@@ -151,7 +163,7 @@ impl Core<'_> {
         station.due_by(self.planner.hold_answer(self.meter.now(), lane));
         drop(server);
         if !has_company {
-            self.drive_server(lane);
+            self.drive_server_at(self.meter.now(), lane);
         }
     }
 

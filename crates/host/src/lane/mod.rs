@@ -22,7 +22,7 @@ pub(crate) use self::duties::{Duties, Duty, Ended, Untold};
 pub use self::finish::finish_at_once;
 pub(crate) use self::piece::Piece;
 pub(crate) use self::queue::{Queue, Work};
-pub(crate) use self::server::JobNews;
+pub(crate) use self::server::{JobEnd, JobNews};
 pub(crate) use self::station::{Half, Station};
 use crate::os::Emptied;
 

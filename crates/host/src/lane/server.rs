@@ -1,24 +1,49 @@
 //! What goes into and comes out of a lane's server.
 
-use oncue_proto::{Answer, Job, RequestHandle, Server, Time};
+use std::time::Duration;
 
-use super::Half;
+use oncue_proto::{Answer, BriefRead, Job, RequestHandle, Server, Time};
+
+use super::{Half, Station};
 
 pub(crate) enum JobNews {
     Admitted(Job),
     Abandoned(RequestHandle),
 }
 
+/// What became of a job or a brief read.
+pub(crate) enum JobEnd {
+    Answered(RequestHandle, Answer),
+    Dropped(RequestHandle),
+    NotRun(BriefRead),
+}
+
+impl Station<Server> {
+    /// As [`Server::take_brief_reads`]. It takes none if the lock is busy.
+    pub(crate) fn take_brief_reads(&self, time: Duration, reads: &mut Vec<BriefRead>) {
+        if self.has_reads_to_run()
+            && let Some(mut server) = self.lock_briefly()
+        {
+            server.take_brief_reads(time, reads);
+            self.show_reads(&server);
+        }
+    }
+}
+
 impl Half for Server {
-    /// A job that has ended, with an answer or without.
-    type Input = (RequestHandle, Option<Answer>);
+    type Input = JobEnd;
     type Output = JobNews;
 
-    fn apply(&mut self, now: Time, (handle, answer): Self::Input) {
-        match answer {
-            Some(answer) => _ = self.answer(now, handle, answer),
-            None => self.let_go(handle),
+    fn apply(&mut self, now: Time, end: JobEnd) {
+        match end {
+            JobEnd::Answered(handle, answer) => _ = self.answer(now, handle, answer),
+            JobEnd::Dropped(handle) => self.let_go(handle),
+            JobEnd::NotRun(read) => self.queue_brief_read(now, read),
         }
+    }
+
+    fn has_reads_to_run(&self) -> bool {
+        self.has_brief_reads()
     }
 
     fn poll_output(&mut self) -> Option<JobNews> {

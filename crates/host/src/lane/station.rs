@@ -31,6 +31,11 @@ pub(crate) trait Half: Machine {
     }
 
     fn poll_output(&mut self) -> Option<Self::Output>;
+
+    /// Whether it has work for a core that no step gives out.
+    fn has_reads_to_run(&self) -> bool {
+        false
+    }
 }
 
 /// The machine, behind a lock, and mail for what comes while that is taken.
@@ -49,11 +54,14 @@ struct Due {
     at_ns: AtomicU64,
     /// Set by anyone who has left work, and cleared by whoever then takes the lock.
     is_kicked: AtomicBool,
+    /// Written under the lock.
+    has_reads: AtomicBool,
 }
 
 impl<M: Half> Station<M> {
     pub(crate) fn new(machine: M) -> Self {
-        let due = Due { at_ns: AtomicU64::new(u64::MAX), is_kicked: AtomicBool::new(false) };
+        let [is_kicked, has_reads] = [false; 2].map(AtomicBool::new);
+        let due = Due { at_ns: AtomicU64::new(u64::MAX), is_kicked, has_reads };
         Self {
             machine: Mutex::new(machine),
             mail: Stripes::new(4, MAIL_MAX),
@@ -66,6 +74,15 @@ impl<M: Half> Station<M> {
     pub(crate) fn due_at(&self) -> Time {
         let is_kicked = self.due.is_kicked.load(SeqCst);
         if is_kicked { Time::ZERO } else { Time::from_nanos(self.due.at_ns.load(Relaxed)) }
+    }
+
+    /// [`Half::has_reads_to_run`], without the lock.
+    pub(crate) fn has_reads_to_run(&self) -> bool {
+        self.due.has_reads.load(Relaxed)
+    }
+
+    pub(super) fn show_reads(&self, machine: &M) {
+        self.due.has_reads.store(machine.has_reads_to_run(), Relaxed);
     }
 
     /// Makes the station due at once.
@@ -104,6 +121,7 @@ impl<M: Half> Station<M> {
             self.take_datagrams(now, &mut machine);
             machine.handle_datagram(now, arrival, datagram);
             self.due.at_ns.store(0, Relaxed);
+            self.show_reads(&machine);
         } else {
             let _ = self.datagrams.push(0, (arrival, datagram.into()));
             self.kick();
@@ -111,13 +129,26 @@ impl<M: Half> Station<M> {
     }
 
     /// Does what is due, up to one transmit. Says whether it filled that, unless the lock is busy.
+    #[cfg(test)]
     pub(crate) fn step(
         &self,
         now: Time,
         outputs: &mut Vec<M::Output>,
         transmit: &mut Transmit,
     ) -> Option<bool> {
+        self.step_with(now, &mut Vec::new(), outputs, transmit)
+    }
+
+    /// The same, after giving the machine `inputs`. They stay there if the lock is busy.
+    pub(crate) fn step_with(
+        &self,
+        now: Time,
+        inputs: &mut Vec<M::Input>,
+        outputs: &mut Vec<M::Output>,
+        transmit: &mut Transmit,
+    ) -> Option<bool> {
         let mut machine = self.lock_briefly()?;
+        inputs.drain(..).for_each(|input| machine.apply(now, input));
         if self.due.is_kicked.load(Relaxed) {
             self.due.is_kicked.swap(false, SeqCst);
         }
@@ -129,6 +160,7 @@ impl<M: Half> Station<M> {
         let has_mail = !(self.mail.is_empty() && self.datagrams.is_empty());
         let due_at = if has_mail { Time::ZERO } else { machine.due_at() };
         self.due.at_ns.store(due_at.as_nanos(), Relaxed);
+        self.show_reads(&machine);
         Some(has_transmit)
     }
 

@@ -382,6 +382,11 @@ impl<T> Caller<T> {
         if open.call.is_write && why == Reason::Forgotten && may_have_run {
             return self.end(key, Ending::Timeout);
         }
+        // Its answer was lost, and had not been kept. That says nothing against its server.
+        let is_lost = !open.call.is_write && why == Reason::Forgotten && may_have_run;
+        if is_lost && open.attempts.is_empty() && open.attempts_counted() < ATTEMPTS_MAX {
+            return self.open_attempt(now, key, replica);
+        }
         open.declines += u32::from(why == Reason::Declined);
         let refusal = match why {
             Reason::Busy => Refusal::Deadline,

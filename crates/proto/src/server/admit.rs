@@ -33,9 +33,7 @@ impl Server {
         announce: &Announce,
         is_traced: bool,
     ) {
-        let longest_us = short_micros(self.sessions.peer(session).round_trip_max(now));
-        let announce =
-            &Announce { round_trip_us: announce.round_trip_us.min(longest_us), ..*announce };
+        let announce = &self.believed(now, session, announce);
         let target = self.workers.find(announce.method, announce.kind == Kind::Write);
         if target.is_some_and(|target| self.ignores((now, at), target, announce)) {
             return;
@@ -76,9 +74,20 @@ impl Server {
         }
     }
 
+    /// The announcement, with no longer a round trip than its sender has borne out.
+    pub(super) fn believed(&mut self, now: Time, session: usize, announce: &Announce) -> Announce {
+        let longest_us = short_micros(self.sessions.peer(session).round_trip_max(now));
+        Announce { round_trip_us: announce.round_trip_us.min(longest_us), ..*announce }
+    }
+
     /// Notes the load that a new request finds, and says whether to treat it as lost. Even a
     /// refusal costs about as much as a cache's answer, so what nobody waits for gets none.
-    fn ignores(&mut self, (now, at): (Time, Time), target: Target, announce: &Announce) -> bool {
+    pub(super) fn ignores(
+        &mut self,
+        (now, at): (Time, Time),
+        target: Target,
+        announce: &Announce,
+    ) -> bool {
         let wait = || {
             let start_in = |behind| self.workers.start_in(target, behind);
             // Work that is a round trip away is no queue yet.
@@ -225,16 +234,28 @@ impl Server {
         at: Time,
         session_key: usize,
         announce: &Announce,
-        (target, is_traced): (Option<Target>, bool),
+        what: (Option<Target>, bool),
     ) -> Option<usize> {
-        let account = Account::new(self.sessions[session_key].peer, target);
-        let has_room = self.sessions.peers.has_room(account, Table::Records, 1);
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
         if session.has_forgotten(attempt) || attempt == u64::MAX {
             return self.turn_away(session_key, attempt, Reason::Forgotten);
         }
         session.gaps.fill(attempt);
+        self.make_record(at, session_key, announce, what)
+    }
+
+    /// The same, for an attempt that is known to have no other.
+    pub(super) fn make_record(
+        &mut self,
+        at: Time,
+        session_key: usize,
+        announce: &Announce,
+        (target, is_traced): (Option<Target>, bool),
+    ) -> Option<usize> {
+        let account = Account::new(self.sessions[session_key].peer, target);
+        let has_room = self.sessions.peers.has_room(account, Table::Records, 1);
+        let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         if !has_room {
             session.forgotten_before = session.forgotten_before.max(attempt + 1);
             self.counters.turned_away += 1;

@@ -23,6 +23,6 @@ impl Server {
 
     /// Whether any request has still to arrive, to run, or to have its response sent.
     pub fn has_unfinished_requests(&self) -> bool {
-        self.requests.iter().any(|(_, request)| !request.is_finished())
+        !self.briefs.is_empty() || self.requests.iter().any(|(_, request)| !request.is_finished())
     }
 }

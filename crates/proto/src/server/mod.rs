@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `request` | a request's stages, and what each holds |
 //! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
+//! | `brief` | reads that need no record |
 //! | `admit` | whether a request may go on now |
 //! | `defer` | what becomes of one that may not |
 //! | `grant` | when its bytes may come |
@@ -16,6 +17,7 @@
 //! | `drain`, `tally`, `error_code` | stopping; counting |
 
 mod admit;
+mod brief;
 mod defer;
 mod drain;
 mod error_code;
@@ -41,6 +43,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use slab::Slab;
 
+use self::brief::Briefs;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
 use self::grant::Line;
@@ -50,7 +53,9 @@ use self::room::Aside;
 use self::session::Sessions;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
-pub use self::workers::{Answer, Claim, Commitment, Job, RequestHandle, Target, Workers};
+pub use self::workers::{
+    Answer, BriefRead, Claim, Commitment, Job, RequestHandle, Target, Workers,
+};
 use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
 use crate::tuning::TEND_EVERY;
@@ -59,7 +64,8 @@ use crate::{Arrival, Counters, Downlink, Machine, Settings, Status, Time, Transm
 
 /// Receives requests, admits or refuses them, and sends their responses.
 ///
-/// Every attempt that a caller makes becomes a [`Job`] at most once, whatever the network does.
+/// Every attempt that a caller makes becomes a [`Job`] or a [`BriefRead`] at most once, whatever
+/// the network does.
 pub struct Server {
     settings: Settings,
     lane: usize,
@@ -78,6 +84,7 @@ pub struct Server {
     /// Recent answers that have not yet paid for a refusal.
     answers_saved: u8,
     jobs: VecDeque<Job>,
+    briefs: Briefs,
     orphans: Orphans,
     aside: Aside,
     unbooked_in: Unbooked,
@@ -114,6 +121,7 @@ impl Server {
             spare_time_at: Time::NEVER,
             answers_saved: 0,
             jobs: VecDeque::new(),
+            briefs: Briefs::default(),
             orphans: Orphans::default(),
             aside: Aside::default(),
             unbooked_in: Unbooked::default(),
@@ -130,9 +138,10 @@ impl Server {
         self.jobs.pop_front()
     }
 
-    /// Ends a job. Returns whether the same caller has more running, in which case a short wait
-    /// before the next transmit may put their answers in one send.
+    /// Ends a job or a brief read. Returns whether a job's caller has more running, in which case a
+    /// short wait before the next transmit may put their answers in one send.
     pub fn answer(&mut self, now: Time, handle: RequestHandle, answer: Answer) -> bool {
+        let Some(answer) = self.answer_brief(now, handle, answer) else { return false };
         let is_awaited = |request: &&Request| {
             request.serial == handle.serial && matches!(request.stage, Stage::Running { .. })
         };
@@ -141,17 +150,19 @@ impl Server {
             return false;
         };
         let session = request.session;
-        match answer {
-            Answer::Response(status, body) => {
-                self.take_response(now, handle.key, status, None, body)
-            }
-            Answer::Failed(code, body) => {
-                self.take_response(now, handle.key, Status::Ok, Some(code), body);
-            }
-            Answer::Busy => self.defer(now, handle.key),
-            Answer::Declined => self.turn_down(handle.key, Reason::Declined),
-        }
+        self.end_job(now, handle.key, answer);
         self.sessions[session].running > 0
+    }
+
+    fn end_job(&mut self, now: Time, key: usize, answer: Answer) {
+        match answer {
+            Answer::Response(status, body) => self.take_response(now, key, status, None, body),
+            Answer::Failed(code, body) => {
+                self.take_response(now, key, Status::Ok, Some(code), body);
+            }
+            Answer::Busy => self.defer(now, key),
+            Answer::Declined => self.turn_down(key, Reason::Declined),
+        }
     }
 
     /// How many requests are remembered, in any stage.
@@ -211,7 +222,10 @@ impl Machine for Server {
                 _ => self.review_response(now, key),
             }
         }
-        self.sessions.expire(now);
+        // A reply needs its session.
+        if self.briefs.next_session().is_none() {
+            self.sessions.expire(now);
+        }
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
@@ -229,6 +243,9 @@ impl Machine for Server {
     }
 
     fn due_at(&self) -> Time {
+        if self.briefs.next_session().is_some() {
+            return Time::ZERO;
+        }
         let lines_at =
             self.line.reconsider_at.min(self.send_queue.reconsider_at).min(self.spare_time_at);
         self.timers.next().min(lines_at).min(self.sessions.due_at()).min(self.aside.due_at())

@@ -37,6 +37,7 @@ impl Server {
     /// Ends a job that will have no [answer](Self::answer). Until one or the other, its request
     /// counts toward its caller's share of memory.
     pub fn let_go(&mut self, handle: RequestHandle) {
+        self.drop_brief(handle);
         if let Some(request) = self.requests.get_mut(handle.key)
             && request.serial == handle.serial
             && let Stage::Running { has_handler } = &mut request.stage

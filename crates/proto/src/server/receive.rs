@@ -37,14 +37,21 @@ impl Server {
                 return None;
             }
         };
-        for (frame, bytes) in frames {
+        let mut frames = frames.peekable();
+        while let Some((frame, bytes)) = frames.next() {
             match frame {
                 // A write must name this incarnation, or a copy could run again after a restart.
                 Frame::Announce { announce } | Frame::AnnounceTraced { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
                 Frame::Announce { announce } | Frame::AnnounceTraced { announce } => {
                     let is_traced = matches!(frame, Frame::AnnounceTraced { .. });
-                    self.on_announce(now, arrival, session, &announce, is_traced);
+                    let (times, what) = ((now, arrival.at), (&announce, is_traced));
+                    match whole_request(&announce, frames.peek()) {
+                        Some(payload) if self.open_brief(times, session, what, payload) => {
+                            frames.next_if(|_| !payload.is_empty());
+                        }
+                        _ => self.on_announce(now, arrival, session, &announce, is_traced),
+                    }
                 }
                 Frame::Floor { attempt } => self.on_floor(session, attempt),
                 Frame::Ping { sent_at } => {
@@ -86,7 +93,7 @@ impl Server {
     ) -> Option<()> {
         let attempt = frame.attempt()?;
         let Some(key) = self.sessions[session].requests.get(attempt) else {
-            self.on_unknown_attempt(session, attempt, frame);
+            self.on_unknown_attempt(now, session, attempt, frame);
             return None;
         };
         match frame {
@@ -130,13 +137,13 @@ impl Server {
         Some(())
     }
 
-    fn on_unknown_attempt(&mut self, key: usize, attempt: u64, frame: Frame) {
+    fn on_unknown_attempt(&mut self, now: Time, key: usize, attempt: u64, frame: Frame) {
         let session = &mut self.sessions[key];
         match frame {
             Frame::Cancel { .. } if session.gaps.contains(attempt) => session.gaps.fill(attempt),
             // Its caller has a part of a response that is gone, and would ask until its deadline.
             Frame::Grant { .. } if attempt >= session.floor && session.has_forgotten(attempt) => {
-                self.turn_away(key, attempt, Reason::Forgotten);
+                self.report_forgotten(now, key, attempt);
             }
             _ => {}
         }
@@ -153,6 +160,11 @@ impl Server {
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
+            None if announce.kind != Kind::Write
+                && self.sessions[session].has_forgotten(announce.attempt) =>
+            {
+                self.on_probe_of_brief(now, session, announce)
+            }
             None => self.open(now, arrival.at, session, announce, is_traced),
         }
     }
@@ -218,13 +230,24 @@ impl Server {
     }
 
     /// A pong lets its caller send more, so a lane that is behind sends none.
-    fn pong(&mut self, now: Time, session: usize, echo: u16) {
+    pub(super) fn pong(&mut self, now: Time, session: usize, echo: u16) {
         self.sessions[session].owes_pong = Some(echo);
         self.answer_in_spare_time(now, session);
     }
 
-    fn answer_in_spare_time(&mut self, now: Time, session: usize) {
+    pub(super) fn answer_in_spare_time(&mut self, now: Time, session: usize) {
         self.sessions.unhurried.join(session);
         self.spare_time_at = now;
+    }
+}
+
+/// The request's bytes, if the `next` frame has all of them.
+fn whole_request<'a>(announce: &Announce, next: Option<&(Frame, &'a [u8])>) -> Option<&'a [u8]> {
+    match next {
+        _ if announce.size == 0 => Some(&[]),
+        Some(&(Frame::Data { attempt, offset: 0, .. }, bytes)) => {
+            (attempt == announce.attempt && bytes.len() == announce.size as usize).then_some(bytes)
+        }
+        _ => None,
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Session {
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
+    /// Until when even its brief reads' answers are kept, since it has lost one.
+    pub(super) keeps_answers_until: Time,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
     /// Refusals of attempts that have no record.
@@ -181,6 +183,7 @@ impl Sessions {
             gaps: Gaps::default(),
             swept_to: 0,
             running: 0,
+            keeps_answers_until: Time::ZERO,
             sending: VecDeque::new(),
             turned_away: Vec::new(),
             owes_pong: None,
@@ -219,7 +222,7 @@ impl Sessions {
                 self.expiries.set(key, now + TRIM_AFTER);
             } else if session.heard_at + IDLE_MAX > now {
                 self.expiries.set(key, session.heard_at + IDLE_MAX);
-            } else if session.requests.len() > 0 {
+            } else if session.requests.len() > 0 || session.running > 0 {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
                 self.ready.leave(key);

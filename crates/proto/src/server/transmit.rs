@@ -1,39 +1,51 @@
 //! Puts all that is owed to one caller into one send.
 
+use std::time::Duration;
+
 use super::request::{Request, Stage};
 use super::{Drain, Server};
 use crate::credit::{Clearance, Cutoffs, Message, prefix_budget};
-use crate::wire::{Frame, Packer, Report, short_micros};
+use crate::wire::{Announce, Frame, Packer, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
 /// More responses than this do not wait on one lane. The rest join the link's own queue.
 const WAITING_RESPONSES_MAX: usize = 1024;
 
 /// Writes the report of a service's queue that rides on each answer.
-struct Reporter<'a> {
+pub(super) struct Reporter<'a> {
     settings: &'a Settings,
     link: &'a Downlink,
     now: Time,
 }
 
 impl Reporter<'_> {
-    fn report(&self, request: &Request) -> Report {
+    /// For a request that was announced `at` that time, and had this `wait` and `load`.
+    pub(super) fn report(
+        &self,
+        (announce, at): (&Announce, Time),
+        wait: Duration,
+        load: u8,
+    ) -> Report {
         let Self { settings, link, now } = *self;
-        let wait = request.wait.max(link.uplink.wait_to_report(now));
-        let pressure = if link.is_dropping(now) { settings.core_wait_max } else { request.wait };
-        let held = Time::ZERO + (now - request.announced_at);
+        let pressure = if link.is_dropping(now) { settings.core_wait_max } else { wait };
+        let held = Time::ZERO + (now - at);
         Report {
-            wait_us: short_micros(wait),
+            wait_us: short_micros(wait.max(link.uplink.wait_to_report(now))),
             prefix_bytes: prefix_budget(settings, pressure) as u16,
-            load: request.load,
-            echo: request.announce.sent_at.wrapping_add(held.stamp()),
+            load,
+            echo: announce.sent_at.wrapping_add(held.stamp()),
         }
     }
 }
 
 impl Server {
+    pub(super) fn reporter(&self, now: Time) -> Reporter<'_> {
+        Reporter { settings: &self.settings, link: &self.link, now }
+    }
+
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        while let Some(session) = self.sessions.ready.next() {
+        while let Some(session) = self.briefs.next_session().or_else(|| self.sessions.ready.next())
+        {
             if self.pack_session(now, session, transmit) || self.pack_mtu_echo(session, transmit) {
                 if self.sessions[session].mtu.owes_echo() {
                     self.sessions.ready.join(session);
@@ -85,6 +97,7 @@ impl Server {
         for (attempt, reason) in session.turned_away.drain(..) {
             packer.frame(Frame::Refuse { attempt, reason, report: Report::NONE });
         }
+        self.briefs.pack(key, &mut packer);
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
         {
@@ -173,7 +186,11 @@ fn pack_request(
 ) -> bool {
     let attempt = request.announce.attempt;
     let is_ending = matches!(request.stage, Stage::Answered(_) | Stage::Refused(_));
-    let report = if is_ending { reporter.report(request) } else { Report::NONE };
+    let report = if is_ending {
+        reporter.report((&request.announce, request.announced_at), request.wait, request.load)
+    } else {
+        Report::NONE
+    };
     match &mut request.stage {
         Stage::Arriving(arriving) => {
             request.bar.pack(packer, attempt);

@@ -64,6 +64,12 @@ pub trait Workers: Send + Sync {
     /// Whether a request takes no more than a few sends do.
     fn is_brief(&self, target: Target) -> bool;
 
+    /// Whether the method is known to end in one brief turn, so that a read of it may run on the
+    /// core that read it.
+    fn runs_at_once(&self, _target: Target) -> bool {
+        false
+    }
+
     /// The time from one start to the next, when the service has all the cores that it can get.
     fn interval(&self, target: Target) -> Duration;
 
@@ -104,6 +110,26 @@ pub struct Job {
     /// Whether `payload` ends with a trace context.
     pub is_traced: bool,
     /// When its last byte reached the kernel.
+    pub arrived_at: Time,
+    /// When its caller stops waiting.
+    pub deadline: Time,
+    /// Its page's priority, for any calls that it makes.
+    pub priority: u8,
+}
+
+/// A read to run at once. The host owes the server an [`Answer`], or
+/// [the read itself](super::Server::queue_brief_read). Its fields are as a [`Job`]'s.
+#[derive(Debug)]
+pub struct BriefRead {
+    /// For [`Server::answer`](super::Server::answer).
+    pub handle: RequestHandle,
+    /// What to run.
+    pub target: Target,
+    /// The request.
+    pub payload: Buffer,
+    /// Whether `payload` ends with a trace context.
+    pub is_traced: bool,
+    /// When it reached the kernel.
     pub arrived_at: Time,
     /// When its caller stops waiting.
     pub deadline: Time,

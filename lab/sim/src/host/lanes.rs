@@ -48,7 +48,8 @@ impl Lane {
             server_due_ns: NEVER,
             caller_due_ns: NEVER,
             mail: Vec::new(),
-            server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
+            server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random())
+                .with_brief_reads(),
             caller: Caller::new(settings, lane as u8, random.random()),
             awaited: BTreeMap::new(),
         }
@@ -76,6 +77,12 @@ impl Lane {
         Some((token, ending))
     }
 
+    /// When a core next has something to do here, other than read.
+    fn due_ns(&self) -> u64 {
+        let server_ns = if self.server.has_brief_reads() { 0 } else { self.server_due_ns };
+        server_ns.min(self.caller_due_ns)
+    }
+
     fn half(&mut self, half: Direction) -> (&mut dyn Machine, &mut u64) {
         match half {
             Direction::ToServer => (&mut self.server, &mut self.server_due_ns),
@@ -89,7 +96,7 @@ impl Process {
     pub(super) fn refresh(&mut self, index: usize) {
         let lane = &self.lanes[index];
         let packet_ns = lane.socket.front().map_or(NEVER, |packet| packet.at_ns);
-        self.posts[index].ready_at_ns = packet_ns.min(lane.server_due_ns).min(lane.caller_due_ns);
+        self.posts[index].ready_at_ns = packet_ns.min(lane.due_ns());
     }
 
     /// Has `core` step the lane's server next, due or not.
@@ -140,7 +147,7 @@ impl Host {
 
     pub(super) fn linger(&mut self, core: usize, mut visit: Visit, received: usize) {
         let lane = &self.process.lanes[visit.lane];
-        let due_ns = lane.server_due_ns.min(lane.caller_due_ns);
+        let due_ns = lane.due_ns();
         let due_at = || if due_ns == NEVER { Time::NEVER } else { self.clock.read(due_ns) };
         match visit.after_read(received, due_at, || self.clock.read(self.now_ns)) {
             AfterRead::Stay => self.process.cores[core].agenda.push(Step::Read(visit)),
@@ -188,6 +195,7 @@ impl Host {
         let sends_left = Visit::caller_sends(count);
         let calls = Step::Drive { lane: index, half: Direction::ToCaller, sends_left };
         state.agenda.extend([Step::Linger(visit, count), calls, drive(index, Direction::ToServer)]);
+        state.agenda.push(Step::TakeBrief(index));
         if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
     }
 

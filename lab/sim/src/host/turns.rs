@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Answer, Call, Claim, Direction, Time};
+use oncue_proto::{Answer, BriefRead, Call, Claim, Direction, Time};
 use oncue_sched::tuning::{REVIEW_EVERY, WAIT};
 use oncue_sched::{Course, Overhead, Planner, Presence, Scheduler, Visit};
 
+use super::brief::End;
 use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::Builder;
@@ -28,6 +29,17 @@ pub(super) enum Step {
         lane: usize,
         half: Direction,
         sends_left: usize,
+    },
+    /// Takes one caller's brief reads from a lane, and goes on while it has more.
+    TakeBrief(usize),
+    RunBrief(usize, BriefRead),
+    RanBrief {
+        ticket: Ticket,
+        started_at: Time,
+    },
+    SendBrief(usize),
+    SettleBrief {
+        ran_at: Time,
     },
     /// Stands in for a core that has left its lane.
     Scan,
@@ -65,6 +77,7 @@ pub(super) struct Core {
     attending_from: Time,
     serving_until: Time,
     batch: Vec<(Call, Token)>,
+    pub(super) brief_ends: Vec<End>,
     sampled_at_ns: u64,
     sampled_lost_ns: u64,
     overhead: Overhead,
@@ -81,6 +94,7 @@ impl Core {
             attending_from: Time::ZERO,
             serving_until: Time::ZERO,
             batch: Vec::new(),
+            brief_ends: Vec::new(),
             sampled_at_ns: 0,
             sampled_lost_ns: 0,
             overhead: Overhead::default(),
@@ -177,6 +191,17 @@ impl Host {
             Step::Linger(visit, received) => self.linger(core, visit, received),
             Step::Drive { lane, half, sends_left } => {
                 return self.drive(core, (lane, half), sends_left, surroundings);
+            }
+            Step::TakeBrief(lane) => self.take_brief_reads(core, lane),
+            Step::RunBrief(lane, read) => {
+                return self.run_brief_read(core, (lane, read), surroundings);
+            }
+            Step::RanBrief { ticket, started_at } => self.note_brief_run(core, ticket, started_at),
+            Step::SendBrief(lane) => self.send_brief_answers(core, lane),
+            Step::SettleBrief { ran_at } => {
+                let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
+                state.planner.end_brief_turn(now - ran_at, &self.process.scheduler);
+                state.is_serving = false;
             }
             Step::Scan => self.stand_in(core),
             Step::Serve => {

@@ -1,6 +1,6 @@
 //! A core's steps at the handlers: queue, pick, run, answer.
 
-use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
+use oncue_proto::{Answer, Buffer, Commitment, RequestHandle, Target, Time, Workers};
 use oncue_sched::{Course, Lanes};
 
 use super::turns::{Spent, Step};
@@ -9,8 +9,8 @@ use super::{Host, Surroundings};
 /// Names a request that is owed an answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Ticket {
-    lane: usize,
-    handle: RequestHandle,
+    pub(super) lane: usize,
+    pub(super) handle: RequestHandle,
     pub(crate) target: Target,
     pub(crate) deadline: Time,
 }
@@ -75,21 +75,13 @@ impl Host {
                 (ticket, claim, true, (0, Some(answer)))
             }
             Work::Start { lane, job } => {
-                let (ticket, waited) = (
-                    Ticket { lane, handle: job.handle, target, deadline: job.deadline },
-                    now - job.arrived_at,
-                );
+                let ticket = Ticket { lane, handle: job.handle, target, deadline: job.deadline };
                 if state.planner.start_by(now, &job, scheduler).is_none() {
                     self.figures.refused_after_admission += 1;
                     (ticket, job.claim, false, (0, Some(Answer::Busy)))
                 } else {
-                    let longest_ns = &mut self.figures.core_wait_max_ns;
-                    *longest_ns = (waited.as_nanos() as u64).max(*longest_ns);
-                    let dispatch_ns = surroundings.world.options.hardware.dispatch_ns;
-                    let (work_ns, answer) = self.with_server(surroundings, |server, context| {
-                        server.handle(ticket, job.payload, job.arrived_at, context)
-                    });
-                    (ticket, job.claim, true, (work_ns + dispatch_ns, answer))
+                    let run = self.call_handler(ticket, job.payload, job.arrived_at, surroundings);
+                    (ticket, job.claim, true, run)
                 }
             }
         };
@@ -99,6 +91,23 @@ impl Host {
         agenda.push(Step::Settle { claim, started_at: now, course });
         agenda.extend(answer.map(|answer| Step::Answer(ticket, answer)));
         Spent::Handler(work_ns)
+    }
+
+    /// Returns the core time that it takes, and the answer unless that has to wait for the store.
+    pub(super) fn call_handler(
+        &mut self,
+        ticket: Ticket,
+        payload: Buffer,
+        arrived_at: Time,
+        surroundings: &mut Surroundings,
+    ) -> (u64, Option<Answer>) {
+        let waited = self.clock.read(self.now_ns) - arrived_at;
+        let longest_ns = &mut self.figures.core_wait_max_ns;
+        *longest_ns = (waited.as_nanos() as u64).max(*longest_ns);
+        let (work_ns, answer) = self.with_server(surroundings, |server, context| {
+            server.handle(ticket, payload, arrived_at, context)
+        });
+        (work_ns + surroundings.world.options.hardware.dispatch_ns, answer)
     }
 
     pub(super) fn answer(&mut self, core: usize, ticket: Ticket, answer: Answer) {
