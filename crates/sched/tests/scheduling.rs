@@ -269,3 +269,23 @@ fn long_requests_run_oldest_first_then_by_share_until_one_is_nearly_too_late() {
     };
     assert_eq!([100, 600, 705].map(first_at), [big, small, big]);
 }
+
+#[test]
+fn a_method_runs_at_once_only_while_it_is_known_to_be_brief() {
+    let (scheduler, [target, _]) = untrained(Lending::Lent);
+    let runs_at_once_after = |runs, took_us, course| {
+        for _ in 0..runs {
+            let claim = scheduler.claim(0, target, Commitment::Committed);
+            scheduler.settle_turn(claim, Duration::from_micros(took_us), course);
+        }
+        scheduler.runs_at_once(target)
+    };
+    let (plain, waits) = (Course::default(), Course { goes_on: true, ..Course::default() });
+    assert!(!runs_at_once_after(1, 10, plain), "it has hardly run");
+    assert!(runs_at_once_after(100, 10, plain));
+    assert!(!runs_at_once_after(1, 10, waits));
+    assert!(runs_at_once_after(100, 10, plain));
+    assert!(!runs_at_once_after(1, 5000, plain));
+    assert!(runs_at_once_after(1000, 10, plain));
+    assert!(!runs_at_once_after(300, 97, plain));
+}

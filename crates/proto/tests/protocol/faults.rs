@@ -45,8 +45,18 @@ fn assert_promises(world: &mut World) {
 
 #[test]
 fn loss_duplication_and_reordering_fail_no_call() {
+    assert_no_call_fails(|_| {});
+}
+
+#[test]
+fn loss_duplication_and_reordering_fail_no_brief_read() {
+    assert_no_call_fails(World::run_reads_at_once);
+}
+
+fn assert_no_call_fails(prepare: fn(&mut World)) {
     for seed in seeds(60) {
         let mut world = world(seed);
+        prepare(&mut world);
         world.weather = Weather { loss: 0.01, duplicate: 0.02, delay: 0.01, decline: 0.0 };
         for _ in 0..100 {
             random_call(&mut world);
@@ -59,7 +69,17 @@ fn loss_duplication_and_reordering_fail_no_call() {
 
 #[test]
 fn lasting_loss_is_not_mistaken_for_a_slow_server() {
+    assert_lasting_loss_slows_few_calls(world(0));
+}
+
+#[test]
+fn lasting_loss_slows_no_more_calls_when_reads_are_brief() {
     let mut world = world(0);
+    world.run_reads_at_once();
+    assert_lasting_loss_slows_few_calls(world);
+}
+
+fn assert_lasting_loss_slows_few_calls(mut world: World) {
     world.weather.loss = 0.015;
     for call in 0..20_000 {
         world.call(0, [READ, WRITE][call % 2], (50, 50));
@@ -91,6 +111,11 @@ fn a_write_that_the_server_has_forgotten_is_not_tried_again() {
 #[test]
 fn promises_hold_through_restarts_overload_and_a_terrible_network() {
     assert_promises_through_everything(|_| {});
+}
+
+#[test]
+fn promises_hold_through_the_same_when_reads_are_brief() {
+    assert_promises_through_everything(World::run_reads_at_once);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Workers whose queues a test sets by hand, or one core that has a queue of its own.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
@@ -14,6 +14,7 @@ pub(crate) const OTHER_READ: MethodId = MethodId::new("second", "read");
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
+    pub(crate) runs_at_once: AtomicBool,
     used_us: [AtomicU64; 2],
     /// Zero stands for any number of cores.
     cost_ns: AtomicU64,
@@ -66,6 +67,10 @@ impl Workers for FakeWorkers {
 
     fn is_brief(&self, target: Target) -> bool {
         (1..=30).contains(&self.cost(target).as_micros())
+    }
+
+    fn runs_at_once(&self, _: Target) -> bool {
+        self.runs_at_once.load(Relaxed)
     }
 
     fn interval(&self, target: Target) -> Duration {

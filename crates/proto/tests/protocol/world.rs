@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_proto::*;
@@ -138,8 +139,10 @@ impl Host {
     fn new(settings: Settings, cores: usize, random: &mut StdRng) -> Self {
         let (workers, link) =
             (Arc::<FakeWorkers>::default(), Arc::new(Downlink::new(&settings, cores)));
-        let lane =
-            |lane| Server::new(settings, lane, workers.clone(), link.clone(), random.random());
+        let lane = |lane| {
+            Server::new(settings, lane, workers.clone(), link.clone(), random.random())
+                .with_brief_reads()
+        };
         Self {
             lanes: (0..LANES).map(lane).collect(),
             link,
@@ -182,6 +185,11 @@ impl World {
     pub(crate) fn on_a_large_host(mut self) -> Self {
         self.host = Host::new(self.settings, 16, &mut self.random);
         self
+    }
+
+    /// From now on its server runs small reads at once, through restarts too.
+    pub(crate) fn run_reads_at_once(&mut self) {
+        self.host.workers.runs_at_once.store(true, Relaxed);
     }
 
     pub(crate) fn add_client_on(&mut self, link: Arc<Downlink>) {
@@ -274,7 +282,9 @@ impl World {
     }
 
     pub(crate) fn restart_server(&mut self) {
+        let runs_at_once = self.host.workers.runs_at_once.load(Relaxed);
         self.host = Host::new(self.settings, LANES, &mut self.random);
+        self.host.workers.runs_at_once.store(runs_at_once, Relaxed);
     }
 
     pub(crate) fn restart_server_as(&mut self, versions: Versions) {
@@ -337,6 +347,7 @@ impl World {
         assert_eq!((self.host.link.granted_bytes(), self.host.workers.open_claims()), (0, 0));
         for lane in &self.host.lanes {
             assert_eq!((lane.open_requests(), lane.held_bytes()), (0, 0));
+            assert!(!lane.has_unfinished_requests());
         }
     }
 
@@ -397,6 +408,7 @@ impl World {
             self.host.workers.release(job.claim);
         }
         for lane in 0..LANES {
+            self.start_brief_reads(lane);
             self.host.lanes[lane].handle_timers(self.now);
             while let Some(job) = self.host.lanes[lane].poll_job() {
                 self.start(lane, job);
@@ -404,6 +416,26 @@ impl World {
             while self.host.lanes[lane].poll_transmit(self.now, &mut self.transmit) {
                 self.put_on_wire(1, self.transmit.remote.port().into());
             }
+        }
+    }
+
+    /// They take the time that jobs do. As many are given back as the handler declines.
+    fn start_brief_reads(&mut self, lane: usize) {
+        let mut reads = Vec::new();
+        while self.host.lanes[lane].has_brief_reads() {
+            self.host.lanes[lane].take_brief_reads(HANDLER, &mut reads);
+        }
+        for read in reads {
+            if self.random.random_bool(self.weather.decline) {
+                self.host.lanes[lane].queue_brief_read(self.now, read);
+                continue;
+            }
+            let BriefRead { handle, target, payload, is_traced, arrived_at, deadline, priority } =
+                read;
+            let (claim, method) = (self.host.workers.claim(lane, target, Commitment::Committed), 0);
+            let job =
+                Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority };
+            self.start(lane, job);
         }
     }
 
