@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, BriefRead, Buffer, Direction, RequestHandle, Time, packet_header_bytes,
+    Arrival, BriefRead, Buffer, Direction, Note, RequestHandle, Time, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -22,6 +22,7 @@ pub(super) struct Network {
     pub(super) ends: Vec<JobEnd>,
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,
+    notes: Vec<Note>,
     endings: Vec<Ended>,
     outcomes: Vec<(u64, Outcome<Buffer>)>,
     warn_at: Time,
@@ -146,6 +147,7 @@ impl Core<'_> {
                 match news {
                     JobNews::Admitted(job) => core.queue_job(lane, job),
                     JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+                    JobNews::Note(note) => core.network.notes.push(note),
                 }
             }
         };
@@ -162,6 +164,9 @@ impl Core<'_> {
                 .abandoned
                 .drain(..)
                 .for_each(|it| shared.post_end(lane, JobEnd::Dropped(it)));
+        }
+        if !self.network.notes.is_empty() {
+            shared.dialer.notes.deliver(&mut self.network.notes);
         }
         had_work
     }

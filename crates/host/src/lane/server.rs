@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Answer, BriefRead, Job, RequestHandle, Server, Time};
+use oncue_proto::{Answer, BriefRead, Job, Note, RequestHandle, Server, Time};
 
 use super::{Half, Station};
 
 pub(crate) enum JobNews {
     Admitted(Job),
     Abandoned(RequestHandle),
+    Note(Note),
 }
 
 /// What became of a job or a brief read.
@@ -50,5 +51,6 @@ impl Half for Server {
         self.poll_job()
             .map(JobNews::Admitted)
             .or_else(|| self.poll_abandoned().map(JobNews::Abandoned))
+            .or_else(|| self.poll_note().map(JobNews::Note))
     }
 }
