@@ -15,7 +15,7 @@ use slab::Slab;
 use super::request::{Arriving, Stage};
 use super::{Answer, BriefRead, Drain, RequestHandle, Server, Target};
 use crate::message::Inbound;
-use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
+use crate::settings::CALL_WIRE_BYTES;
 use crate::tuning::{ADMISSION_SHARE, TEND_EVERY, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Kind, Packer, Reason, Report};
 use crate::{Buffer, Status, Time};
@@ -30,7 +30,6 @@ struct Open {
     serial: u64,
     announce: Announce,
     target: Target,
-    is_traced: bool,
     arrived_at: Time,
     /// Its time in the socket.
     wait: Duration,
@@ -74,11 +73,12 @@ impl Briefs {
             && let Some(reply) = self.replies.front_mut().filter(|it| it.session == session)
         {
             let (attempt, size) = (reply.attempt, reply.body.len() as u32);
-            if let Some(report) = reply.report.take() {
-                packer.head(Frame::Reply { attempt, status: Status::Ok, size, report }, size);
-            }
-            let rest = &reply.body[reply.sent_bytes as usize..];
-            reply.sent_bytes += packer.data(attempt, reply.sent_bytes, rest);
+            let (status, rest) = (Status::Ok, &reply.body[reply.sent_bytes as usize..]);
+            reply.sent_bytes += match reply.report.take() {
+                Some(report) => packer
+                    .message(Frame::Reply { attempt, status, size, report, is_final: true }, rest),
+                None => packer.data(attempt, reply.sent_bytes, rest),
+            };
             if reply.sent_bytes == size {
                 self.reply_bytes -= size;
                 self.replies.pop_front();
@@ -128,20 +128,23 @@ impl Server {
         }
     }
 
-    /// Offers a request that has come whole with its announcement. Returns whether it was dealt
-    /// with. If not, it has left no trace.
+    /// Offers an announcement, and the bytes that came with it. Returns whether it was dealt with.
+    /// If not, it has left no trace.
     pub(super) fn open_brief(
         &mut self,
         (now, at): (Time, Time),
         session: usize,
-        (announce, is_traced): (&Announce, bool),
+        announce: &Announce,
         payload: &[u8],
     ) -> bool {
+        if payload.len() != announce.size as usize {
+            return false;
+        }
         let Some(target) = self.brief_target(now - at, session, announce) else { return false };
         if self.ignores((now, at), target, announce) {
             return true;
         }
-        if let Some(bytes) = self.unbooked_in.add(payload.len() + ANNOUNCEMENT_WIRE_BYTES) {
+        if let Some(bytes) = self.unbooked_in.add(payload.len() + CALL_WIRE_BYTES) {
             self.link.book(now, bytes.min(self.link.window_bytes()));
         }
         let this = &mut self.sessions[session];
@@ -150,12 +153,12 @@ impl Server {
         this.running += 1;
         self.next_serial += 1;
         let (serial, announce, wait) = (self.next_serial, *announce, now - at);
-        let open = Open { session, serial, announce, target, is_traced, arrived_at: at, wait };
+        let open = Open { session, serial, announce, target, arrived_at: at, wait };
         let read = BriefRead {
             handle: RequestHandle { key: self.briefs.open.insert(open), serial },
             target,
             payload: payload.into(),
-            is_traced,
+            is_traced: announce.is_traced,
             arrived_at: at,
             deadline: at + announce.timeout,
             priority: announce.priority,
@@ -248,13 +251,14 @@ impl Server {
 
     /// Makes the record that the read would have had, unless its caller has finished with it.
     fn record_brief(&mut self, now: Time, open: &Open) -> Option<usize> {
-        let &Open { session, announce, target, is_traced, arrived_at, wait, .. } = open;
+        let &Open { session, announce, target, arrived_at, wait, .. } = open;
         if announce.attempt < self.sessions[session].floor {
             self.tallies.count(Some(target), |tally| tally.abandoned += 1);
             return None;
         }
         let announce = self.believed(now, session, &announce);
-        let key = self.make_record(arrived_at, session, &announce, (Some(target), is_traced))?;
+        let key =
+            self.make_record(arrived_at, session, &announce, (Some(target), announce.is_traced))?;
         self.requests[key].wait = wait;
         Some(key)
     }

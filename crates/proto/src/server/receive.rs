@@ -37,20 +37,19 @@ impl Server {
                 return None;
             }
         };
-        let mut frames = frames.peekable();
-        while let Some((frame, bytes)) = frames.next() {
+        for (frame, bytes) in frames {
             match frame {
                 // A write must name this incarnation, or a copy could run again after a restart.
-                Frame::Announce { announce } | Frame::AnnounceTraced { announce }
+                Frame::Announce { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
-                Frame::Announce { announce } | Frame::AnnounceTraced { announce } => {
-                    let is_traced = matches!(frame, Frame::AnnounceTraced { .. });
-                    let (times, what) = ((now, arrival.at), (&announce, is_traced));
-                    match whole_request(&announce, frames.peek()) {
-                        Some(payload) if self.open_brief(times, session, what, payload) => {
-                            frames.next_if(|_| !payload.is_empty());
-                        }
-                        _ => self.on_announce(now, arrival, session, &announce, is_traced),
+                Frame::Announce { announce }
+                    if self.open_brief((now, arrival.at), session, &announce, bytes) => {}
+                Frame::Announce { announce } => {
+                    self.on_announce(now, arrival, session, &announce, announce.is_traced);
+                    if !bytes.is_empty() {
+                        let (attempt, length) = (announce.attempt, bytes.len() as u16);
+                        let data = Frame::Data { attempt, offset: 0, length };
+                        self.on_request_frame(now, arrival, session, data, bytes);
                     }
                 }
                 Frame::Note { size, offset, .. } => {
@@ -242,16 +241,5 @@ impl Server {
     pub(super) fn answer_in_spare_time(&mut self, now: Time, session: usize) {
         self.sessions.unhurried.join(session);
         self.spare_time_at = now;
-    }
-}
-
-/// The request's bytes, if the `next` frame has all of them.
-fn whole_request<'a>(announce: &Announce, next: Option<&(Frame, &'a [u8])>) -> Option<&'a [u8]> {
-    match next {
-        _ if announce.size == 0 => Some(&[]),
-        Some(&(Frame::Data { attempt, offset: 0, .. }, bytes)) => {
-            (attempt == announce.attempt && bytes.len() == announce.size as usize).then_some(bytes)
-        }
-        _ => None,
     }
 }

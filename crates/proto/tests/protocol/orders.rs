@@ -1,7 +1,6 @@
 //! One write, and an enemy who keeps every frame and delivers any of them at any time, again and
 //! again. That is more than a network can do, since it parts the frames of a datagram.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,9 +15,6 @@ use crate::workers::{FakeWorkers, WRITE};
 use crate::world::{World, address, micros};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
-const HEADER_BYTES: usize = 44;
-const TRAILER_BYTES: usize = 16;
-const DATA: u8 = 3;
 
 /// Another core, which may call a barred write `Busy` at any moment.
 #[derive(Clone, Default)]
@@ -50,8 +46,9 @@ struct Duel {
     frames: Vec<Vec<u8>>,
     /// Those before this have had their first chance.
     next_frame: usize,
-    frame_bytes: BTreeMap<u8, usize>,
-    delivered: u64,
+    /// Whether it parts an announcement or a reply from the bytes that it carries.
+    parts_heads: bool,
+    delivered: u32,
     runs: u32,
     ending: Option<Ending>,
     transmit: Transmit,
@@ -77,7 +74,7 @@ impl Duel {
             jobs: Vec::new(),
             frames: Vec::new(),
             next_frame: 0,
-            frame_bytes: frame_table().iter().map(|&(tag, _, bytes)| (tag, bytes)).collect(),
+            parts_heads: seed % 12 < 8,
             delivered: 0,
             runs: 0,
             ending: None,
@@ -94,8 +91,13 @@ impl Duel {
         for machine in [&mut self.caller as &mut dyn Machine, &mut self.server] {
             machine.handle_timers(self.now);
             while machine.poll_transmit(self.now, &mut self.transmit) {
-                let datagrams = self.transmit.datagrams();
-                self.frames.extend(datagrams.flat_map(|it| split(it, &self.frame_bytes)));
+                for datagram in Vec::from_iter(self.transmit.datagrams().map(Vec::from)) {
+                    self.frames.extend(split_frames(
+                        &datagram,
+                        self.parts_heads,
+                        &mut self.transmit,
+                    ));
+                }
             }
         }
         self.jobs.extend(std::iter::from_fn(|| self.server.poll_job()));
@@ -106,7 +108,7 @@ impl Duel {
         // With a number of its own, no copy is known for one.
         let mut datagram = self.frames[frame].clone();
         self.delivered += 1;
-        datagram[4..12].copy_from_slice(&self.delivered.to_le_bytes());
+        datagram[4..8].copy_from_slice(&self.delivered.to_le_bytes());
         let arrival = Arrival { remote: address(0), local: None, at: self.now, has_more: false };
         match address_of(&datagram).unwrap().direction {
             Direction::ToCaller => self.caller.handle_datagram(self.now, arrival, &datagram),
@@ -162,18 +164,6 @@ impl Duel {
         self.settle();
         self.workers.set_start_us(WRITE, 0);
     }
-}
-
-fn split(datagram: &[u8], frame_bytes: &BTreeMap<u8, usize>) -> Vec<Vec<u8>> {
-    let (header, mut rest) = datagram[..datagram.len() - TRAILER_BYTES].split_at(HEADER_BYTES);
-    let next = || {
-        let mut bytes = frame_bytes[rest.first().filter(|&&tag| tag != 0)?];
-        if rest[0] == DATA {
-            bytes += usize::from(u16::from_le_bytes([rest[bytes - 2], rest[bytes - 1]]));
-        }
-        Some([header, rest.split_off(..bytes)?, &[0; TRAILER_BYTES]].concat())
-    };
-    std::iter::from_fn(next).collect()
 }
 
 #[test]
