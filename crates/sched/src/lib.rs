@@ -6,6 +6,7 @@
 //! run and when to send the answers. Neither takes a lock, so a core that stalls holds nobody up.
 
 mod backlog;
+mod brief;
 mod capacity;
 mod cost;
 mod directory;
@@ -25,6 +26,7 @@ pub mod tuning;
 mod visit;
 
 pub use backlog::Backlog;
+pub use brief::Verdict;
 pub use capacity::Reviewer;
 pub use cost::Course;
 pub use directory::{Describe, list_methods};

@@ -42,6 +42,8 @@ impl Server {
                 // A write must name this incarnation, or a copy could run again after a restart.
                 Frame::Announce { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
+                Frame::Announce { announce }
+                    if self.open_brief((now, arrival.at), session, &announce, bytes) => {}
                 Frame::Announce { announce } => {
                     self.on_announce(now, arrival, session, &announce, announce.is_traced);
                     if !bytes.is_empty() {
@@ -94,7 +96,7 @@ impl Server {
     ) -> Option<()> {
         let attempt = frame.attempt()?;
         let Some(key) = self.sessions[session].requests.get(attempt) else {
-            self.on_unknown_attempt(session, attempt, frame);
+            self.on_unknown_attempt(now, session, attempt, frame);
             return None;
         };
         match frame {
@@ -138,13 +140,13 @@ impl Server {
         Some(())
     }
 
-    fn on_unknown_attempt(&mut self, key: usize, attempt: u64, frame: Frame) {
+    fn on_unknown_attempt(&mut self, now: Time, key: usize, attempt: u64, frame: Frame) {
         let session = &mut self.sessions[key];
         match frame {
             Frame::Cancel { .. } if session.gaps.contains(attempt) => session.gaps.fill(attempt),
             // Its caller has a part of a response that is gone, and would ask until its deadline.
             Frame::Grant { .. } if attempt >= session.floor && session.has_forgotten(attempt) => {
-                self.turn_away(key, attempt, Reason::Forgotten);
+                self.report_forgotten(now, key, attempt);
             }
             _ => {}
         }
@@ -161,6 +163,11 @@ impl Server {
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
+            None if announce.kind != Kind::Write
+                && self.sessions[session].has_forgotten(announce.attempt) =>
+            {
+                self.on_probe_of_brief(now, session, announce)
+            }
             None => self.open(now, arrival.at, session, announce, is_traced),
         }
     }
@@ -226,12 +233,12 @@ impl Server {
     }
 
     /// A pong lets its caller send more, so a lane that is behind sends none.
-    fn pong(&mut self, now: Time, session: usize, echo: u16) {
+    pub(super) fn pong(&mut self, now: Time, session: usize, echo: u16) {
         self.sessions[session].owes_pong = Some(echo);
         self.answer_in_spare_time(now, session);
     }
 
-    fn answer_in_spare_time(&mut self, now: Time, session: usize) {
+    pub(super) fn answer_in_spare_time(&mut self, now: Time, session: usize) {
         self.sessions.unhurried.join(session);
         self.spare_time_at = now;
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
@@ -17,6 +17,7 @@ const USE_MEMORY_US: f32 = 2000.0;
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
+    pub(crate) runs_at_once: AtomicBool,
     /// The time that each service has lately had of one core, which is its share. It fades.
     used_us: Mutex<[f32; 2]>,
     /// Zero stands for any number of cores.
@@ -79,6 +80,10 @@ impl Workers for FakeWorkers {
 
     fn is_brief(&self, target: Target) -> bool {
         (1..=30).contains(&self.cost(target).as_micros())
+    }
+
+    fn runs_at_once(&self, _: Target) -> bool {
+        self.runs_at_once.load(Relaxed)
     }
 
     fn interval(&self, target: Target) -> Duration {
