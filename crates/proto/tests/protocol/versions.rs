@@ -1,7 +1,7 @@
 //! Hosts of different releases. The later ones are made for these tests: they name higher versions,
 //! and send frames and fields that this release does not know.
 
-use oncue_proto::{Ending, Settings, Versions, WIRE_VERSION, is_version_query};
+use oncue_proto::{Ending, Settings, Versions, WIRE_VERSION, header_bytes, is_version_query};
 use rand::Rng;
 
 use crate::faults::seeds;
@@ -15,7 +15,6 @@ const RELEASES: [Versions; 3] = [
     Versions { oldest: V, newest: V + 1 },
     Versions { oldest: V + 1, newest: V + 1 },
 ];
-const HEADER_BYTES: usize = 44;
 
 fn world(seed: u64, caller: Versions, server: Versions) -> World {
     let mut world = World::new(seed, Settings { versions: server, ..Settings::default() }, 0);
@@ -101,7 +100,8 @@ fn frames_and_fields_that_are_not_known_are_skipped() {
     world.clients[0].tamper = |datagram| {
         // A new frame that holds what looks like a `Reset`, and a longer `MaxDatagram` of 1,000.
         let additions = [200, 2, 0, 11, 11, 128, 5, 0, 0xe8, 0x03, 11, 11, 11];
-        drop(datagram.splice(HEADER_BYTES..HEADER_BYTES, additions));
+        let at = header_bytes(datagram);
+        drop(datagram.splice(at..at, additions));
     };
     world.recording = Some(Vec::new());
     let call = world.call(0, WRITE, (5000, 5000));
