@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, Time};
 
-use crate::tuning::{AVAILABILITY_MEMORY, HALF_WAIT, SHORT_AT_ONE_IN, USAGE_MEMORY};
+use crate::tuning::{AVAILABILITY_MEMORY, HALF_WAIT, SHORT_AT_ONE_IN, STALL_MAX, USAGE_MEMORY};
 use crate::{Lending, Presence, Scheduler};
 
 #[derive(Clone, Default)]
@@ -29,6 +29,8 @@ pub struct Reviewer {
     /// Each core's idle clock at the last review, and how many cores have lately been idle.
     idle_ns: Vec<i64>,
     idle_cores: f64,
+    /// How many cores usually run.
+    usual_cores: f64,
 }
 
 impl Reviewer {
@@ -38,7 +40,7 @@ impl Reviewer {
         let usage = vec![Usage::default(); services];
         let (demands, availability) = (vec![0.0; services], vec![1.0; scheduler.pools.len()]);
         let (idle_ns, idle_cores) = (vec![0; availability.len()], availability.len() as f64);
-        Self { reviewed_at: Time::ZERO, usage, demands, availability, idle_ns, idle_cores }
+        Self { reviewed_at: Time::ZERO, usage, demands, availability, idle_ns, idle_cores, usual_cores: idle_cores }
     }
 
     /// Takes the presence of each core, in order.
@@ -72,7 +74,7 @@ impl Reviewer {
         let idle_cores: f64 = presences.zip(&mut self.idle_ns).map(idle).sum();
         let weight = elapsed.div_duration_f64(USAGE_MEMORY).min(1.0);
         self.idle_cores += weight * (idle_cores - self.idle_cores);
-        self.publish_fullness(scheduler);
+        self.publish_fullness(elapsed, scheduler);
         let availability = &self.availability;
         scheduler.capacity.set(availability.iter().sum());
         for service in 0..scheduler.shares.len() {
@@ -93,8 +95,12 @@ impl Reviewer {
 
     /// Fair sharing takes cores from whichever service has the most for its share. So that one is
     /// as full as the host is, and the others are less so in proportion.
-    fn publish_fullness(&self, scheduler: &Scheduler) {
+    fn publish_fullness(&mut self, elapsed: Duration, scheduler: &Scheduler) {
         let working: f64 = self.availability.iter().map(|&it| f64::from(it > 0.0)).sum();
+        let weight = elapsed.div_duration_f64(STALL_MAX).min(1.0);
+        self.usual_cores += weight * (working - self.usual_cores);
+        let missing = (self.usual_cores - working) * SHORT_AT_ONE_IN as f64;
+        scheduler.is_stalling.store(missing > self.usual_cores, Relaxed);
         let busy = (1.0 - self.idle_cores / working.max(1.0)).clamp(0.0, 1.0);
         scheduler.busy.set(busy);
         let levels = self.usage.iter().zip(&scheduler.shares).map(|(it, of)| it.usual_cores / of);
@@ -113,8 +119,8 @@ impl Reviewer {
         let slowly = elapsed.div_duration_f64(AVAILABILITY_MEMORY).min(1.0);
         let weight = elapsed.div_duration_f64(USAGE_MEMORY).min(1.0);
         for service in 0..scheduler.shares.len() {
-            let (usage, used_ns) = (&mut self.usage[service], scheduler.ledger.used_ns(service));
-            let cores = (used_ns - usage.used_ns) as f64 / elapsed.as_nanos() as f64;
+            let (usage, used_ns) = (&mut self.usage[service], scheduler.ledger.worked_ns(service));
+            let cores = (used_ns as f64 - usage.used_ns as f64) / elapsed.as_nanos() as f64;
             let is_in_long_turn = scheduler.long_turns.running(service) > 0;
             let has_had_no_other = usage.has_long_turns && used_ns == usage.used_ns;
             *usage = Usage {

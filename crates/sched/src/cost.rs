@@ -63,6 +63,11 @@ impl Cost {
         self.mean_ns.load(Relaxed)
     }
 
+    /// Whatever a run takes beyond this is put down to a stall.
+    pub(crate) fn longest_ns(&self) -> u64 {
+        (OUTLIER_FACTOR * self.mean_ns()).max(HALF_WAIT.as_nanos() as u64)
+    }
+
     /// A cheap method is seldom sampled, so its mean is slow to show this. Forecasts do not go by
     /// it: they would take a few slow calls for the cost of the hundreds of cheap ones that follow.
     pub(crate) fn has_turned_slow(&self) -> bool {
@@ -107,7 +112,7 @@ impl Cost {
         {
             return;
         }
-        let sample_ns = took_ns.min((OUTLIER_FACTOR * mean_ns).max(HALF_WAIT.as_nanos() as u64));
+        let sample_ns = took_ns.min(self.longest_ns());
         let sum_ns = mean_ns * u64::from(runs) + sample_ns;
         // Racing updates lose a sample, which is harmless.
         self.mean_ns.store((sum_ns / u64::from(runs + 1)).max(1), Relaxed);

@@ -40,6 +40,8 @@ pub(crate) struct Ledger {
     published_ns: [Row<AtomicI64>; COMMITMENTS.len()],
     /// The part of the committed work that is in the hands of missing cores. No other waits for it.
     stuck_ns: Row<AtomicI64>,
+    /// The part of the time used in which the core was most likely stalled.
+    stalled_ns: Row<AtomicU64>,
     lanes: Box<[LaneBook]>,
 }
 
@@ -48,7 +50,8 @@ impl Ledger {
         let rows = || COMMITMENTS.map(|_| Row::new(services));
         let book = |_| LaneBook { held_ns: rows(), shown_ns: rows(), used_ns: Row::new(services) };
         let lanes = (0..lanes).map(book).collect();
-        Self { published_ns: rows(), stuck_ns: Row::new(services), lanes }
+        let (stuck_ns, stalled_ns) = (Row::new(services), Row::new(services));
+        Self { published_ns: rows(), stuck_ns, stalled_ns, lanes }
     }
 
     pub(crate) fn add(&self, lane: usize, service: usize, commitment: Commitment, change_ns: i64) {
@@ -90,6 +93,15 @@ impl Ledger {
 
     pub(crate) fn used_ns(&self, service: usize) -> u64 {
         self.lanes.iter().map(|book| book.used_ns.at(service).load(Relaxed)).sum()
+    }
+
+    pub(crate) fn add_stalled(&self, service: usize, stalled_ns: u64) {
+        self.stalled_ns.at(service).fetch_add(stalled_ns, Relaxed);
+    }
+
+    /// The time used, less the stalls.
+    pub(crate) fn worked_ns(&self, service: usize) -> u64 {
+        self.used_ns(service).saturating_sub(self.stalled_ns.at(service).load(Relaxed))
     }
 
     fn book(&self, lane: usize) -> &LaneBook {

@@ -87,6 +87,7 @@ pub struct Scheduler {
     /// How much each service has lately used of what it could have had, and the host of its cores.
     pub(crate) fullness: Vec<Cores>,
     pub(crate) busy: Cores,
+    pub(crate) is_stalling: AtomicBool,
     /// The queues beyond the services' own.
     backlogs: Vec<Arc<Backlog>>,
     pub(crate) is_short: AtomicBool,
@@ -130,6 +131,7 @@ impl Scheduler {
             capacity,
             fullness: services.iter().map(|_| Cores::new(0.0)).collect(),
             busy: Cores::new(0.0),
+            is_stalling: AtomicBool::new(false),
             backlogs: Vec::new(),
             is_short,
             names,
@@ -200,6 +202,9 @@ impl Scheduler {
         let took_ns = took.as_nanos() as u64;
         let used_before_ns = self.ledger.add_used(lane, target.service, took_ns);
         let cost = &self.costs[target.method];
+        if took_ns > cost.longest_ns() {
+            self.ledger.add_stalled(target.service, took_ns - cost.longest_ns());
+        }
         cost.learn(took_ns, used_before_ns);
         cost.note_run(took, course, self.wait_max / 2);
     }
@@ -297,8 +302,8 @@ impl Workers for Scheduler {
         self.cost(target).div_f32(self.cores[target.service].get()).max(beyond.unwrap_or_default())
     }
 
-    fn fullness(&self, target: Target) -> f32 {
-        self.fullness[target.service].get()
+    fn fullness(&self, target: Target) -> Option<f32> {
+        (!self.is_stalling.load(Relaxed)).then(|| self.fullness[target.service].get())
     }
 
     fn version(&self, target: Target) -> u64 {

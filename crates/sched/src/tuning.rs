@@ -33,6 +33,9 @@ pub const USAGE_MEMORY: Duration = Duration::from_millis(2);
 /// How far back the kernel's view of a core counts: a few of its time slices.
 pub const AVAILABILITY_MEMORY: Duration = Duration::from_millis(10);
 
+/// Cores that have been gone for a few times this long are no longer expected back.
+pub const STALL_MAX: Duration = Duration::from_millis(100);
+
 /// A host is short of cores while one in this many is a review overdue: see `journal/herding.md`.
 pub const SHORT_AT_ONE_IN: usize = 4;
 

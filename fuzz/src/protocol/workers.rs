@@ -46,8 +46,8 @@ impl Workers for Service {
         self.cost(target)
     }
 
-    fn fullness(&self, _: Target) -> f32 {
-        0.0
+    fn fullness(&self, _: Target) -> Option<f32> {
+        Some(0.0)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

@@ -146,7 +146,8 @@ impl<T> Caller<T> {
         }
         self.timers.cancel(key);
         let open = self.calls.remove(key);
-        open.call.count(self.lane, Event::Served, matches!(ending, Ending::Response(..)).into());
+        let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
+        open.call.count(self.lane, Event::Served, (!is_lost).into());
         self.endings.push_back((open.token, ending));
     }
 
@@ -265,7 +266,7 @@ impl<T> Caller<T> {
             // The call is not stuck after all, so its hedge is not pressed.
             return;
         }
-        if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
+        if (!self.hedge(now, key, attempt, rounds) || rounds > 1) && self.may_probe(now, attempt) {
             self.probe(now, attempt);
         }
         if rounds > 1 {

@@ -91,7 +91,7 @@ impl Call {
         let read = || Reading {
             // A page takes nearly this long to leave an idle host.
             wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max),
-            cores: origin.link.busy_cores.get(),
+            cores: Some(origin.link.busy_cores.get()),
         };
         if overload.sample(now, &origin.link, read).is_some() && overload.is_present() {
             note_cutoff(now, &origin.cutoffs_until_ns);

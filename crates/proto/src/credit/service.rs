@@ -55,12 +55,12 @@ impl Downlink {
         read: impl FnOnce() -> Reading,
     ) {
         let state = self.service(target);
-        let Some((reading, gap)) = state.overload.sample(now, self, read) else { return };
+        let Some((cores, gap)) = state.overload.sample(now, self, read) else { return };
         // Beside an overload, a service has only its fair share for pages that cannot be whole.
         let level = if state.overload.is_present() {
             7.0
         } else if self.listed().any(|it| it.overload.cutoff(now).is_some_and(|it| it > 0)) {
-            let excess = (reading.cores - knob!("PT", FULLNESS_TARGET - 0.05)) * gap;
+            let excess = (cores - knob!("PT", FULLNESS_TARGET - 0.05)) * gap;
             state.partial_level.get() + excess / knob!("PLAG", CUTOFF_LAG.as_secs_f32())
         } else {
             0.0

@@ -76,7 +76,8 @@ pub trait Workers: Send + Sync {
     fn interval(&self, target: Target) -> Duration;
 
     /// From 0 to 1: how much the service has lately used of the core time that it could have had.
-    fn fullness(&self, target: Target) -> f32;
+    /// `None` while many of the cores have only just stalled.
+    fn fullness(&self, target: Target) -> Option<f32>;
 
     /// A number that changes whenever another process takes over the service.
     fn version(&self, _target: Target) -> u64 {

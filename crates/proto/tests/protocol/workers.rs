@@ -90,8 +90,8 @@ impl Workers for FakeWorkers {
         self.cost(target)
     }
 
-    fn fullness(&self, target: Target) -> f32 {
-        (self.used_us.lock().unwrap()[target.service] / USE_MEMORY_US).min(1.0)
+    fn fullness(&self, target: Target) -> Option<f32> {
+        Some((self.used_us.lock().unwrap()[target.service] / USE_MEMORY_US).min(1.0))
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
