@@ -144,27 +144,27 @@ impl Dialer {
     }
 
     /// Starts a page's calls, each with its token, and hands each lane its calls in one piece. Adds
-    /// a ticket for each piece to `tickets`.
+    /// a ticket for each piece to `tickets`, and leaves `calls` empty.
     pub fn start_page(
         &self,
-        calls: Vec<(Call, u64)>,
+        calls: &mut Vec<(Call, u64)>,
         sink: &Arc<dyn Sink>,
         tickets: &mut Vec<Ticket>,
     ) {
-        let mut calls_left = vec![0; self.lanes()];
-        calls.iter().for_each(|(call, _)| calls_left[self.lane_of(call)] += 1);
-        let mut lanes = (0..self.lanes()).filter(|&lane| calls_left[lane] > 0);
         // The round is refused whole, so that must be right for the call that has the most time.
-        let latest = calls.iter().map(|(call, _)| call).max_by_key(|call| call.deadline);
-        if latest.is_some_and(|call| lanes.any(|lane| self.is_flooded(lane, call))) {
+        let Some((latest, _)) = calls.iter().max_by_key(|(call, _)| call.deadline) else { return };
+        let lanes = Vec::from_iter(calls.iter().map(|(call, _)| self.lane_of(call)));
+        let mut calls_left = vec![0; self.lanes()];
+        lanes.iter().for_each(|&lane| calls_left[lane] += 1);
+        let started_at = latest.started_at;
+        if (0..self.lanes()).any(|lane| calls_left[lane] > 0 && self.is_flooded(lane, latest)) {
             self.note_shed(calls.len());
             let refuse = |(_, token)| (token, Ending::Busy(Refusal::CallerOverloaded).into());
-            return finish_at_once(Arc::clone(sink), calls.into_iter().map(refuse).collect());
+            return finish_at_once(Arc::clone(sink), calls.drain(..).map(refuse).collect());
         }
-        let started_at = latest.map(|call| call.started_at);
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
-        for (call, token) in calls {
-            let lane = self.lane_of(&call);
+        tickets.reserve(self.lanes().min(calls.len()));
+        for ((call, token), lane) in calls.drain(..).zip(lanes) {
             if let Some(bytes) = call.bytes_if_too_large() {
                 let outcome = Ending::too_large(bytes).into();
                 finish_at_once(Arc::clone(sink), vec![(token, outcome)]);
@@ -183,9 +183,7 @@ impl Dialer {
                 self.post(lane, piece);
             }
         }
-        if let Some(now) = started_at {
-            self.awake.note_page(now);
-        }
+        self.awake.note_page(started_at);
     }
 
     /// This bounds how long after its deadline a flood can make an outcome. The highest priority is

@@ -37,8 +37,8 @@ mod trailer;
 
 pub use attachment::Attachment;
 pub use client::{
-    Answering, Client, Decode, Endpoint, FanOut, Handle, Page, Pending, Pool, Resolver, Reviewer,
-    Shard, Step, Timed,
+    Answering, Client, Decode, Drafter, Endpoint, FanOut, Handle, Page, Pending, Pool, Resolver,
+    Reviewer, Shard, Step, Timed,
 };
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};

@@ -9,6 +9,9 @@
 // covers it.
 #[cfg(shuttle)]
 pub mod explore;
+mod prefetch;
+
+pub use prefetch::{prefetch, prefetch_to_write};
 
 #[cfg(not(shuttle))]
 pub use {

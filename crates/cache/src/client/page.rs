@@ -1,14 +1,18 @@
 //! A session's reads and writes as calls of an [`oncue::Page`].
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use oncue::{Buffer, Handle, Outcome, Page, Resolver, Reviewer, Step};
+use oncue::{
+    Buffer, CallError, Drafter, Handle, Outcome, Page, RawMethod, Resolver, Reviewer, Shard, Step,
+    Time,
+};
 use oncue_store::wire::{FOUND, GetResponse, MISSING};
 use oncue_store::{Reading, Target, decode, encode};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
-use super::read::{Progress, ReadSink, Reader};
+use super::read::{Progress, ReadSink, Reader, draft_read};
 use super::routes::Routes;
 use crate::wire::join;
 use crate::{ItemRef, Reply};
@@ -42,28 +46,41 @@ fn response_with(item: Option<ItemRef<'_>>) -> Buffer {
     join(&[header.as_bytes(), value])
 }
 
-/// Reviews the first call of each of a session's reads, and makes the others if it needs any.
+/// Makes and reviews the first call of each of a session's reads, and makes any others.
 pub(super) struct PageReader {
     pub(super) routes: Arc<Routes>,
 }
 
 impl PageReader {
+    /// It reads nothing of the shard's state, but only has that fetched for when the page is sent.
     pub(super) fn add(
         self: &Arc<Self>,
         page: &mut Page,
         (shard, key): (usize, &[u8]),
     ) -> Handle<Option<Found>> {
-        let request = self.routes.first_request(shard, key, page.deadline());
-        match request.and_then(|request| Ok((self.routes.to_read(shard, Target::Any)?, request))) {
-            Ok((route, request)) => {
-                let call = (self.routes.cache.methods.get, request);
-                page.call_reviewed(&route, call, self, Found::decode)
-            }
+        self.routes.prefetch(shard);
+        match draft_read(key) {
+            Ok(draft) => page.call_drafted(self, (shard, draft), Found::decode),
             Err(error) => {
                 let outcome = Outcome::Response(Err(error));
                 page.call_with(Box::new(|resolver| resolver.resolve(outcome)), Found::decode)
             }
         }
+    }
+}
+
+impl Drafter for PageReader {
+    fn method(&self) -> RawMethod {
+        self.routes.cache.methods.get
+    }
+
+    fn shard(&self, shard: usize) -> Result<Cow<'_, Shard>, CallError> {
+        self.routes.to_read(shard, Target::Any)
+    }
+
+    fn complete(&self, shard: usize, draft: &mut Buffer, deadline: Time) -> Option<Step> {
+        self.routes.complete_read(shard, draft, deadline);
+        None
     }
 }
 

@@ -60,10 +60,13 @@ impl Reader {
     /// # Panics
     /// If the cache has no such shard.
     pub fn start(&self, client: &Client, shard: usize, key: &[u8], token: u64) {
-        match self.0.routes.first_request(shard, key, client.deadline_from(oncue::now())) {
-            Ok(request) => self.0.send(client, (shard, Target::Any), request, token),
-            Err(error) => self.0.end(token, Err(error)),
-        }
+        self.0.routes.prefetch(shard);
+        let mut request = match draft_read(key) {
+            Ok(draft) => draft,
+            Err(error) => return self.0.end(token, Err(error)),
+        };
+        self.0.routes.complete_read(shard, &mut request, client.deadline_from(oncue::now()));
+        self.0.send(client, (shard, Target::Any), request, token);
     }
 
     pub(super) fn ask_again(&self, again: Again, token: u64) {
@@ -93,16 +96,21 @@ pub(super) struct Again {
     reading: Reading,
 }
 
+/// A read's first request, with room for its header.
+pub(super) fn draft_read(key: &[u8]) -> Result<Buffer, CallError> {
+    check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
+    Ok(join(&[&[0; size_of::<GetRequest>()], key]))
+}
+
 impl Routes {
-    pub(super) fn first_request(
-        &self,
-        shard: usize,
-        key: &[u8],
-        deadline: Time,
-    ) -> Result<Buffer, CallError> {
-        check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
+    /// Fills in the header of a [draft](draft_read).
+    pub(super) fn complete_read(&self, shard: usize, draft: &mut Buffer, deadline: Time) {
         let (header, others) = self.read_header(shard, deadline, &Reading::default());
-        Ok(join(&[header.as_bytes(), others.as_bytes(), key]))
+        let (start, key) = draft.split_at_mut(size_of::<GetRequest>());
+        start.copy_from_slice(header.as_bytes());
+        if !others.is_empty() {
+            *draft = join(&[start, others.as_bytes(), key]);
+        }
     }
 
     /// The start of a read's next call, and the places that follow it.

@@ -60,6 +60,12 @@ impl Routes {
         &self.cache.shards[shard]
     }
 
+    /// Starts to fetch what a call to the shard will read.
+    pub(super) fn prefetch(&self, shard: usize) {
+        oncue_sync::prefetch(self.place(shard));
+        oncue_sync::prefetch(&self.shards[shard]);
+    }
+
     pub(super) fn seen(&self, shard: usize) -> &Sightings {
         &self.shards[shard].seen
     }

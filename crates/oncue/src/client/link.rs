@@ -68,7 +68,7 @@ impl Link {
     /// An attached service's calls reach its host one by one, which chooses their replicas anew.
     pub(super) fn start_page(
         &self,
-        calls: Vec<(Call, u64)>,
+        calls: &mut Vec<(Call, u64)>,
         sink: &Arc<dyn Sink>,
         tickets: &mut Vec<Ticket>,
     ) {
@@ -76,7 +76,7 @@ impl Link {
             return dialer.start_page(calls, sink, tickets);
         }
         let start = |(call, token)| self.start(call, (Arc::clone(sink), token), None);
-        tickets.extend(calls.into_iter().map(start));
+        tickets.extend(calls.drain(..).map(start));
     }
 
     /// `None` if there is no host, or it has no room.

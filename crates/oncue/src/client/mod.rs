@@ -19,7 +19,7 @@ use oncue_proto::{Call, TIMEOUT_MAX};
 
 pub use self::endpoint::{Answering, Endpoint};
 use self::link::Link;
-pub use self::page::{Decode, FanOut, Handle, Page, Resolver, Reviewer, Step, Timed};
+pub use self::page::{Decode, Drafter, FanOut, Handle, Page, Resolver, Reviewer, Step, Timed};
 pub use self::pending::Pending;
 use self::pending::Slot;
 pub use self::pool::Pool;
@@ -279,6 +279,7 @@ impl Client {
     }
 
     /// A call whose first replica is still to be chosen.
+    #[inline]
     fn describe<Request, Response>(
         &self,
         shard: &Shard,

@@ -38,6 +38,14 @@ impl Replicas {
         Self { origin: Arc::clone(&self.origin), routes: self.routes.clone(), preferred }
     }
 
+    /// Starts to fetch what a call to them will need: their count of references, and their routes.
+    #[inline]
+    pub fn prefetch(self: &Arc<Self>) {
+        // An `Arc` keeps its counts just before its value, which here is on the line before.
+        oncue_sync::prefetch_to_write(Arc::as_ptr(self).cast::<u8>().wrapping_sub(1));
+        oncue_sync::prefetch(&**self);
+    }
+
     /// The replica that [`Self::preferring`] was given.
     pub fn preferred(&self) -> Option<u8> {
         self.preferred

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Mutex;
 use std::{fmt, io, mem};
 
+use oncue_sync::prefetch_to_write;
 use smallvec::SmallVec;
 
 /// A message this short, such as a read of a key, is kept in the buffer itself, which is then one
@@ -19,6 +20,8 @@ const CLASSES: usize = 13;
 const LOCAL_BYTES_MAX: usize = 256 << 10;
 const LOCAL_BUFFERS_MAX: usize = 128;
 const SHARED_BYTES_MAX: usize = 8 << 20;
+
+const PREFETCH_AHEAD: usize = 4;
 
 type Shelf = Vec<Vec<u8>>;
 
@@ -101,6 +104,13 @@ fn take(class: usize) -> Option<Vec<u8>> {
             let mut shared = SHARED[class].try_lock().ok()?;
             let left = shared.len().saturating_sub(batch_of(class));
             local.extend(shared.drain(left..));
+        }
+        // Another core used it last. Small buffers are taken in runs, so the misses can overlap.
+        if let Some(soon) = local.iter().nth_back(PREFETCH_AHEAD) {
+            [0, 64]
+                .map(|at| soon.as_ptr().wrapping_add(at))
+                .into_iter()
+                .for_each(prefetch_to_write);
         }
         local.pop()
     };

@@ -1,12 +1,12 @@
 //! For client libraries, such as the store's, whose one operation can take several calls. To the
 //! page's user each is one call all the same.
 
+use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::ptr;
 use std::sync::Arc;
 
 use super::{Decode, Handle, Page, Record};
-use crate::{Buffer, Outcome, RawMethod, Shard, Sink};
+use crate::{Buffer, CallError, Outcome, RawMethod, Shard, Sink, Time};
 
 /// Carries an operation on, outside its page, and must not block. Dropping the page does not give
 /// up what a step has started.
@@ -17,6 +17,23 @@ pub trait Reviewer: Send + Sync {
     /// May change the outcome, or return a step that will find another in its place. It usually
     /// runs on a polling core, so it must not block.
     fn review(&self, outcome: &mut Outcome<Buffer>) -> Option<Step>;
+}
+
+/// Finishes a library's calls as their round is sent, and then reviews them.
+///
+/// A library that keeps state for each of thousands of shards finds none of it in the CPU's cache.
+/// A round asks for all its drafts' shards before it has any completed, so those misses overlap.
+/// `subject` is the library's own name for a shard.
+pub trait Drafter: Reviewer {
+    /// What all its drafts call.
+    fn method(&self) -> RawMethod;
+
+    /// Where a draft goes. An error is its call's outcome.
+    fn shard(&self, subject: usize) -> Result<Cow<'_, Shard>, CallError>;
+
+    /// Makes `draft` the request of a call that ends by `deadline`, or returns a step that is to be
+    /// taken in place of that call.
+    fn complete(&self, subject: usize, draft: &mut Buffer, deadline: Time) -> Option<Step>;
 }
 
 /// The duty to give one of a page's calls its outcome. Dropping it is a timeout.
@@ -36,14 +53,23 @@ impl Page {
         decode: Decode<T>,
     ) -> Handle<T> {
         let (handle, deadline) = (self.next_handle(decode), self.deadline());
-        let reviewers = &mut self.unsent.reviewers;
-        let is_same = |known: &_| ptr::addr_eq(Arc::as_ptr(known), Arc::as_ptr(reviewer));
-        let place = reviewers.iter().rposition(is_same).unwrap_or_else(|| {
-            reviewers.push(Arc::clone(reviewer) as _);
-            reviewers.len() - 1
-        });
+        let place = self.unsent.place_of_reviewer(reviewer);
         let call = self.client.describe(shard, &method, request, deadline);
-        self.unsent.calls.push((call, Round::token(handle.number(), Some(place))));
+        self.unsent.push_call(call, Round::token(handle.number(), Some(place)));
+        handle
+    }
+
+    /// Adds a call that `drafter` completes when the round is sent, and then reviews.
+    pub fn call_drafted<T>(
+        &mut self,
+        drafter: &Arc<impl Drafter + 'static>,
+        (subject, draft): (usize, Buffer),
+        decode: Decode<T>,
+    ) -> Handle<T> {
+        let handle = self.next_handle(decode);
+        // The round's time runs from its first call.
+        self.deadline();
+        self.unsent.push_draft(drafter, (subject, draft), handle.number());
         handle
     }
 

@@ -3,18 +3,20 @@
 mod compound;
 mod handle;
 mod record;
+mod unsent;
 mod waiting;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use oncue_host::Ticket;
-use oncue_proto::{Call, PageCutoffs};
+use oncue_proto::PageCutoffs;
 
 use self::compound::Round;
-pub use self::compound::{Resolver, Reviewer, Step};
+pub use self::compound::{Drafter, Resolver, Reviewer, Step};
 pub use self::handle::{Decode, Handle, Timed};
 pub(super) use self::record::Record;
+use self::unsent::Unsent;
 pub use self::waiting::FanOut;
 use super::{Client, Shard};
 use crate::{Buffer, Method, Outcome, Refusal, Sink, Time};
@@ -78,17 +80,6 @@ enum Stage {
     Taken,
 }
 
-/// The next round.
-#[derive(Default)]
-struct Unsent {
-    /// Each with its [token](Round::token).
-    calls: Vec<(Call, u64)>,
-    /// Each with its call's number.
-    steps: Vec<(Step, usize)>,
-    reviewers: Vec<Arc<dyn Reviewer>>,
-    deadline: Option<Time>,
-}
-
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
         // The highest is left to the calls that ask for it.
@@ -116,7 +107,7 @@ impl Page {
     ) -> Handle<Response> {
         let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
         let call = self.client.describe(shard, &method, (method.request.encode)(request), deadline);
-        self.unsent.calls.push((call, Round::token(handle.number(), None)));
+        self.unsent.push_call(call, Round::token(handle.number(), None));
         handle
     }
 
@@ -135,7 +126,7 @@ impl Page {
         let deadline = client.deadline_from(crate::now());
         let mut call = client.describe(shard, &method, (method.request.encode)(request), deadline);
         call.priority = self.client.priority.unwrap_or(call.priority);
-        self.unsent.calls.push((call, Round::token(handle.number(), None)));
+        self.unsent.push_call(call, Round::token(handle.number(), None));
         Ok(handle)
     }
 
@@ -156,12 +147,14 @@ impl Page {
 
     /// Starts the calls that have been added, without waiting for any.
     pub fn send(&mut self) {
-        let Unsent { mut calls, steps, reviewers, .. } = std::mem::take(&mut self.unsent);
-        if calls.is_empty() && steps.is_empty() {
+        let mut unsent = std::mem::take(&mut self.unsent);
+        if unsent.is_empty() {
             return;
         }
         let now = crate::now();
-        self.stages.extend((0..calls.len() + steps.len()).map(|_| Stage::Open { sent_at: now }));
+        self.stages.resize_with(self.stages.len() + unsent.len(), || Stage::Open { sent_at: now });
+        let reviewers = unsent.complete_drafts(&self.client);
+        let Unsent { calls, steps, .. } = &mut unsent;
         // Each call has a deadline of its own, and a step, which a reviewer may start, has none.
         let last = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
         self.ends_by = if steps.is_empty() && reviewers.is_empty() { last } else { Time::NEVER };
@@ -172,18 +165,18 @@ impl Page {
         if !late.is_empty() {
             round.finish_many(&mut late);
         }
-        if let Some(why) = self.cutoffs.refuse(now, &calls) {
+        if let Some(why) = self.cutoffs.refuse(now, calls) {
             self.client.identity.link.note_shed(calls.len());
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
             let refuse =
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
-            return steps.into_iter().for_each(refuse);
+            return steps.drain(..).for_each(refuse);
         }
         if !calls.is_empty() {
-            oncue_proto::plan_page(now, &mut calls, &mut rand::rng());
+            oncue_proto::plan_page(now, calls, &mut rand::rng());
             self.client.identity.link.start_page(calls, &round, &mut self.tickets);
         }
-        steps.into_iter().for_each(|(step, number)| step(Resolver::new(&self.record, number)));
+        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
     }
 
     /// The outcome of a call. One that has not ended is a timeout, whatever comes for it later.
@@ -206,7 +199,7 @@ impl Page {
     }
 
     fn next_handle<T>(&self, decode: Decode<T>) -> Handle<T> {
-        let number = self.stages.len() + self.unsent.calls.len() + self.unsent.steps.len();
+        let number = self.stages.len() + self.unsent.len();
         Handle::new(self.id, number, decode)
     }
 
@@ -215,10 +208,15 @@ impl Page {
         if self.record.ended_calls() <= self.ended_calls {
             return;
         }
+        self.unnamed.reserve(self.stages.len() - self.ended_calls);
         self.record.drain(|number, outcome, ended_at| {
             self.ended_calls += 1;
             match self.stages[number] {
                 Stage::Open { sent_at } => {
+                    if let Outcome::Response(Ok(body)) = &outcome {
+                        // Another core wrote it, and it is about to be decoded.
+                        body.first().into_iter().for_each(oncue_sync::prefetch);
+                    }
                     self.stages[number] = Stage::Ended(Timed::new(outcome, sent_at, ended_at));
                     self.unnamed.push_back(number);
                 }

@@ -17,24 +17,36 @@
 //! lanes, and takes the next for every [`STRIPE_CALLS`] to one server, up to as many as that has.
 
 use std::cmp::Reverse;
-use std::ptr;
+use std::hint::select_unpredictable;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+use super::Call;
 use super::route::Class;
-use super::{Call, Route};
 use crate::Time;
 use crate::tuning::STRIPE_CALLS;
 
 /// The services of a page beyond this many share their counts, which only blurs the dealing.
 const SERVICES_MAX: usize = 8;
 
+/// The methods of a page beyond this many are not told apart, so that the search stays short.
+const METHODS_MAX: usize = 32;
+
+/// Room for more servers than this is made only once a page is seen to reach them.
+const SERVERS_EXPECTED_MAX: usize = 1024;
+
+/// A request that is longer than about this may have to wait for a grant.
+const SMALL_BYTES_MAX: usize = 512;
+
 /// Chooses each call's first replica, and puts the calls in the order in which they should start.
-/// The largest requests go first, since they wait for a grant and so have more trips to make.
+///
+/// The largest requests go first, since they wait for a grant and so have more trips to make. The
+/// small ones follow by method, since calls of one method share most of a header.
 pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
-    calls.sort_by_key(|(call, _)| Reverse(call.payload.len()));
+    sort(calls);
     let (mut servers, candidates) = find_candidates(now, calls, random);
     let calls_max = if calls.len() < servers.len() { servers.len().ilog2() / 2 } else { 0 };
     let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
@@ -49,15 +61,34 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         let preferred = call.replicas.preferred_if_present(now);
         call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
         own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
-        let server = &mut servers[own[call.first_replica].server as usize];
-        let lanes = call.replicas.routes[call.first_replica].lanes.load(Relaxed);
-        call.stripe = ((first_stripe + server.calls / STRIPE_CALLS) % u32::from(lanes)) as u8;
+        let place = own[call.first_replica].server;
+        let server = &mut servers[place as usize];
+        call.stripe = match first_stripe + server.calls / STRIPE_CALLS {
+            0 => 0,
+            stripe => {
+                let lanes = call.replicas.routes[call.first_replica].lanes.load(Relaxed);
+                (stripe % u32::from(lanes)) as u8
+            }
+        };
         server.calls += 1;
-        server.calls_of_service[service] += 1.0;
-        places.push((own[call.first_replica].server as usize, service));
+        server.calls_of_service[service] = server.calls_of_service[service].saturating_add(1);
+        places.push((place, service as u8));
     }
     for ((call, _), (server, service)) in calls.iter_mut().rev().zip(places) {
-        call.siblings = (servers[server].calls_of_service[service] - 1.0) as u8;
+        let calls = servers[server as usize].calls_of_service[usize::from(service)];
+        call.siblings = u8::try_from(calls - 1).unwrap_or(u8::MAX);
+    }
+}
+
+fn sort<T>(calls: &mut [(Call, T)]) {
+    let mut methods = Vec::new();
+    let mut key = |(call, _): &(Call, T)| match call.payload.len() {
+        ..=SMALL_BYTES_MAX => (Reverse(0), place_of(&mut methods, call.method)),
+        bytes => (Reverse(bytes), 0),
+    };
+    // A call is large to move, and most pages are in order as they come.
+    if !calls.iter().map(&mut key).is_sorted() {
+        calls.sort_by_cached_key(key);
     }
 }
 
@@ -67,7 +98,7 @@ struct Server {
     /// The calls that it could take, of those that have no replica yet.
     calls_in_reach: u32,
     calls: u32,
-    calls_of_service: [f32; SERVICES_MAX],
+    calls_of_service: [u32; SERVICES_MAX],
     /// From 0 to 1.
     draw: f32,
 }
@@ -85,60 +116,65 @@ fn find_candidates<T>(
     calls: &[(Call, T)],
     random: &mut impl Rng,
 ) -> (Vec<Server>, Vec<Candidate>) {
-    let replicas = || {
-        calls.iter().flat_map(|(call, _)| call.replicas.routes.iter().map(move |it| (call, &**it)))
-    };
-    // In a large fleet each route is a cache miss. In a loop this short, many are under way at
-    // once.
-    let judge = |(call, route): (&Call, &Route)| Candidate {
-        server: 0,
-        class: route.class(now, call.rank()),
-        weight: route.weight(now, call.method.service),
-    };
-    let mut candidates = Vec::with_capacity(3 * calls.len());
-    replicas().map(judge).for_each(|candidate| candidates.push(candidate));
-
+    let count = calls.iter().map(|(call, _)| call.replicas.routes.len()).sum::<usize>();
+    let mut candidates = Vec::with_capacity(count);
+    let mut servers = Vec::with_capacity(count.min(SERVERS_EXPECTED_MAX));
     // An origin has one route to each server, so a route's address in memory names the server.
-    let mut servers = Vec::with_capacity(candidates.len());
-    let mut server_of_route = FxHashMap::with_capacity_and_hasher(candidates.len(), FxBuildHasher);
-    for ((_, route), candidate) in replicas().zip(&mut candidates) {
-        candidate.server = *server_of_route.entry(ptr::from_ref(route)).or_insert_with(|| {
+    let mut server_of_route =
+        FxHashMap::with_capacity_and_hasher(servers.capacity(), FxBuildHasher);
+    for route in calls.iter().flat_map(|(call, _)| &call.replicas.routes) {
+        let server = *server_of_route.entry(Arc::as_ptr(route)).or_insert_with(|| {
+            // In a large fleet each route is a cache miss, and this loop does not wait for any.
+            oncue_sync::prefetch(&route.lane);
             servers.push(Server { draw: random.random(), ..Server::default() });
             servers.len() as u32 - 1
         });
-        servers[candidate.server as usize].calls_in_reach += 1;
+        servers[server as usize].calls_in_reach += 1;
+        candidates.push(Candidate { server, class: Class::Willing, weight: 1.0 });
+    }
+    let mut unjudged = candidates.iter_mut();
+    for (call, _) in calls {
+        for (route, candidate) in call.replicas.routes.iter().zip(&mut unjudged) {
+            if call.replicas.routes.len() > 1 {
+                candidate.class = route.class(now, call.rank());
+                candidate.weight = route.weight(now, call.method.service);
+            }
+        }
     }
     (servers, candidates)
 }
 
-fn place_of(services: &mut Vec<u32>, service: u32) -> usize {
-    services.iter().position(|&known| known == service).unwrap_or_else(|| {
-        services.push(service);
-        services.len() - 1
+/// Searched from the end, since a page's calls mostly come in runs.
+fn place_of<Key: Copy + PartialEq>(known: &mut Vec<Key>, key: Key) -> usize {
+    known.iter().rposition(|&other| other == key).unwrap_or_else(|| {
+        if known.len() < METHODS_MAX {
+            known.push(key);
+        }
+        known.len() - 1
     })
 }
 
 /// The place, among a call's `replicas`, of the one that should have it.
+///
+/// Each is given a score, so that the choice has no branch that depends on a draw.
 fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max: u32) -> usize {
     let best_class = replicas.iter().map(|it| it.class).min();
-    let best = (replicas.iter().enumerate().filter(|(_, it)| Some(it.class) == best_class))
-        .map(|(place, it)| (place, it, &servers[it.server as usize]));
-    let weight_max = best.clone().map(|(_, it, _)| it.weight).fold(0.0, f32::max);
-
-    let eligible = (best.clone())
-        .filter(|(_, _, server)| server.calls < calls_max)
-        .filter(|(_, it, server)| server.draw * weight_max < it.weight);
+    let weight = |it: &Candidate| if Some(it.class) == best_class { it.weight } else { 0.0 };
     // The bits of numbers that are not negative are in the same order as the numbers.
-    let covering = eligible.max_by_key(|(_, it, server)| {
-        let draw = (server.draw / it.weight).to_bits();
-        (server.calls > 0, server.calls_in_reach, Reverse(draw))
-    });
-    let least_loaded = || {
-        best.min_by_key(|(_, it, server)| {
-            ((server.calls_of_service[service] + server.draw) / it.weight).to_bits()
-        })
+    let weight_max =
+        f32::from_bits(replicas.iter().map(|it| weight(it).to_bits()).max().unwrap_or(0));
+    let score = |it: &Candidate| {
+        let server = &servers[it.server as usize];
+        let is_eligible = (server.calls < calls_max) & (server.draw * weight_max < weight(it));
+        let reach = u64::from(server.calls_in_reach.min(0xffff));
+        let covering = 1 << 17 | u64::from(server.calls > 0) << 16 | reach;
+        let so_far = server.calls_of_service[service];
+        let (covering, so_far) = select_unpredictable(is_eligible, (covering, 0), (0, so_far));
+        let load = (so_far as f32 + server.draw) / it.weight;
+        u64::from(Some(it.class) == best_class) << 50 | covering << 32 | u64::from(!load.to_bits())
     };
-    covering.or_else(least_loaded).expect("the best class has a member").0
+    let scores = replicas.iter().zip(0..).map(|(it, place)| score(it) << 8 | place);
+    scores.max().expect("a shard has a replica") as u8 as usize
 }
 
 #[cfg(test)]

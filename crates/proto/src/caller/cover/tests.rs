@@ -1,12 +1,10 @@
-use std::sync::Arc;
-
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 
 use super::*;
 use crate::wire::Report;
-use crate::{Downlink, MethodId, Origin, Replicas, Settings};
+use crate::{Downlink, MethodId, Origin, Replicas, Route, Settings};
 
 const NOW: Time = Time::from_nanos(1_000_000_000);
 const GET: MethodId = MethodId::new("cache", "get");
@@ -125,6 +123,16 @@ fn a_servers_many_calls_use_its_lanes_and_its_few_calls_share_one() {
 fn large_requests_start_first_and_the_rest_keep_their_order() {
     let order: Vec<_> = Fleet::new(8).plan(3, 2).into_iter().map(|(_, number)| number).collect();
     assert_eq!(order, [3, 4, 0, 1, 2]);
+}
+
+#[test]
+fn small_calls_of_one_method_start_together_whatever_their_sizes() {
+    let mut fleet = Fleet::new(8);
+    let mut call = |(method, bytes)| Call { payload: vec![0; bytes].into(), ..fleet.call(method) };
+    let asked = [(GET, 20), (RANK, 90), (GET, 70), (RANK, 10), (GET, 900)];
+    let mut calls = Vec::from_iter(asked.map(&mut call).into_iter().zip(0..));
+    plan_page(NOW, &mut calls, &mut fleet.random);
+    assert_eq!(Vec::from_iter(calls.into_iter().map(|(_, number)| number)), [4, 0, 2, 1, 3]);
 }
 
 #[test]
