@@ -158,7 +158,7 @@ impl Server {
             held,
         };
         let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
-        let [flusher, snapshotter, tidier] = [worker.clone(), worker.clone(), worker];
+        let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
 
         let mut server = Self {
             shared: Arc::clone(&shared),
@@ -173,6 +173,7 @@ impl Server {
         server.start_roll_call(Arc::clone(&tidier.disk))?;
         server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
+        server.spawn("store-stamp", move || stamper.keep_stamping())?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-space", move || housekeeper.run())?;

@@ -1,4 +1,4 @@
-//! The threads that may block: one flushes the log, one writes snapshots, and one tidies up.
+//! The threads that may block: they flush the log and its stamp, write snapshots, and tidy up.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
-use super::disk::Disk;
+use super::disk::{Disk, STAMP_INTERVAL};
 use super::fatal::exit_if_disk_failed;
 use super::shared::Shared;
 use super::slot::Slot;
@@ -71,7 +71,7 @@ impl Worker {
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
-                || !self.insist(|| self.disk.stamp())
+                || !self.insist(|| self.disk.secure_end())
             {
                 return;
             }
@@ -80,6 +80,15 @@ impl Worker {
                     .into_iter()
                     .map(|(slot, Save { number, .. })| Finished::Save { slot, number }),
             );
+            self.disk.fill_ahead();
+        }
+    }
+
+    pub(super) fn keep_stamping(self) {
+        while !self.shared.is_stopping() {
+            // After any other failure, the log's thread saves the stamp itself.
+            self.disk.catch_up_stamp().unwrap_or_else(|error| exit_if_disk_failed(&error));
+            thread::park_timeout(STAMP_INTERVAL);
         }
     }
 

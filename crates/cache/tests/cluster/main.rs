@@ -13,3 +13,4 @@ mod power_cuts;
 mod reads;
 mod space;
 mod stopping;
+mod undone_flushes;

@@ -4,12 +4,16 @@
 //! by a byte, and where its index starts. Then come its entries, if any, and its index, each with a
 //! checksum after it. The index's is mixed with the file's number.
 
+use std::ops::Range;
 use std::path::Path;
 
 use super::headers::{ALIGNMENT, VERSION};
 
 const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5";
-const BATCH_HEADER_BYTES: usize = 16;
+pub(super) const BATCH_HEADER_BYTES: usize = 16;
+
+/// The places of a batch's entries and of its index.
+pub(super) type Frame = (Range<usize>, Range<usize>);
 
 pub(super) fn file_number(path: &Path) -> u64 {
     path.file_stem().and_then(|stem| stem.to_str()?.parse().ok()).unwrap_or(0)
@@ -24,13 +28,24 @@ pub(super) struct Batch<'a> {
 impl<'a> Batch<'a> {
     /// The one that `bytes` start with, if it is sound.
     pub(super) fn at(bytes: &'a [u8], signature: u32) -> Option<Self> {
-        // The low byte says how the batch is compressed, and ours are not.
-        let length = (word(bytes).filter(|word| word & 0xff == 0)? >> 8) as usize;
-        let index_at = word(bytes.get(8..)?)? as usize;
-        let (entries, index) =
-            (bytes.get(BATCH_HEADER_BYTES..index_at)?, bytes.get(index_at..length)?);
-        let is_sound = passes(index, signature) && (entries.is_empty() || passes(entries, 0));
-        is_sound.then_some(Self { entries, index })
+        Self::checked(bytes, frame(bytes, 0)?, signature, |part| crc32fast::hash(&bytes[part]))
+    }
+
+    /// The one in a [`frame`], if it is sound. `checksum` gives the CRC of any part of `bytes`.
+    pub(super) fn checked(
+        bytes: &'a [u8],
+        (entries, index): Frame,
+        signature: u32,
+        mut checksum: impl FnMut(Range<usize>) -> u32,
+    ) -> Option<Self> {
+        let mut passes = |part: &Range<usize>, signature: u32| {
+            bytes[part.clone()].split_last_chunk().is_some_and(|(content, &saved)| {
+                checksum(part.start..part.start + content.len()) ^ signature
+                    == u32::from_le_bytes(saved)
+            })
+        };
+        let is_sound = passes(&index, signature) && (entries.is_empty() || passes(&entries, 0));
+        is_sound.then(|| Self { entries: &bytes[entries], index: &bytes[index] })
     }
 
     pub(super) fn len(&self) -> usize {
@@ -72,13 +87,17 @@ pub(super) fn walk_from<'a>(
 /// A purge deletes nothing until its copies are flushed. If it is rot after all, then some shard's
 /// entries or promises are found missing.
 pub(super) fn is_torn_copy(file: &[u8], file_number: u64, end: usize) -> bool {
-    !(end..file.len()).any(|at| Batch::at(&file[at..], file_number as u32).is_some())
+    super::search::batches_from(file, end, file_number, None).next().is_none()
 }
 
-fn passes(part: &[u8], signature: u32) -> bool {
-    part.split_last_chunk().is_some_and(|(content, &checksum)| {
-        crc32fast::hash(content) ^ signature == u32::from_le_bytes(checksum)
-    })
+/// Where the entries and the index are, by the header at `at`, if they fit in `bytes`.
+pub(super) fn frame(bytes: &[u8], at: usize) -> Option<Frame> {
+    let rest = bytes.get(at..)?;
+    // The low byte says how the batch is compressed, and ours are not.
+    let length = (word(rest).filter(|word| word & 0xff == 0)? >> 8) as usize;
+    let index_at = word(rest.get(8..)?)? as usize;
+    ((BATCH_HEADER_BYTES..length).contains(&index_at) && length <= rest.len())
+        .then(|| (at + BATCH_HEADER_BYTES..at + index_at, at + index_at..at + length))
 }
 
 fn word(bytes: &[u8]) -> Option<u64> {
@@ -93,7 +112,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[ignore = "known bug: values-that-look-like-batches-slow-the-search-after-damage"]
     fn the_search_after_damage_is_as_quick_on_values_that_look_like_batches() {
         let time = |header: [u64; 2]| {
             let file = header.map(u64::to_be_bytes).concat().repeat(1 << 16);

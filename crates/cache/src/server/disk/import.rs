@@ -7,7 +7,7 @@ use oncue_store::{Epoch, InvalidWrite, Save, Snapshot, Table};
 use parking_lot::Mutex;
 
 use super::identity::Identity;
-use super::stamp::Stamp;
+use super::stamp::{Stamp, Stamped};
 use super::{Log, owner, snapshot_path, snapshots};
 use crate::{CacheEntry, Error, ShardMap};
 
@@ -47,7 +47,10 @@ pub fn import(
     })?;
     folders.iter().zip(&map.servers).try_for_each(|(Folder { path, log }, server)| {
         owner::keep(path, &Identity::of_owner(&map.cluster, &server.name));
-        Stamp::open(path)?.0.save(log.flushes()).map_err(Error::at(path))
+        Stamp::open(path)?
+            .0
+            .save(Stamped { flushes: log.flushes(), is_open: false })
+            .map_err(Error::at(path))
     })
 }
 

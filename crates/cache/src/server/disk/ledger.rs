@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use raft_engine::Engine;
 use raft_engine::internals::LogQueue;
 
-use super::zeroing::ZeroingFileSystem;
+use super::log_files::LogFiles;
 
 /// The least length of each file.
 pub(super) struct Ledger {
@@ -23,14 +23,14 @@ pub(super) struct Ledger {
 pub(super) type CopiesEnd = (u64, usize);
 
 /// It reads the file, so the ledger should not be locked meanwhile. No purge may be under way.
-pub(super) fn find_copies_end(folder: &Path, engine: &Engine<ZeroingFileSystem>) -> CopiesEnd {
+pub(super) fn find_copies_end(folder: &Path, engine: &Engine<LogFiles>) -> CopiesEnd {
     let (_, open) = engine.file_span(LogQueue::Rewrite);
     let bytes = std::fs::read(path(folder, open, "rewrite")).unwrap_or_default();
     (open, super::batches::sound_bytes(&bytes, open))
 }
 
 impl Ledger {
-    pub(super) fn new(folder: &Path, engine: &Engine<ZeroingFileSystem>) -> Self {
+    pub(super) fn new(folder: &Path, engine: &Engine<LogFiles>) -> Self {
         let lengths = BTreeMap::new();
         let mut ledger = Self { folder: folder.into(), lengths, open: [0; 2], copies_end: (0, 0) };
         ledger.note_purge(engine, find_copies_end(folder, engine));
@@ -38,7 +38,7 @@ impl Ledger {
     }
 
     /// Called after each flush. It looks at the disk only if that began a new file.
-    pub(super) fn note_flush(&mut self, engine: &Engine<ZeroingFileSystem>) {
+    pub(super) fn note_flush(&mut self, engine: &Engine<LogFiles>) {
         let (first, open) = engine.file_span(LogQueue::Append);
         if open != self.open[0] {
             let closed = first.max(self.open[0])..open;
@@ -49,7 +49,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn note_purge(&mut self, engine: &Engine<ZeroingFileSystem>, copies_end: CopiesEnd) {
+    pub(super) fn note_purge(&mut self, engine: &Engine<LogFiles>, copies_end: CopiesEnd) {
         // The file only grows, so an earlier end would be that of damage.
         self.copies_end = self.copies_end.max(copies_end);
         self.note_flush(engine);

@@ -14,14 +14,16 @@ use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::filler::Filler;
 use super::floor::{self, FLOOR, Floor};
 use super::format;
 use super::ledger::Ledger;
+use super::log_files::LogFiles;
 use super::proof::{FlushCount, Proof};
 use super::purge::Pins;
 use super::rescue::LastFlush;
+use super::tail::Tail;
 use super::tally::Tally;
-use super::zeroing::ZeroingFileSystem;
 use crate::server::fatal::{exit, exit_on_panic};
 use crate::unique::unique;
 
@@ -51,7 +53,7 @@ impl MessageExt for Entries {
 /// The entries and promises of each shard.
 pub struct Log {
     /// Only [`Log::rebuild`] replaces it.
-    pub(super) engine: ArcSwap<Engine<ZeroingFileSystem>>,
+    pub(super) engine: ArcSwap<Engine<LogFiles>>,
     /// Purging writes too, to files of its own. It must not overlap the erasing of a shard's
     /// entries, or it could keep copies of them and drop the record of their erasure.
     pub(super) purging: Mutex<()>,
@@ -63,6 +65,7 @@ pub struct Log {
     dead_before: Mutex<BTreeMap<u64, u64>>,
     /// The library has dropped a file that held a shard's latest promises.
     has_a_hole: bool,
+    pub(super) tail: Arc<Tail>,
 }
 
 /// What each flush records about the log as a whole.
@@ -85,6 +88,10 @@ struct Written {
 impl Log {
     /// Fails with `InvalidData` if it is corrupt, unless that only cuts off its end.
     pub fn open(folder: &Path) -> io::Result<Self> {
+        Self::open_with(folder, Arc::default())
+    }
+
+    fn open_with(folder: &Path, tail: Arc<Tail>) -> io::Result<Self> {
         #[cfg(test)]
         crate::server::children::wait_for_all();
         super::headers::prepare(folder)?;
@@ -99,13 +106,18 @@ impl Log {
             batch_compression_threshold: ReadableSize(0),
             ..Config::default()
         };
-        let engine = reading(|| Engine::open_with_file_system(config, Arc::new(ZeroingFileSystem)))
-            .map_err(|error| match error.kind() {
-                // It tries to cut the bad end off a file that is not the last, which it has open
-                // read-only.
-                io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
-                _ => error,
-            })?;
+        let files = Arc::new(LogFiles(Arc::clone(&tail)));
+        let engine =
+            reading(|| Engine::open_with_file_system(config, files)).map_err(
+                |error| match error.kind() {
+                    // It tries to cut the bad end off a file that is not the last, which it has open
+                    // read-only.
+                    io::ErrorKind::InvalidInput => {
+                        io::Error::new(io::ErrorKind::InvalidData, error)
+                    }
+                    _ => error,
+                },
+            )?;
         let saved = engine.get(SERVER_GROUP, FLUSHES).and_then(|saved| decode(&saved).ok());
         let (series, flushes, saved_digest): (u64, u64, u64) = saved.unwrap_or_default();
         let saved_promises = |id| engine.get(id, PROMISES).filter(|bytes| !bytes.is_empty());
@@ -122,6 +134,7 @@ impl Log {
         let tally = engine.get(SERVER_GROUP, TALLY).and_then(|it| Tally::find_all(&it).next());
         let log_id = tally.map_or_else(unique, |tally| tally.log_id);
         let count = FlushCount { series, flushes };
+        tail.stamper.note_flush(flushes);
         let raised_identity = engine.get(SERVER_GROUP, IDENTITY).and_then(|it| format::raise(&it));
         let written =
             Written { log_id, count, hashes, digest, proof: None, has_been_used, raised_identity };
@@ -138,7 +151,27 @@ impl Log {
             written: Mutex::new(written),
             dead_before,
             has_a_hole: digest != saved_digest,
+            tail,
         })
+    }
+
+    /// Sees to it that the loss of a batch that is flushed by now cannot pass for a tear. Most
+    /// often the filler does that, and this does nothing.
+    pub(super) fn secure_end(&self) -> io::Result<()> {
+        if self.tail.stamper.is_open_and_recent() {
+            return Ok(());
+        }
+        let _still = self.written.lock();
+        self.tail.stamper.save(self.tail.has_filler())
+    }
+
+    pub(super) fn fill_ahead(&self) {
+        let _still = self.written.lock();
+        self.tail.fill();
+    }
+
+    pub(super) fn filler(&self, file_number: u64) -> Filler {
+        Filler::new(self.written.lock().log_id, file_number)
     }
 
     /// How many of its writes have been flushed, in all its lives.
@@ -185,6 +218,7 @@ impl Log {
             .map_err(convert)?;
         (written.count, written.digest, written.raised_identity) = (count, digest, None);
         written.hashes.extend(hashes);
+        self.tail.note_flush(tally);
         self.ledger.lock().note_flush(&self.engine.load());
         // A start on an empty folder must leave the record of the disk that belongs there.
         let proof = written.proof.as_ref().filter(|_| written.has_been_used);
@@ -346,10 +380,11 @@ impl Log {
             copy.write(&mut batch, true).map_err(convert)?;
         }
         drop(copy);
+        self.tail.let_go()?;
         renameat2(AT_FDCWD, folder, AT_FDCWD, draft, RenameFlags::RENAME_EXCHANGE)?;
         // The library finds its files by their path, so there is no going on with the old log.
         let flushed = File::open(folder.with_file_name(".")).and_then(|parent| parent.sync_all());
-        let new = flushed.and_then(|()| Self::open(folder));
+        let new = flushed.and_then(|()| Self::open_with(folder, Arc::clone(&self.tail)));
         let new = new.unwrap_or_else(|error| exit(&format!("cannot open the new log ({error})")));
         self.engine.store(new.engine.into_inner());
         *self.pins.lock() = new.pins.into_inner();
@@ -363,7 +398,7 @@ pub(super) fn hash_of_promises(bytes: &[u8], shard_id: u64) -> u64 {
 }
 
 /// A shard that has dead entries, and the index after the last of them.
-fn dead_end(engine: &Engine<ZeroingFileSystem>, shard_id: u64) -> Option<(u64, u64)> {
+fn dead_end(engine: &Engine<LogFiles>, shard_id: u64) -> Option<(u64, u64)> {
     let floor = floor::read(engine.get(shard_id, FLOOR).as_deref());
     let promises = engine.get(shard_id, PROMISES).and_then(|bytes| decode_record(&bytes).ok());
     let first_live = floor::first_live(floor, promises, engine.last_index(shard_id)?);

@@ -22,6 +22,7 @@ mod budget;
 mod completeness;
 mod device;
 mod export;
+mod filler;
 mod floor;
 mod format;
 mod given_up;
@@ -30,6 +31,7 @@ mod identity;
 mod import;
 mod ledger;
 mod log;
+mod log_files;
 mod owner;
 mod proof;
 mod purge;
@@ -38,12 +40,13 @@ mod rescue;
 mod room;
 mod salvage;
 mod scrub;
+mod search;
 pub mod snapshots;
 mod stamp;
+mod tail;
 mod tally;
 #[cfg(test)]
 mod tests;
-mod zeroing;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
@@ -62,7 +65,8 @@ pub(super) use self::log::LOG_FILE_BYTES;
 pub use self::log::Log;
 use self::proof::Proof;
 pub(super) use self::purge::COPIES;
-use self::stamp::Stamp;
+pub(super) use self::stamp::STAMP_INTERVAL;
+use self::stamp::{Stamp, Stamped};
 use super::ServerConfig;
 use super::holdings::Holding;
 use super::status::OTHER_FOUNDING;
@@ -89,7 +93,6 @@ pub(super) struct Disk {
     folder: PathBuf,
     owner: Identity,
     reserve_bytes: u64,
-    stamp: parking_lot::Mutex<Stamp>,
     /// The shards that should have a snapshot on the disk.
     with_snapshots: parking_lot::Mutex<BTreeSet<u64>>,
     log_was_damaged: bool,
@@ -125,6 +128,10 @@ impl Disk {
         }
         let (stamp, stamped) = Stamp::open(&folder)?;
         let findings = rescue::keep_damaged_log(&folder, stamped)?;
+        // The library is about to cut off the filler, without which an open stamp means a loss.
+        if let Some(flushes) = findings.stamped.filter(|_| stamped.is_some_and(|it| it.is_open)) {
+            stamp.save(Stamped { flushes, is_open: false }).map_err(Error::at(&folder))?;
+        }
         let open = || Log::open(&log_folder).map_err(Error::at(&log_folder));
         let gap = || io::Error::new(io::ErrorKind::InvalidData, "a file has lost its end");
         let opened = if findings.has_a_gap { Err(Error::at(&log_folder)(gap())) } else { open() };
@@ -141,9 +148,12 @@ impl Disk {
             compare_with_records(&log, &findings, config).map_err(Error::at(&log_folder))?;
         let log_was_damaged = has_lost || was_set_aside;
         // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
-        if let Err(error) = log.sync().and_then(|()| stamp.save(log.flushes())) {
+        let flushed = log.sync();
+        log.tail.stamper.keep_in(stamp);
+        if let Err(error) = flushed.and_then(|()| log.tail.stamper.save(false)) {
             tracing::warn!("cannot write the stamp in {}: {error}", folder.display());
         }
+        log.fill_ahead();
         // The new folders must survive a power cut along with what goes into them.
         let parent = folder.join("..");
         lock.sync_all().map_err(Error::at(&folder))?;
@@ -158,7 +168,6 @@ impl Disk {
             folder,
             owner,
             reserve_bytes,
-            stamp: stamp.into(),
             with_snapshots: Default::default(),
             log_was_damaged,
             setting_aside: ().into(),
@@ -167,10 +176,26 @@ impl Disk {
         })
     }
 
-    /// Records how far the log has come. Nothing in it may be acknowledged before this, since its
-    /// loss would pass for a write that a power cut tore.
-    pub(super) fn stamp(&self) -> io::Result<()> {
-        self.stamp.lock().save(self.log.flushes())
+    /// Comes between a flush of the log and any report of it, since the loss of that batch could
+    /// otherwise pass for a write that a power cut tore.
+    pub(super) fn secure_end(&self) -> io::Result<()> {
+        self.log.secure_end()
+    }
+
+    /// Makes ready for the next batches. It is best called when nobody waits.
+    pub(super) fn fill_ahead(&self) {
+        self.log.fill_ahead();
+    }
+
+    /// Due every [`STAMP_INTERVAL`]. No write waits for it.
+    pub(super) fn catch_up_stamp(&self) -> io::Result<()> {
+        self.log.tail.stamper.catch_up()
+    }
+
+    /// Closes the stamp at the log's count, as [`Disk::secure_end`] does where there is no filler.
+    #[cfg(test)]
+    fn stamp(&self) -> io::Result<()> {
+        self.log.tail.stamper.save(false)
     }
 
     /// Checks that the folder may be used with `map`, and changes nothing. An earlier change that

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::identity::{self, Identity};
 use super::rescue::Findings;
 use super::salvage::{self, Salvage};
+use super::stamp::Stamped;
 use super::{Disk, stamp};
 use crate::{Error, ServerConfig};
 
@@ -46,7 +47,7 @@ pub(super) fn check(config: &ServerConfig) -> Result<bool, Error> {
 
 /// Whether a folder is new, or has all of a log in which no server was named. Format 11 left
 /// imported folders like that.
-fn never_had_an_owner(folder: &Path, stamped: Option<u64>) -> std::io::Result<bool> {
+fn never_had_an_owner(folder: &Path, stamped: Option<Stamped>) -> std::io::Result<bool> {
     let findings = Findings::of(&folder.join("log"), stamped)?;
     if findings.is_damaged() {
         return Ok(false);

@@ -15,7 +15,7 @@ use raft_engine::internals::LogQueue;
 
 use super::Log;
 use super::ledger::find_copies_end;
-use super::zeroing::ZeroingFileSystem;
+use super::log_files::LogFiles;
 use crate::server::fatal::exit;
 
 /// Stands for the files that hold copies. The library numbers the others from 1.
@@ -27,7 +27,7 @@ pub(super) struct Pins(BTreeMap<u64, VecDeque<(u64, u64)>>);
 
 impl Pins {
     /// The library does not say where the entries are that it has found, so they may be anywhere.
-    pub(super) fn at_start(engine: &Engine<ZeroingFileSystem>) -> Self {
+    pub(super) fn at_start(engine: &Engine<LogFiles>) -> Self {
         let (first, last) = engine.file_span(LogQueue::Append);
         let files = std::iter::once(COPIES).chain(first..=last);
         let pin = |id| {
@@ -92,7 +92,7 @@ impl Log {
 
     /// The library reports these errors as panics, once it has put itself in order. It deletes
     /// nothing after an error, but a failed flush may seem to succeed when it is tried again.
-    fn trying(&self, work: impl FnOnce(&Engine<ZeroingFileSystem>)) -> io::Result<()> {
+    fn trying(&self, work: impl FnOnce(&Engine<LogFiles>)) -> io::Result<()> {
         let engine = self.engine.load_full();
         let result = catch_unwind(AssertUnwindSafe(|| work(&engine)));
         let folder = self.ledger.lock().folder.clone();

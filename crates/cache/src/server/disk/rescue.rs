@@ -8,18 +8,20 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use super::filler::{self, Filler};
 use super::headers::drop_from_page_cache;
 use super::proof::FlushCount;
 use super::scrub::files;
+use super::stamp::{BEYOND_ALL, Stamped};
 use super::tally::Tally;
-use super::{batches, dated};
+use super::{batches, dated, search};
 use crate::Error;
 
 /// What a log's files show of themselves.
 #[derive(Default)]
 pub(super) struct Findings {
-    /// The count in the stamp, if that is sound.
-    stamped: Option<u64>,
+    /// No flush after this one was reported, if the stamp is sound.
+    pub(super) stamped: Option<u64>,
     /// The log has had at least this many flushes.
     flushes_min: u64,
     /// A file has lost whole batches at its end, which no checksum shows.
@@ -40,7 +42,7 @@ pub(super) struct LastFlush {
 
 impl Findings {
     /// Reads the log in the folder `log`, which may be missing, and changes nothing.
-    pub(super) fn of(log: &Path, stamped: Option<u64>) -> io::Result<Self> {
+    pub(super) fn of(log: &Path, stamped: Option<Stamped>) -> io::Result<Self> {
         examine(log, stamped, |path| fs::read(path))
     }
 
@@ -62,7 +64,7 @@ impl Findings {
 
 /// Puts the first damaged file of `folder`'s log, and all the later ones, in a new folder inside
 /// `damaged/`. It comes before the log is opened, and changes nothing in the log.
-pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<u64>) -> Result<Findings, Error> {
+pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<Stamped>) -> Result<Findings, Error> {
     let log = folder.join("log");
     let findings = examine(&log, stamped, read).map_err(Error::at(&log))?;
     let Some(first) = findings.to_keep.first() else { return Ok(findings) };
@@ -81,10 +83,15 @@ pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<u64>) -> Result<Fi
 
 fn examine(
     log: &Path,
-    stamped: Option<u64>,
+    stamp: Option<Stamped>,
     read: fn(&Path) -> io::Result<Vec<u8>>,
 ) -> io::Result<Findings> {
-    let mut findings = Findings { stamped, ..Findings::default() };
+    // An open stamp's count holds only together with an end that the log itself shows.
+    let stamped = |end: Option<u64>| {
+        let by_end = |it: Stamped| end.map_or(BEYOND_ALL, |flushes| flushes.max(it.flushes));
+        stamp.map(|it| if it.is_open { by_end(it) } else { it.flushes })
+    };
+    let mut findings = Findings { stamped: stamped(None), ..Findings::default() };
     if !log.exists() {
         return Ok(findings);
     }
@@ -96,7 +103,8 @@ fn examine(
     for (position, path) in paths.iter().enumerate() {
         let (bytes, number, mut tallies) = (read(path)?, batches::file_number(path), Vec::new());
         let end = batches::walk(&bytes, number, |it| tallies.extend(Tally::find_all(it.index)));
-        let is_damaged = is_written(&bytes[end..]);
+        let filler = tallies.last().or(last.as_ref()).map(|it| Filler::new(it.log_id, number));
+        let is_damaged = !filler::is_room(&bytes, end, filler);
         let mut is_torn = is_damaged
             && Some(path) == last_copy.as_ref()
             && batches::is_torn_copy(&bytes, number, end);
@@ -110,9 +118,15 @@ fn examine(
                 let later = Tally::find_all(&bytes[end..]).filter(|it| it.log_id == last.log_id);
                 let flushed = later.map(|it| it.flushes.saturating_sub(1));
                 findings.flushes_min = flushed.fold(findings.flushes_min, u64::max);
+                // On a full disk the library can leave a blank file after the one that it uses.
+                if is_written(&bytes) {
+                    findings.stamped = stamped(shown_end((&bytes, number), end, last));
+                }
                 // Nobody was told of a batch that neither the stamp nor a later batch vouches for.
                 is_torn = position + 1 == paths.len()
-                    && stamped.is_some_and(|it| it.max(findings.flushes_min) <= last.flushes);
+                    && findings
+                        .stamped
+                        .is_some_and(|it| it.max(findings.flushes_min) <= last.flushes);
             }
         }
         if is_damaged && !is_torn && findings.to_keep.is_empty() {
@@ -120,6 +134,19 @@ fn examine(
         }
     }
     Ok(findings)
+}
+
+/// The last flush of all, if the file shows that none came after it. The framing holds up to `end`,
+/// and `last` is the latest tally before that.
+fn shown_end((file, number): (&[u8], u64), mut end: usize, mut last: Tally) -> Option<u64> {
+    // The library reads on past rotten entries, so what counts is the end after those.
+    for (batch, batch_end) in search::batches_from(file, end, number, Some(last.log_id)) {
+        let is_later = |it: &Tally| it.log_id == last.log_id && it.flushes > last.flushes;
+        if let Some(tally) = Tally::find_all(batch.index).find(is_later) {
+            (end, last) = (batch_end, tally);
+        }
+    }
+    Filler::new(last.log_id, number).shows_end(file, end).then_some(last.flushes)
 }
 
 fn read(path: &Path) -> io::Result<Vec<u8>> {
@@ -130,7 +157,6 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
     file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
-/// Zeros at the end are the room that a killed process had made for its next writes.
 fn is_written(bytes: &[u8]) -> bool {
     bytes.iter().any(|&byte| byte != 0)
 }

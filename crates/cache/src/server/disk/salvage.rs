@@ -11,11 +11,13 @@ use oncue_store::{Entry, Promises, decode, decode_record};
 use protobuf::Message;
 
 use super::batches::{self, Batch};
+use super::filler::{self, Filler};
 use super::floor::{self, FLOOR};
 use super::headers::HEADER_BYTES;
 use super::log::{FLUSHES, IDENTITY, PROMISES, hash_of_promises};
 use super::rescue::LastFlush;
 use super::scrub::files;
+use super::search;
 use super::tally::Tally;
 
 const ENTRIES: u64 = 1;
@@ -113,7 +115,7 @@ impl Salvage {
         let (bytes, number) = (fs::read(path)?, batches::file_number(path));
         let has_tallies = path.extension() == Some("raftlog".as_ref());
         let mut at = batches::walk(&bytes, number, |batch| self.take_framed(&batch, !has_tallies));
-        if bytes[at..].iter().all(|&byte| byte == 0)
+        if filler::is_room(&bytes, at, self.log_id.map(|log_id| Filler::new(log_id, number)))
             || is_last_copy && batches::is_torn_copy(&bytes, number, at)
         {
             return Ok(());
@@ -124,20 +126,13 @@ impl Salvage {
             let take = |batch| self.take_framed(&batch, !has_tallies);
             at = batches::walk_from(&bytes, HEADER_BYTES, number as u32, take);
         }
-        // A value may look like a batch, but it cannot have this log's tally.
         let (log_id, identity) = (self.log_id.filter(|_| has_tallies), self.identity.clone());
-        // The search is slow on values that look like batches, and every start would wait for it.
+        // No search is needed for a second identity, or for one that would not be believed.
         if self.wants_only_identity && (identity.is_some() || log_id.is_none()) {
             return Ok(());
         }
-        let is_ours = |batch: &Batch| {
-            log_id.is_none_or(|id| Tally::find_all(batch.index).any(|tally| tally.log_id == id))
-        };
-        while at < bytes.len() {
-            let batch = Batch::at(&bytes[at..], number as u32).filter(is_ours);
-            at += batch
-                .inspect(|batch| self.take(batch, !has_tallies))
-                .map_or(1, |batch| batch.len());
+        for (batch, _) in search::batches_from(&bytes, at, number, log_id) {
+            self.take(&batch, !has_tallies);
         }
         if log_id.is_none() {
             self.identity = identity;

@@ -10,7 +10,7 @@ use nix::errno::Errno;
 use raft_engine::internals::LogQueue;
 
 use super::device::{DeviceReader, Pace};
-use super::stamp::Stamp;
+use super::filler;
 use super::tally::Tally;
 use super::{Disk, batches, is_corruption, snapshots};
 use crate::Error;
@@ -56,11 +56,8 @@ impl Disk {
     /// It also restores the `owner` file.
     pub(in crate::server) fn scrub_stamp(&self) -> io::Result<bool> {
         self.keep_owner();
-        let mut stamp = self.stamp.lock();
-        let (renewed, flushes) = Stamp::open(&self.folder).map_err(io::Error::other)?;
-        renewed.save(self.log.flushes())?;
-        *stamp = renewed;
-        self.lock.sync_all().map(|()| flushes.is_none())
+        let was_sound = self.log.tail.stamper.renew(&self.folder)?;
+        self.lock.sync_all().map(|()| !was_sound)
     }
 
     fn restore_folder(&self, name: &str) -> io::Result<()> {
@@ -108,6 +105,7 @@ impl Disk {
         let number = batches::file_number(path);
         // Asked before the file is read, since a purge may add to it meanwhile.
         let end_min = self.log.ledger.lock().sound_bytes_min(path);
+        let filler = Some(self.log.filler(number));
         let first_fault = || -> io::Result<Option<usize>> {
             let mut bytes = Vec::new();
             DeviceReader::open(path, pace)?.read_to_end(&mut bytes)?;
@@ -117,7 +115,7 @@ impl Disk {
             });
             let is_whole = end > 0 && end == bytes.len();
             let has_only_room_left =
-                is_open && end >= end_min && bytes[end..].iter().all(|&byte| byte == 0);
+                is_open && end >= end_min && filler::is_room(&bytes, end, filler);
             Ok((!is_whole && !has_only_room_left).then_some(end))
         };
         let Some(offset) = first_fault()? else { return Ok(()) };

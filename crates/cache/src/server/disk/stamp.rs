@@ -1,23 +1,48 @@
 //! A one-line file beside the log, which says what the log cannot say of itself.
 //!
 //! Its format, since a log of another format looks just like a damaged one. And how many of its
-//! writes were flushed, since a log that has lost its end looks just like one that a power cut
-//! tore. The count is flushed after each flush of the log, so it is never too high, and before
-//! anything is acknowledged, so it covers all that anyone relies on.
+//! writes were flushed, since a log that has lost its end can look just like one that a power cut
+//! tore. The count is written after the log's flush, so it is never too high.
+//!
+//! A *closed* stamp is flushed before anything is acknowledged, so it covers all that anyone relies
+//! on. An *open* one may lag, and says that the log's [tail](super::tail) must show the rest.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
 
 use super::format::{self, FORMAT};
 use crate::Error;
 
+/// Added to the count of an open stamp, whose first digit is then 1.
+const OPEN: u64 = 10_u64.pow(19);
+/// More flushes than any log has had.
+pub(super) const BEYOND_ALL: u64 = OPEN - 1;
+
+/// A disk that undoes a flush leaves filler behind, so only the count shows that. No flush is
+/// reported while an open stamp lacks one that is older than this.
+const LAG_MAX: Duration = Duration::from_millis(100);
+/// How often [`Stamper::catch_up`] is due, so that no write has to wait for it.
+pub(in crate::server) const STAMP_INTERVAL: Duration = Duration::from_millis(40);
+
+/// What a sound stamp says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Stamped {
+    pub(super) flushes: u64,
+    pub(super) is_open: bool,
+}
+
 pub(super) struct Stamp(File);
 
 impl Stamp {
-    /// Also returns the count of flushes, unless the stamp is new or is itself damaged.
-    pub(super) fn open(folder: &Path) -> Result<(Self, Option<u64>), Error> {
+    /// Also returns what it says, unless it is new or is itself damaged.
+    pub(super) fn open(folder: &Path) -> Result<(Self, Option<Stamped>), Error> {
         let path = folder.join("stamp");
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         Ok((Self(file.map_err(Error::at(&path))?), read(folder)?))
@@ -25,18 +50,91 @@ impl Stamp {
 
     /// In place and within one sector, so that it needs no space and is not torn. It is written
     /// whole each time, so unlike the log it may be tried again after a failed flush.
-    pub(super) fn save(&self, flushes: u64) -> io::Result<()> {
-        self.0.write_all_at(line(FORMAT, flushes).as_bytes(), 0)?;
+    pub(super) fn save(&self, Stamped { flushes, is_open }: Stamped) -> io::Result<()> {
+        self.0.write_all_at(line(FORMAT, flushes + OPEN * u64::from(is_open)).as_bytes(), 0)?;
         self.0.sync_data()
     }
 }
 
-/// The count of flushes in a folder's stamp, if it has a sound one.
-pub(super) fn read(folder: &Path) -> Result<Option<u64>, Error> {
+/// Keeps the stamp of a log that is in use. A log that is only a copy has none.
+#[derive(Default)]
+pub(super) struct Stamper {
+    kept: Mutex<Option<Kept>>,
+    /// The log's own count.
+    flushes: AtomicU64,
+    /// While the stamp is surely open, a time before which it has every flush. A write reads only
+    /// this, since the lock may be held for a whole flush.
+    complete_at: AtomicCell<Option<Instant>>,
+}
+
+struct Kept {
+    stamp: Stamp,
+    /// What the disk has, unless that is unknown, as after a failure.
+    saved: Option<Stamped>,
+    may_be_open: bool,
+}
+
+impl Stamper {
+    pub(super) fn note_flush(&self, flushes: u64) {
+        self.flushes.store(flushes, Ordering::Release);
+    }
+
+    /// Takes over a stamp that is not open.
+    pub(super) fn keep_in(&self, stamp: Stamp) {
+        *self.kept.lock() = Some(Kept { stamp, saved: None, may_be_open: false });
+    }
+
+    /// Writes the stamp anew, to whichever file has its name now. Returns whether that was sound.
+    pub(super) fn renew(&self, folder: &Path) -> io::Result<bool> {
+        // It is read under the lock, since a read may see half of a write.
+        let mut kept = self.kept.lock();
+        let (stamp, found) = Stamp::open(folder).map_err(io::Error::other)?;
+        let kept = kept.insert(Kept { stamp, saved: None, may_be_open: true });
+        self.save_in(kept, self.complete_at.load().is_some()).map(|()| found.is_some())
+    }
+
+    /// Whether a flush that has just ended may be reported with no more ado.
+    pub(super) fn is_open_and_recent(&self) -> bool {
+        self.complete_at.load().is_some_and(|at| at.elapsed() < LAG_MAX)
+    }
+
+    /// To open it, the log must have flushed filler ahead, and no write may be under way.
+    pub(super) fn save(&self, is_open: bool) -> io::Result<()> {
+        self.kept.lock().as_mut().map_or(Ok(()), |kept| self.save_in(kept, is_open))
+    }
+
+    pub(super) fn close(&self) -> io::Result<()> {
+        let mut kept = self.kept.lock();
+        kept.as_mut().filter(|it| it.may_be_open).map_or(Ok(()), |kept| self.save_in(kept, false))
+    }
+
+    /// Brings an open stamp up to date.
+    pub(super) fn catch_up(&self) -> io::Result<()> {
+        let mut kept = self.kept.lock();
+        let kept = kept.as_mut().filter(|_| self.complete_at.load().is_some());
+        kept.map_or(Ok(()), |kept| self.save_in(kept, true))
+    }
+
+    fn save_in(&self, kept: &mut Kept, is_open: bool) -> io::Result<()> {
+        let began_at = Instant::now();
+        let stamped = Stamped { flushes: self.flushes.load(Ordering::Acquire), is_open };
+        if kept.saved.take() != Some(stamped) {
+            kept.may_be_open |= is_open;
+            kept.stamp.save(stamped).inspect_err(|_| self.complete_at.store(None))?;
+        }
+        (kept.saved, kept.may_be_open) = (Some(stamped), is_open);
+        self.complete_at.store(is_open.then_some(began_at));
+        Ok(())
+    }
+}
+
+/// What a folder's stamp says, if it has a sound one.
+pub(super) fn read(folder: &Path) -> Result<Option<Stamped>, Error> {
     let mut line = line(FORMAT, 0).into_bytes();
     let read = File::open(folder.join("stamp")).and_then(|file| file.read_exact_at(&mut line, 0));
-    let Some((format, flushes)) = read.ok().and_then(|()| parse(&line)) else { return Ok(None) };
-    format::check(folder, format).map(|()| Some(flushes))
+    let Some((format, count)) = read.ok().and_then(|()| parse(&line)) else { return Ok(None) };
+    let stamped = Stamped { flushes: count % OPEN, is_open: count >= OPEN };
+    format::check(folder, format).map(|()| Some(stamped))
 }
 
 /// Every release must be able to tell the format, so this layout never changes.

@@ -3,6 +3,8 @@
 //! Each batch is flushed before the next is written. So a number that lies after damage shows that
 //! the damage is in a flushed batch, and is no write that a power cut tore.
 
+use std::ops::Range;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: &[u8] = b"oncue tally";
@@ -23,11 +25,18 @@ impl Tally {
 
     /// Every whole one in `bytes`.
     pub(super) fn find_all(bytes: &[u8]) -> impl Iterator<Item = Self> {
+        Self::locate_all(bytes).map(|(_, tally)| tally)
+    }
+
+    /// The same, each with its place.
+    pub(super) fn locate_all(bytes: &[u8]) -> impl Iterator<Item = (Range<usize>, Self)> {
         let starts = (0..bytes.len()).filter(|&at| bytes[at] == MAGIC[0]);
         starts.filter_map(|at| {
             let (words, _) = bytes[at..].strip_prefix(MAGIC)?.as_chunks();
             let [log_id, flushes, _] = words.first_chunk()?.map(u64::from_le_bytes);
-            Some(Self { log_id, flushes }).filter(|it| bytes[at..].starts_with(&it.to_bytes()))
+            let tally = Self { log_id, flushes };
+            let whole = tally.to_bytes();
+            bytes[at..].starts_with(&whole).then_some((at..at + whole.len(), tally))
         })
     }
 }

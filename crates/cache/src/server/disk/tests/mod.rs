@@ -1,6 +1,7 @@
 //! What a start makes of a folder, after each way for its log to end.
 
 mod exports;
+mod one_flush;
 mod owners;
 mod upgrades;
 
@@ -577,7 +578,7 @@ impl Drop for Mount<'_> {
     }
 }
 
-/// The log's next flush goes to blocks that it has zeroed, so it commits no deletion along with it.
+/// The log's next flush goes to blocks that it has filled, so it commits no deletion along with it.
 #[test]
 fn a_leavers_snapshot_does_not_come_back_after_a_power_cut() {
     if !alone(|| require(Need::LoopDevice)) {

@@ -1,0 +1,92 @@
+//! Finding the sound batches that lie after damage, where the framing cannot be followed.
+//!
+//! Any byte may begin one, and a client's value can be a row of headers that each claim megabytes.
+//! So a candidate's checksum is worked out from those of the file's prefixes, in a time that does
+//! not grow with its length.
+
+use std::ops::Range;
+
+use crc32fast::Hasher;
+
+use super::batches::{self, Batch};
+use super::tally::Tally;
+
+const STRIDE_BYTES: usize = 64;
+
+/// The sound batches from `from` on, each with where it ends. A value may look like a batch, but it
+/// cannot have a log's tally, so with a `log_id` only those count that do.
+pub(super) fn batches_from(
+    file: &[u8],
+    from: usize,
+    file_number: u64,
+    log_id: Option<u64>,
+) -> impl Iterator<Item = (Batch<'_>, usize)> {
+    let rest = &file[from..];
+    let tallies = log_id.map(|log_id| {
+        let ours = Tally::locate_all(rest).filter(|(_, tally)| tally.log_id == log_id);
+        Vec::from_iter(ours.map(|(place, _)| place))
+    });
+    let has_tally = move |index: &Range<usize>| {
+        tallies.as_ref().is_none_or(|tallies| {
+            let first = tallies.get(tallies.partition_point(|it| it.start < index.start));
+            first.is_some_and(|tally| tally.end <= index.end)
+        })
+    };
+    let (mut prefixes, mut next) = (Prefixes { bytes: rest, checksums: vec![0] }, 0);
+    std::iter::from_fn(move || {
+        let batch;
+        (batch, next) = (next..rest.len()).find_map(|at| {
+            let frame = batches::frame(rest, at).filter(|(_, index)| has_tally(index))?;
+            let end = frame.1.end;
+            Some((
+                Batch::checked(rest, frame, file_number as u32, |it| prefixes.checksum(it))?,
+                end,
+            ))
+        })?;
+        Some((batch, from + next))
+    })
+}
+
+struct Prefixes<'a> {
+    bytes: &'a [u8],
+    /// Of each whole number of strides, as far as any was needed.
+    checksums: Vec<u32>,
+}
+
+impl Prefixes<'_> {
+    fn checksum(&mut self, place: Range<usize>) -> u32 {
+        // What the bytes before it add to a longer prefix's checksum is theirs, shifted along.
+        let mut checksum = Hasher::new_with_initial(self.checksum_to(place.start));
+        let whole = Hasher::new_with_initial_len(self.checksum_to(place.end), place.len() as u64);
+        checksum.combine(&whole);
+        checksum.finalize()
+    }
+
+    fn checksum_to(&mut self, end: usize) -> u32 {
+        let strides = end / STRIDE_BYTES;
+        for known in self.checksums.len() - 1..strides {
+            self.checksums.push(self.go_on(known, (known + 1) * STRIDE_BYTES));
+        }
+        self.go_on(strides, end)
+    }
+
+    fn go_on(&self, strides: usize, end: usize) -> u32 {
+        let mut checksum = Hasher::new_with_initial(self.checksums[strides]);
+        checksum.update(&self.bytes[strides * STRIDE_BYTES..end]);
+        checksum.finalize()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_checksum_of_any_part_follows_from_those_of_the_prefixes() {
+        let bytes = Vec::from_iter((0..300).map(|_| rand::random()));
+        let mut prefixes = Prefixes { bytes: &bytes, checksums: vec![0] };
+        for (start, end) in (1..=300).flat_map(|end| (0..end).map(move |start| (start, end))) {
+            assert_eq!(prefixes.checksum(start..end), crc32fast::hash(&bytes[start..end]));
+        }
+    }
+}
