@@ -44,6 +44,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [confirming-a-start](confirming-a-start.md): when one peer may confirm a restart, and what no rule can have.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
+- [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
 - [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.

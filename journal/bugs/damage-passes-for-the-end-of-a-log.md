@@ -32,7 +32,7 @@ So the slowest flush that the default timeout allows is about 4 ms, where it was
 | saved before | 100% | | 99.7% | 88% |
 | saved after | 100% | 89% | | |
 
-Slower disks need a longer timeout.
+Slower disks needed a longer timeout. [Filler has since taken the second flush off the path](../one-flush.md).
 
 **A torn copy.** A purge that a crash cut short left a bad last batch in its file of copies. That was reported as damage, and the whole log was kept in `damaged/` for good, or the server did not start for want of room.
 A bad batch there that no sound one follows now counts as torn: `a_copy_that_a_crash_tore_is_no_damage`, `a_bad_copy_that_sound_ones_follow_is_kept`.

@@ -102,13 +102,17 @@ impl Tail {
         // The library ends a file at this size, and forgives filler only in its last.
         let to = (wanted_to + STRETCH_BYTES).next_multiple_of(PAGE_BYTES);
         let to = to.min(LOG_FILE_BYTES as usize);
-        if let Some(filler) = open.filler
-            && open.last_batch_bytes <= STRETCH_BYTES
-            && from < wanted_to.min(to)
+        let is_due = open.last_batch_bytes <= STRETCH_BYTES && from < wanted_to.min(to);
+        let Some(filler) = open.filler.filter(|_| is_due) else { return };
+        // The page cache keeps what one call writes as one piece, and each flush walks all of that.
+        let piece_bytes = open.last_batch_bytes.next_power_of_two().max(PAGE_BYTES);
+        for start in (from - from % piece_bytes..to).step_by(piece_bytes) {
+            let piece = start.max(from)..to.min(start + piece_bytes);
             // It only saves time, so a failure to write it is none of the log's.
-            && open.file.write_all_at(&filler.bytes(from..to), from).is_ok()
-        {
-            open.filled_to = to;
+            if open.file.write_all_at(&filler.bytes(piece.clone()), piece.start).is_err() {
+                return;
+            }
+            open.filled_to = piece.end;
         }
     }
 }
