@@ -115,11 +115,16 @@ mod tests {
     fn the_search_after_damage_is_as_quick_on_values_that_look_like_batches() {
         let time = |header: [u64; 2]| {
             let file = header.map(u64::to_be_bytes).concat().repeat(1 << 16);
-            let started = std::time::Instant::now();
-            assert!(is_torn_copy(&file, 1, 0));
-            started.elapsed()
+            // The least of several, since any one may have waited for a CPU.
+            let times = (0..20).map(|_| {
+                let started = std::time::Instant::now();
+                assert!(is_torn_copy(&file, 1, 0));
+                started.elapsed()
+            });
+            times.min().unwrap()
         };
         let (plain, crafted) = (time([0, 0]), time([500_000 << 8, 16]));
+        println!("{crafted:?} against {plain:?}");
         assert!(crafted < 10 * plain, "{crafted:?} against {plain:?}");
     }
 

@@ -116,9 +116,7 @@ impl WriteExt for LogWriter {
         self.file.truncate(offset).map(|()| self.position = offset)
     }
 
-    /// Blocks that are only set aside still cost their first flush a commit of the file system's
-    /// journal. Filler takes the room instead.
-    fn allocate(&mut self, _offset: usize, _size: usize) -> Result<()> {
-        Ok(())
+    fn allocate(&mut self, offset: usize, size: usize) -> Result<()> {
+        self.file.descriptor.allocate(offset, size)
     }
 }

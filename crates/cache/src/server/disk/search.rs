@@ -5,6 +5,7 @@
 //! not grow with its length.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use crc32fast::Hasher;
 
@@ -12,6 +13,9 @@ use super::batches::{self, Batch};
 use super::tally::Tally;
 
 const STRIDE_BYTES: usize = 64;
+/// A checksum is a polynomial modulo this one, with its lowest power in its highest bit.
+const POLYNOMIAL: u32 = 0xedb8_8320;
+const ONE: u32 = 1 << 31;
 
 /// The sound batches from `from` on, each with where it ends. A value may look like a batch, but it
 /// cannot have a log's tally, so with a `log_id` only those count that do.
@@ -56,10 +60,7 @@ struct Prefixes<'a> {
 impl Prefixes<'_> {
     fn checksum(&mut self, place: Range<usize>) -> u32 {
         // What the bytes before it add to a longer prefix's checksum is theirs, shifted along.
-        let mut checksum = Hasher::new_with_initial(self.checksum_to(place.start));
-        let whole = Hasher::new_with_initial_len(self.checksum_to(place.end), place.len() as u64);
-        checksum.combine(&whole);
-        checksum.finalize()
+        shift(self.checksum_to(place.start), place.len()) ^ self.checksum_to(place.end)
     }
 
     fn checksum_to(&mut self, end: usize) -> u32 {
@@ -77,15 +78,43 @@ impl Prefixes<'_> {
     }
 }
 
+/// Multiplies a checksum by x to the power of the bits in so many bytes. `Hasher::combine` takes a
+/// multiplication for each bit of that number, and this takes one for each digit.
+fn shift(checksum: u32, bytes: usize) -> u32 {
+    const BASE: usize = 1 << 11;
+    static POWERS: LazyLock<[Vec<u32>; 3]> = LazyLock::new(|| {
+        let mut step = ONE >> 8;
+        [(); 3].map(|()| {
+            let powers = std::iter::successors(Some(ONE), |&power| Some(multiply(power, step)));
+            let powers = Vec::from_iter(powers.take(BASE + 1));
+            step = powers[BASE];
+            powers
+        })
+    });
+    let digits = [bytes, bytes / BASE, bytes / BASE / BASE].map(|it| it % BASE);
+    let factors = POWERS.iter().zip(digits).filter(|&(_, digit)| digit > 0);
+    factors.fold(checksum, |product, (powers, digit)| multiply(product, powers[digit]))
+}
+
+fn multiply(left: u32, mut right: u32) -> u32 {
+    (0..32).fold(0, |product, power| {
+        let term = right * u32::from(left & ONE >> power != 0);
+        right = right >> 1 ^ (POLYNOMIAL * (right & 1));
+        product ^ term
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn the_checksum_of_any_part_follows_from_those_of_the_prefixes() {
-        let bytes = Vec::from_iter((0..300).map(|_| rand::random()));
+        let mut bytes = vec![0; 9 << 20];
+        rand::fill(&mut bytes[..]);
         let mut prefixes = Prefixes { bytes: &bytes, checksums: vec![0] };
-        for (start, end) in (1..=300).flat_map(|end| (0..end).map(move |start| (start, end))) {
+        let short = (1..=300).flat_map(|end| (0..end).map(move |start| (start, end)));
+        for (start, end) in short.chain((0..100).map(|it| (it, bytes.len() - it * 90_001))) {
             assert_eq!(prefixes.checksum(start..end), crc32fast::hash(&bytes[start..end]));
         }
     }
