@@ -26,6 +26,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 ## A host
 
 - [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
+- [brief-reads](brief-reads.md): running a read on the core that read it, with no record.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
 - [isolation](isolation.md): what it costs for a service to be its own process.

@@ -1,0 +1,33 @@
+# Brief reads
+
+## The problem
+
+A call of `steady` cost a server 20 µs of transport, against bare UDP's 11.7, and the profile was flat. A cache read of 2 µs had a record, a timer,
+an account, a claim and a queue slot, each made and then undone. Its record was undone by the caller's *next* datagram, milliseconds later, when
+all of it had left the cache. Nine calls in ten are such reads.
+
+## What we built
+
+The lane's server hands such a read straight back to the core that is reading, which runs it and sends the answer. While it is open it has
+one slot in a slab that stays in the cache. Afterwards it has nothing. Whatever does not go that simply gets its record late, and takes the usual path.
+
+| question | options | chosen |
+|---|---|---|
+| What if the answer is lost? | A first trial let the caller's probe run the read again under the same number. Then a late datagram of one run can land in the buffer of another's, so it kept every answer of over one datagram, a fifth of `steady`'s. | The watermark passes the attempt at once. A probe is told *forgotten*, and the caller makes a new attempt. It costs a round trip more after a loss, and any answer within its first grant needs no record. |
+| A path that keeps losing | An answer of 35 datagrams would never come whole. | After one loss, that session's answers are kept for a second. |
+| A read that is only slow | Told *forgotten*, its caller would start it again at each probe and never take an answer. | The open slots are searched when a probe comes, which is rare, and it draws a pong. |
+| Which methods? | Declared by the user; or by mean cost alone, as in the trial, where a method that had never run counted as brief. | Learned: a mean of up to 30 µs, and 16 calls in a row that neither waited nor took long. One slow call or wait ends it. |
+| Shares | The trial charged nobody. | Each read is charged to the core's fair queue with its part of the send. Once anything has waited 250 µs, a service with no savings is queued, where admission sees it. |
+| How much does a core hold? | The trial took a whole read of the socket, so a stall held all of it. | One caller's reads, up to 100 µs. The rest stay in the lane, for whichever core takes it over. That costs one more uncontended lock. |
+| Async handlers | A task for each costs two allocations and three shared counters. | The future is polled once with no waker, and gets a task only if it waits. |
+
+## What it gains
+
+`steady` at 1,200 on a slice of five cores, on a busy Intel guest, in µs of transport a call. The second row also has the lean wire.
+
+| | transport | handlers |
+|---|---|---|
+| before | 19.8 | 8.9 |
+| brief reads | 15.6, 15.8 | 8.4, 8.5 |
+
+The simulator's costs are unchanged, so there it saves only one step of 0.4 µs.
