@@ -27,7 +27,7 @@ pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
 pub use server::{
-    Answer, Claim, Commitment, Drain, ErrorCode, Histogram, Job, NOTE_BYTES_MAX, Note,
+    Answer, BriefRead, Claim, Commitment, Drain, ErrorCode, Histogram, Job, NOTE_BYTES_MAX, Note,
     RequestHandle, Server, Tally, Target, Workers,
 };
 pub use settings::{
