@@ -19,7 +19,7 @@ struct Idle;
 #[rustfmt::skip]
 impl Workers for Idle {
     fn find(&self, _: MethodId, is_write: bool) -> Option<Target> {
-        Some(Target { service: 0, method: 0, is_write })
+        Some(Target { service: 0, queue: 0, method: 0, is_write })
     }
     fn catalogue(&self) -> String { String::new() }
     fn start_in(&self, _: Target, _: Commitment) -> Duration { Duration::ZERO }
@@ -27,7 +27,7 @@ impl Workers for Idle {
     fn cost(&self, _: Target) -> Duration { Duration::from_micros(1) }
     fn is_brief(&self, _: Target) -> bool { true }
     fn interval(&self, _: Target) -> Duration { Duration::ZERO }
-    fn used(&self, _: Target) -> Duration { Duration::ZERO }
+    fn fullness(&self, _: Target) -> Option<f32> { Some(0.0) }
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         Claim { lane, target, commitment, cost_ns: 0 }
     }

@@ -47,8 +47,16 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 /// 10 ms, which is half of the default deadline.
 pub(crate) const LOAD_FORECAST: f32 = 0.4;
 
-/// How full a cutoff keeps the fullest resource. The rest lets calls be prompt.
-pub(crate) const FULLNESS_TARGET: f32 = 0.95;
+/// An overload begins when the share of the capacity that has lately been lost is over the first of
+/// these, and the second times the share of the time without a queue.
+pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
+
+/// Cores that are in use for this much of their time are full.
+pub(crate) const FULL: f32 = 0.9;
+
+/// A cutoff leaves room to work a queue off in this time, but no more than this much.
+pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
+pub(crate) const DRAIN_SHARE_MAX: f32 = 0.2;
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that
 /// callers take to hear of it.
@@ -58,13 +66,9 @@ pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 /// until a deadline is in danger again.
 pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}
-pub(crate) use knob;
+/// How long a caller believes a server's load or cutoff. It is a few times the gap between two
+/// calls from one caller to one server of a large fleet.
+pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
 // Choosing a replica.
 
@@ -78,10 +82,6 @@ pub(crate) const MOVED_SHARE_MAX: f32 = 0.125;
 
 /// A replica's chance of being chosen is (1 - load) to this power.
 pub(crate) const STEERING_POWER: i32 = 8;
-
-/// How long a caller believes a server's load or cutoff. It is a few times the gap between two
-/// calls from one caller to one server of a large fleet.
-pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
 /// The most of a page's calls to one server that go by one lane: as cache reads, about 100 µs of
 /// a core.

@@ -40,7 +40,15 @@ impl Reviewer {
         let usage = vec![Usage::default(); services];
         let (demands, availability) = (vec![0.0; services], vec![1.0; scheduler.pools.len()]);
         let (idle_ns, idle_cores) = (vec![0; availability.len()], availability.len() as f64);
-        Self { reviewed_at: Time::ZERO, usage, demands, availability, idle_ns, idle_cores, usual_cores: idle_cores }
+        Self {
+            reviewed_at: Time::ZERO,
+            usage,
+            demands,
+            availability,
+            idle_ns,
+            idle_cores,
+            usual_cores: idle_cores,
+        }
     }
 
     /// Takes the presence of each core, in order.
@@ -104,14 +112,9 @@ impl Reviewer {
         let busy = (1.0 - self.idle_cores / working.max(1.0)).clamp(0.0, 1.0);
         scheduler.busy.set(busy);
         let levels = self.usage.iter().zip(&scheduler.shares).map(|(it, of)| it.usual_cores / of);
-        static NOMINAL: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        let highest = if *NOMINAL.get_or_init(|| std::env::var("NOMINAL").is_ok()) {
-            self.usage.iter().map(|it| it.usual_cores).sum::<f64>() / scheduler.shares.iter().sum::<f64>()
-        } else {
-            levels.clone().fold(0.0, f64::max)
-        };
+        let highest = levels.clone().fold(f64::MIN_POSITIVE, f64::max);
         for (fullness, level) in scheduler.fullness.iter().zip(levels) {
-            fullness.set(busy * (level / highest.max(f64::MIN_POSITIVE)).min(1.0));
+            fullness.set(busy * level / highest);
         }
     }
 

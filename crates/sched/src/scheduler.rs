@@ -303,7 +303,10 @@ impl Workers for Scheduler {
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
-        (!self.is_stalling.load(Relaxed)).then(|| self.fullness[target.service].get())
+        let is_full =
+            self.backlog(target).is_some_and(|it| !it.start_in(Commitment::Deferred).is_zero());
+        let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
+        (!self.is_stalling.load(Relaxed)).then_some(fullness)
     }
 
     fn version(&self, target: Target) -> u64 {

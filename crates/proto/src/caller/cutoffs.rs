@@ -60,7 +60,7 @@ impl Call {
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
         self.may_meet_a_cutoff(now).then_some(())?;
         let theirs = self.replicas.cutoffs(now, self.method);
-        let own = self.overload().cutoff(now).filter(|&it| it > 0);
+        let own = Some(self.overload().cutoff(now)).filter(|&it| it > 0);
         let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
         let (calls, why) = match theirs {
             Some(theirs) if theirs.calls >= calls => (theirs.calls, Refusal::Overloaded),
@@ -81,7 +81,7 @@ impl Call {
 
     pub(super) fn note_lost_here(&self, now: Time, lane: u8) {
         let timeout = self.deadline - self.started_at;
-        self.overload().note_loss((&self.replicas.origin.link, lane.into()), timeout);
+        self.overload().note_loss(now, (&self.replicas.origin.link, lane.into()), timeout);
         self.note_own_wait(now, Duration::ZERO);
     }
 

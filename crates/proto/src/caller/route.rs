@@ -1,9 +1,9 @@
 //! What an origin believes about one server. Lanes share it without a lock.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use super::cutoffs::{Cutoff, note_cutoff};

@@ -22,7 +22,12 @@ pub(super) struct Credit {
 
 impl Default for Credit {
     fn default() -> Self {
-        Self { balance: CREDIT_MAX, asked_at: Time::ZERO, halved_at: Time::ZERO, probed_until: Time::ZERO }
+        Self {
+            balance: CREDIT_MAX,
+            asked_at: Time::ZERO,
+            halved_at: Time::ZERO,
+            probed_until: Time::ZERO,
+        }
     }
 }
 
@@ -85,9 +90,9 @@ impl<T> Caller<T> {
         let attempt = &self.attempts[key];
         let session = &mut self.sessions[attempt.session];
         let probed_until = &mut session.credit.probed_until;
-        let may_probe = !session.route.is_silent() || now >= *probed_until || crate::tuning::knob!("PROBE", 0.0) > 0.0;
+        let may_probe = !session.route.is_silent() || attempt.was_heard || now >= *probed_until;
         if may_probe {
-            *probed_until = attempt.probe_at;
+            *probed_until = attempt.probe_at.min(now + PING_EVERY);
         }
         may_probe
     }

@@ -4,10 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use super::overload::{Overload, Reading, cutoff_at};
 use super::Downlink;
+use super::overload::{LEVELS, Overload, Reading, cutoff_at};
 use crate::support::Gauge;
-use crate::tuning::{CUTOFF_LAG, FULLNESS_TARGET, LEASE_MARGIN, NEWS_MEMORY, knob};
+use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, NEWS_MEMORY};
 use crate::{MethodId, Target, Time};
 
 /// The lowest priorities that a service takes.
@@ -58,21 +58,22 @@ impl Downlink {
         let Some((cores, gap)) = state.overload.sample(now, self, read) else { return };
         // Beside an overload, a service has only its fair share for pages that cannot be whole.
         let level = if state.overload.is_present() {
-            7.0
-        } else if self.listed().any(|it| it.overload.cutoff(now).is_some_and(|it| it > 0)) {
-            let excess = (cores - knob!("PT", FULLNESS_TARGET - 0.05)) * gap;
-            state.partial_level.get() + excess / knob!("PLAG", CUTOFF_LAG.as_secs_f32())
+            LEVELS.1
+        } else if self.listed().any(|it| it.overload.cutoff(now) > 0) {
+            state.partial_level.get() + (cores - FULL) * gap / CUTOFF_LAG.as_secs_f32()
         } else {
             0.0
         };
-        state.partial_level.set(level.clamp(0.0, 7.0));
+        state.partial_level.set(level.clamp(0.0, LEVELS.1));
         let bit = 1 << (target.queue % self.services.len());
         if level > 0.0 {
             let id = if target.queue == target.service { method.service } else { method.id() };
             state.id.store(id, Relaxed);
             state.news_until_ns.store((now + NEWS_MEMORY).as_nanos(), Relaxed);
             self.listed.fetch_or(bit, Relaxed);
-        } else if state.news_until_ns.load(Relaxed) < now.as_nanos() && self.listed.load(Relaxed) & bit != 0 {
+        } else if state.news_until_ns.load(Relaxed) < now.as_nanos()
+            && self.listed.load(Relaxed) & bit != 0
+        {
             self.listed.fetch_and(!bit, Relaxed);
         }
     }
@@ -88,7 +89,7 @@ impl Downlink {
     pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, Cutoffs)> {
         let news = self.listed().filter(move |it| now.as_nanos() < it.news_until_ns.load(Relaxed));
         news.map(move |it| {
-            let calls = it.overload.cutoff(now).unwrap_or(0);
+            let calls = it.overload.cutoff(now);
             let partial_pages = cutoff_at(it.partial_level.get());
             (it.id.load(Relaxed), Cutoffs { calls, partial_pages })
         })

@@ -82,7 +82,12 @@ impl Server {
 
     /// Notes the load that a new request finds, and says whether to treat it as lost. Even a
     /// refusal costs about as much as a cache's answer, so what nobody waits for gets none.
-    pub(super) fn ignores(&mut self, (now, at): (Time, Time), target: Target, announce: &Announce) -> bool {
+    pub(super) fn ignores(
+        &mut self,
+        (now, at): (Time, Time),
+        target: Target,
+        announce: &Announce,
+    ) -> bool {
         if at + announce.timeout <= now {
             self.counters.expired += 1;
             return true;
@@ -97,7 +102,8 @@ impl Server {
             return true;
         }
         self.watch(now, target, announce);
-        self.link.service(target).overload.count((&self.link, self.lane), Event::Arrived, 1);
+        let event = if announce.priority == u8::MAX { Event::ArrivedAtTop } else { Event::Arrived };
+        self.link.service(target).overload.count((&self.link, self.lane), event, 1);
         false
     }
 
@@ -274,7 +280,7 @@ impl Server {
         if !has_room {
             session.forgotten_before = session.forgotten_before.max(attempt + 1);
             self.counters.turned_away += 1;
-            target.inspect(|&it| self.note_loss(it, announce.timeout));
+            target.inspect(|&it| self.note_loss(at, it, announce.timeout));
             return self.turn_away(session_key, attempt, Reason::Full);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);

@@ -72,7 +72,7 @@ impl Server {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
-            self.note_loss(target, announce.timeout);
+            self.note_loss(now, target, announce.timeout);
             Reason::Busy
         } else {
             return false;
@@ -83,8 +83,8 @@ impl Server {
         true
     }
 
-    pub(super) fn note_loss(&self, target: Target, timeout: Duration) {
-        self.link.service(target).overload.note_loss((&self.link, self.lane), timeout);
+    pub(super) fn note_loss(&self, now: Time, target: Target, timeout: Duration) {
+        self.link.service(target).overload.note_loss(now, (&self.link, self.lane), timeout);
     }
 
     /// The soonest that a request which is being deferred could start. A forecast rests on a mean
@@ -188,7 +188,7 @@ impl Server {
     pub(super) fn review(&mut self, now: Time, key: usize) {
         if now >= self.requests[key].deadline() {
             // Its caller has stopped waiting, and needs no word.
-            self.note_loss(self.requests[key].target(), self.requests[key].announce.timeout);
+            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
             return self.discard(key, Reason::Forgotten);
         }
         let request = &self.requests[key];

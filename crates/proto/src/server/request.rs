@@ -123,13 +123,13 @@ impl Request {
             }
     }
 
+    pub(super) fn is_deferred(&self) -> bool {
+        matches!(self.stage, Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }))
+    }
+
     /// Whether it waits at its sender, with none of its bytes here or granted.
     pub(super) fn is_at_its_sender(&self) -> bool {
-        matches!(
-            self.stage,
-            Stage::Aside { .. }
-                | Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. })
-        )
+        matches!(self.stage, Stage::Aside { .. }) || self.is_deferred()
     }
 
     /// How much of it its caller may have sent.
