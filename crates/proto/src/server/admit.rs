@@ -103,8 +103,12 @@ impl Server {
         }
         self.watch(now, target, announce);
         let event = if announce.priority == u8::MAX { Event::ArrivedAtTop } else { Event::Arrived };
-        self.link.service(target).overload.count((&self.link, self.lane), event, 1);
+        self.count(target, event, 1);
         false
+    }
+
+    pub(super) fn count(&self, target: Target, event: Event, calls: u32) {
+        self.link.service(target).overload.count((&self.link, self.lane), event, calls);
     }
 
     /// Lets the controller of a request's queue look at it, if that is due.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Server, Target};
 use crate::Time;
-use crate::credit::{Class, Clearance};
+use crate::credit::{Class, Clearance, Event};
 use crate::message::Inbound;
 use crate::tuning::{
     ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
@@ -67,6 +67,8 @@ impl Server {
         let is_new =
             matches!(self.requests[key].stage, Stage::Arriving(Arriving { place: None, .. }));
         let reason = if is_new && self.is_excluded(now, key) {
+            let is_free = !self.is_brief(key) && announce.priority < u8::MAX;
+            self.count(target, Event::Shed, is_free.into());
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected

@@ -153,7 +153,6 @@ fn after_100_ms_of_overload_by_all_ranks_every_answer_is_prompt() {
 
 /// The first is too mild to put the service past shedding, and the second outlasts that hold.
 #[test]
-#[ignore = "known bug: calls-wait-in-a-lasting-overload"]
 fn the_top_rank_is_refused_at_once_however_mild_or_long_its_overload_is() {
     let counts = [(110, 2), (200, 10)].map(|(percent, seconds)| {
         let mut world = world();
