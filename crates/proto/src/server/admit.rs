@@ -130,13 +130,13 @@ impl Server {
 
     /// The work that a new request must start behind, if a prompt one would be behind `usual`.
     fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
-        let is_last = !self.requests[key].was_granted && self.is_excluded(now, key);
-        if is_last { Commitment::Deferred } else { usual }
+        if self.is_excluded(now, key) { Commitment::Deferred } else { usual }
     }
 
     pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
-        let Announce { priority, timeout, .. } = self.requests[key].announce;
-        self.link.service(self.requests[key].target()).overload.excludes(now, priority, timeout)
+        let request @ Request { announce, .. } = &self.requests[key];
+        let overload = &self.link.service(request.target()).overload;
+        !request.was_let_in && overload.excludes(now, announce.priority, announce.timeout)
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
@@ -194,7 +194,7 @@ impl Server {
             request.wait = wait;
             return self.turn_down(key, Reason::Deflected);
         }
-        request.wait += wait;
+        (request.wait, request.was_let_in) = (request.wait + wait, true);
         let Request { serial, is_traced, announce: Announce { method, priority, .. }, .. } =
             *request;
         let (payload, deadline) = (request.arriving().inbound.take_bytes(), request.deadline());
@@ -298,6 +298,7 @@ impl Server {
             target,
             load: target.map_or(0, |it| (self.link.service(it).overload.load() * 255.0) as u8),
             was_granted: false,
+            was_let_in: false,
             wait: Duration::ZERO,
             is_timed: false,
             forget_at,

@@ -63,10 +63,7 @@ impl Server {
     /// and the soonest that it could start. Returns whether it did.
     fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
         let (announce, target) = (self.requests[key].announce, self.requests[key].target());
-        // One that is already in line was let in, and the rest of its page may have been served.
-        let is_new =
-            matches!(self.requests[key].stage, Stage::Arriving(Arriving { place: None, .. }));
-        let reason = if is_new && self.is_excluded(now, key) {
+        let reason = if self.is_excluded(now, key) {
             let is_free = !self.is_brief(key) && announce.priority < u8::MAX;
             self.count(target, Event::Shed, is_free.into());
             Reason::Overloaded

@@ -32,6 +32,8 @@ pub(super) struct Request {
     /// steer its caller's next away from a server that is as idle as the others.
     pub(super) load: u8,
     pub(super) was_granted: bool,
+    /// Whether it has been in line or admitted, so that the rest of its page may have been served.
+    pub(super) was_let_in: bool,
     /// Its wait for a grant, and the wait for a core that was predicted for it. Its response
     /// reports that, which saves a second look at what all cores share.
     pub(super) wait: Duration,
