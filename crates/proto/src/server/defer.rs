@@ -139,7 +139,7 @@ impl Server {
         let request = &self.requests[key];
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
-        let load = if overload.is_present() { 1.0 } else { overload.load() };
+        let load = if overload.is_present() { 1.0 } else { overload.load().powi(2) };
         let (mut cost, half) = (self.workers.cost(target), request.announce.timeout / 2);
         // A cost is learned only from runs, so one that kept requests from a free core would stay.
         if cost > half && self.workers.start_in(target, Commitment::Committed).is_zero() {
