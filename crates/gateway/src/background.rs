@@ -1,4 +1,4 @@
-//! The writes that no client waits for, which are tried for up to a minute.
+//! The writes that are tried for up to a minute: those with `noreply`, and those of a bulk load.
 //!
 //! They may outlive their connection, so the gateway as a whole accounts for their memory. When
 //! they have taken their part of the pool, the connections that have sent the most are read no
@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use oncue::Time;
-use oncue_cache::{Reply, VALUE_BYTES_MAX};
+use oncue_cache::Reply;
 use parking_lot::Mutex;
 
 use crate::memory::{Account, Charge, Pool};
@@ -29,13 +28,8 @@ const WRITE_COST_BYTES: usize = 1024;
 /// A connection may have this much waiting whatever the others have.
 const ALLOWANCE_BYTES: usize = 8 << 10;
 
-/// What a connection may have under way at shards that are saving. More would be saved no sooner,
-/// and would only delay the writes of others. It is more than any one write.
-const WINDOW_WRITES: usize = 256;
-const WINDOW_BYTES: usize = VALUE_BYTES_MAX + ALLOWANCE_BYTES;
-
 /// A shard that has saved none of them for this long has more than a slow flush or an election.
-const STALL_TIME: Duration = Duration::from_millis(200);
+pub(crate) const STALL_TIME: Duration = Duration::from_millis(200);
 
 /// All of a gateway's.
 pub(crate) struct Background {
@@ -43,6 +37,8 @@ pub(crate) struct Background {
     account: Arc<Account>,
     bytes_max: usize,
     bytes: AtomicUsize,
+    /// Both count only the writes with `noreply`.
+    writes: AtomicUsize,
     dropped: AtomicUsize,
     shards: Box<[Mutex<ShardRecord>]>,
 }
@@ -61,13 +57,15 @@ impl Background {
             account: Account::new(Arc::clone(pool)),
             bytes_max: (pool.bytes_max() / POOL_PARTS).min(BYTES_MAX),
             bytes: 0.into(),
+            writes: 0.into(),
             dropped: 0.into(),
             shards: (0..shards).map(|_| Mutex::default()).collect(),
         })
     }
 
+    /// How many `noreply` writes are under way.
     pub(crate) fn writes(&self) -> usize {
-        self.shards.iter().map(|record| record.lock().writes).sum()
+        self.writes.load(Relaxed)
     }
 
     /// How many `noreply` writes have been given up.
@@ -81,8 +79,13 @@ impl Background {
 
     /// Whether it is of no use to wait for the shard's background writes.
     pub(crate) fn is_stalled(&self, shard: usize, now: Time) -> bool {
+        self.stall(shard, now) > STALL_TIME
+    }
+
+    /// For how long the shard has had some to save, and has saved none.
+    pub(crate) fn stall(&self, shard: usize, now: Time) -> Duration {
         let record = self.shards[shard].lock();
-        record.writes > 0 && now - record.moved_at > STALL_TIME
+        if record.writes > 0 { now - record.moved_at } else { Duration::ZERO }
     }
 }
 
@@ -90,13 +93,11 @@ impl Background {
 pub(crate) struct Share {
     all: Arc<Background>,
     bytes: AtomicUsize,
-    /// The writes and their bytes, for each shard that has any.
-    by_shard: Mutex<HashMap<usize, (usize, usize)>>,
 }
 
 impl Share {
     pub(crate) fn new(all: &Arc<Background>) -> Arc<Self> {
-        Arc::new(Self { all: Arc::clone(all), bytes: 0.into(), by_shard: Mutex::default() })
+        Arc::new(Self { all: Arc::clone(all), bytes: 0.into() })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -109,34 +110,26 @@ impl Share {
         bytes > ALLOWANCE_BYTES && bytes + self.all.bytes.load(Relaxed) > self.all.bytes_max
     }
 
-    /// Whether it sends faster than the store saves. Shards that save nothing do not count, or they
-    /// would hold up its requests to the others.
-    pub(crate) fn is_ahead(&self) -> bool {
-        if self.bytes.load(Relaxed) <= WINDOW_WRITES * WRITE_COST_BYTES {
-            return false;
-        }
-        let (by_shard, now) = (self.by_shard.lock(), oncue::now());
-        let saving = by_shard.iter().filter(|&(&shard, _)| !self.all.is_stalled(shard, now));
-        let (writes, bytes) =
-            saving.fold((0, 0), |sum, (_, load)| (sum.0 + load.0, sum.1 + load.1));
-        writes > WINDOW_WRITES || bytes > WINDOW_BYTES
-    }
-
     /// Counts a write whose key and value take these `bytes`. It has been read, so there is no
     /// refusing it.
-    pub(crate) fn admit(self: &Arc<Self>, shard: usize, bytes: usize, now: Time) -> Permit {
+    pub(crate) fn admit(
+        self: &Arc<Self>,
+        shard: usize,
+        bytes: usize,
+        noreply: bool,
+        now: Time,
+    ) -> Permit {
         let (bytes, mut charge) = (bytes + WRITE_COST_BYTES, Charge::new(&self.all.account));
         charge.set(bytes);
         self.bytes.fetch_add(bytes, Relaxed);
         self.all.bytes.fetch_add(bytes, Relaxed);
-        let add = |load: &mut (usize, usize)| *load = (load.0 + 1, load.1 + bytes);
-        add(self.by_shard.lock().entry(shard).or_default());
+        self.all.writes.fetch_add(noreply.into(), Relaxed);
         let mut record = self.all.shards[shard].lock();
         if record.writes == 0 {
             record.moved_at = now;
         }
         record.writes += 1;
-        Permit { share: Arc::clone(self), shard, bytes, _charge: charge }
+        Permit { share: Arc::clone(self), shard, bytes, noreply, _charge: charge }
     }
 }
 
@@ -145,16 +138,22 @@ pub(crate) struct Permit {
     share: Arc<Share>,
     shard: usize,
     bytes: usize,
+    /// No reply will tell its client of a failure.
+    pub(crate) noreply: bool,
     _charge: Charge,
 }
 
 impl Permit {
-    /// Counts the outcome of a `noreply` write. It is an error only if the write was dropped.
+    /// Counts the outcome. That of a `noreply` write is an error only if the write was dropped.
     pub(crate) fn settle(&self, result: Result<Reply, Failure>) -> Result<Reply, Failure> {
         let all = &self.share.all;
         match &result {
             Ok(_) => all.shards[self.shard].lock().moved_at = oncue::now(),
-            Err(failure) => all.stats.count_failure(failure),
+            Err(failure) if self.noreply => all.stats.count_failure(failure),
+            Err(_) => {}
+        }
+        if !self.noreply {
+            return result;
         }
         let result = result.and_then(|reply| match reply {
             Reply::TooLarge => Err(Failure::Error("object too large for cache".into())),
@@ -171,34 +170,10 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let Share { all, bytes, by_shard } = &*self.share;
-        let mut by_shard = by_shard.lock();
-        if let Some((writes @ 2.., bytes)) = by_shard.remove(&self.shard) {
-            by_shard.insert(self.shard, (writes - 1, bytes - self.bytes));
-        } else if by_shard.is_empty() {
-            by_shard.shrink_to_fit();
-        }
+        let Share { all, bytes } = &*self.share;
+        all.writes.fetch_sub(self.noreply.into(), Relaxed);
         bytes.fetch_sub(self.bytes, Relaxed);
         all.bytes.fetch_sub(self.bytes, Relaxed);
         all.shards[self.shard].lock().writes -= 1;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_shards_that_are_saving_hold_a_loader_back() {
-        let all = Background::new(&Arc::new(Stats::new(1)), &Pool::new(256 << 20), 2);
-        let (share, soon) = (Share::new(&all), oncue::now() + Duration::from_secs(60));
-        let _stalled = Vec::from_iter((0..1000).map(|_| share.admit(0, 100, oncue::now())));
-        std::thread::sleep(2 * STALL_TIME);
-        for (writes, bytes) in [(WINDOW_WRITES, 100), (1, VALUE_BYTES_MAX)] {
-            let _window = Vec::from_iter((0..writes).map(|_| share.admit(1, bytes, soon)));
-            assert!(!share.is_ahead());
-            let _one_more = share.admit(1, bytes, soon);
-            assert!(share.is_ahead());
-        }
     }
 }

@@ -18,6 +18,7 @@ use crate::memory::{Account, Charge};
 use crate::order::Seat;
 use crate::step::{Action, Answer, Failure, Hit, Step, result_of};
 use crate::store::{Call, Portions, Store};
+use crate::window::Ticket;
 
 /// A step that is no longer in flight.
 pub(crate) struct Ended {
@@ -73,7 +74,7 @@ impl<Session: Store> Calls<Session> {
         Seat { round: self.rounds_sent, index: self.unsent.steps.len() }
     }
 
-    pub(crate) fn start(&mut self, mut step: Step, seat: Seat) {
+    pub(crate) fn start(&mut self, mut step: Step, seat: Seat, ticket: Option<Ticket>) {
         let change = match &mut step.action {
             Action::Write(change) => *change.take().expect("a write starts once"),
             Action::Flush(delay) => Change::FlushAll(*delay),
@@ -86,7 +87,11 @@ impl<Session: Store> Calls<Session> {
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
         let call = self.session.write_retrying(step.deadline, step.shard, write, retry);
         self.writes.push(Box::pin(async move {
-            let result = match (result_of(call.await), &step.permit) {
+            let result = result_of(call.await);
+            if let Some(ticket) = ticket {
+                ticket.give_back(result.is_ok(), oncue::now());
+            }
+            let result = match (result, &step.permit) {
                 (result, Some(permit)) => permit.settle(result),
                 (result, None) => result,
             };

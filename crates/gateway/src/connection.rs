@@ -9,13 +9,12 @@ use std::time::Duration;
 
 use oncue::Time;
 use oncue_cache::RETRY_TIME;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::unconstrained;
 
 use crate::Shared;
 use crate::alarm::Alarm;
 use crate::memory::Account;
-use crate::parser::{Command, Parser, Request};
+use crate::parser::{Begun, Command, Parser, Request};
 use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
@@ -60,10 +59,10 @@ pub(crate) struct Connection<'a, Client, Session> {
     is_leaving: bool,
 }
 
-impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Client, Session> {
+impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Serves the client until it leaves.
     pub(crate) async fn serve(
-        stream: Stream<Client>,
+        stream: Client,
         session: Session,
         shared: &Shared,
         progress: Progress,
@@ -144,7 +143,10 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read) = (oncue::now(), false);
-        while !self.is_leaving && self.pipeline.has_room(now) {
+        while !self.is_leaving
+            && self.pipeline.has_room(now)
+            && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
+        {
             if self.has_room_for_input(now) {
                 match self.poll_receive(context, now) {
                     Poll::Ready(Ok(0) | Err(_)) => self.is_leaving = true,
@@ -191,9 +193,7 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
     /// between that and the close is lost, so it waits for a moment at which it can close at once.
     fn is_time_to_stop(&self, now: Time) -> bool {
         let Some(&since) = self.shared.stopping_since.get() else { return false };
-        let input = &self.socket.input;
-        let has_begun = !input.is_empty() || self.parser.missing_bytes(input) > 0;
-        match has_begun {
+        match self.parser.begun(&self.socket.input) != Begun::Nothing {
             true => now - since.max(self.progress.at()) >= LAST_REQUEST_TIME,
             false => self.owes_nothing() || now - since >= LAST_REQUEST_TIME,
         }
@@ -232,6 +232,9 @@ impl<Client: AsyncRead + AsyncWrite + Unpin, Session: Store> Connection<'_, Clie
             && let Some(request) = self.parser.next(&mut self.socket.input, unix_time())
         {
             self.socket.note_whole_request();
+            if request.command.is_write() && !self.socket.input.is_empty() {
+                self.pipeline.note_more(|| self.socket.unread_bytes());
+            }
             self.add(request, now);
         }
     }

@@ -25,6 +25,7 @@ mod step;
 mod store;
 mod tcp;
 mod turns;
+mod window;
 
 use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
@@ -45,6 +46,7 @@ use stats::{Counter, Stats};
 #[doc(hidden)]
 pub use store::{Call, Portions, Store};
 use turns::Turns;
+use window::Window;
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -91,6 +93,7 @@ struct Shared {
     background: Arc<Background>,
     silence: Arc<Silence>,
     turns: Turns,
+    window: Arc<Window>,
     timeout: Duration,
     stopping_since: OnceLock<Time>,
 }
@@ -105,6 +108,7 @@ impl Shared {
             pool,
             silence: Silence::new(own_session, limits.timeout),
             turns: Turns::new(limits.timeout),
+            window: Window::new(limits.timeout),
             timeout: limits.timeout,
             stopping_since: OnceLock::new(),
         }
@@ -198,8 +202,7 @@ async fn serve_tcp(
     progress: Progress,
 ) -> io::Result<()> {
     let mut socket = tcp::Accepted::new(stream)?;
-    let acknowledge = |stream: &&mut TcpStream| tcp::acknowledge(stream);
-    let served = Connection::serve((&mut socket.0, acknowledge), store, shared, progress);
+    let served = Connection::serve(&mut socket.0, store, shared, progress);
     if served.await? == EndedBy::Client {
         socket.cancel_reset();
     }
@@ -214,7 +217,9 @@ pub async fn serve_one(
     limits: Limits,
 ) -> io::Result<()> {
     let shared = Shared::new(limits, store.clone());
-    Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await.map(drop)
+    Connection::serve(socket::in_memory(stream), store, &shared, Progress::default())
+        .await
+        .map(drop)
 }
 
 /// A new socket has room for one line, so this does not wait.

@@ -149,7 +149,7 @@ mod tests {
 
     fn step(shard: usize, key: &'static str, action: Action) -> Step {
         let (place, deadline) = Default::default();
-        Step { place, shard, key: key.into(), action, deadline, permit: None }
+        Step { place, shard, key: key.into(), action, deadline, permit: None, paced_bytes: None }
     }
 
     /// Whether `second` may start beside `first`, in the same round of reads and in a later one.

@@ -2,11 +2,14 @@
 //!
 //! Each has one timeout from when it was read, so the connection must read no more than it can
 //! finish. [`Pipeline::has_room`] decides that. The rest stays in the socket, where no clock runs.
-//! That depends on this connection alone. What the others do decides only whether a request starts
-//! at once, or [waits for a turn](crate::turns).
+//! For a short pipeline that depends on this connection alone, and what the others do decides only
+//! whether a request starts at once, or [waits for a turn](crate::turns). A long one's writes also
+//! wait to be read until the [window](crate::window) has room.
 //!
 //! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it
 //! goes on in the [background](crate::background). If it is dropped after all, the connection ends.
+//! No stock client sends a `set` again either, so a *bulk load*'s writes outlast a slow flush or an
+//! election in the same way, though their replies wait for them.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -23,13 +26,14 @@ use crate::background::Share;
 use crate::calls::{Calls, Ended};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
-use crate::parser::{Command, Rejection, Request};
+use crate::parser::{Begun, Command, Rejection, Request};
 use crate::queue::{Load, Queue};
 use crate::reply::{self, Form};
 use crate::stats::Counter;
 use crate::step::{Action, Answer, Failure, Place, Step};
 use crate::store::Store;
 use crate::turns::{Held, Turn, Waiting};
+use crate::window::{Pacer, Ticket};
 
 /// A pipeline this short is read whatever is in flight, so its client can count on all the replies
 /// within one timeout. A store with fast disks runs so many in turn in under half of the default.
@@ -44,6 +48,10 @@ const WRITE_BYTES_MAX: usize = 1 << 20;
 
 /// The same for the values that reads are expected to bring: a few milliseconds of a 10 Gbit link.
 const READ_BYTES_MAX: usize = 4 << 20;
+
+/// How long a bulk load waits for a write. It is many elections, and under the time after which
+/// most clients give up on a reply.
+const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A step with less time than this would turn a `busy` into a `timeout`.
 const STEP_TIME_MIN: Duration = Duration::from_millis(2);
@@ -66,6 +74,7 @@ pub(crate) struct Pipeline<'a, Session> {
     queue: Queue,
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
+    pacer: Pacer<'a>,
     /// Both last for one poll of the connection.
     lag: Duration,
     turn: Option<Turn<'a>>,
@@ -79,6 +88,12 @@ pub(crate) struct Pipeline<'a, Session> {
     /// Since the connection was last idle.
     requests_read: usize,
     bytes_read: usize,
+    /// With what is still in the socket, the pipeline is over [`SHORT_PIPELINE_BYTES_MAX`].
+    is_large: bool,
+    /// A write of its bulk load has had no outcome in time.
+    has_given_up: bool,
+    /// How many writes have come since the connection's last read, if it has had one.
+    writes_since_read: Option<usize>,
     /// A call has failed slowly since the client last paused. What was behind it in the socket has
     /// had its timeout, so it is refused at once if its shard is silent.
     has_waited: bool,
@@ -100,6 +115,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             order,
             queue,
             waiting: Waiting::default(),
+            pacer: Pacer::new(&shared.window),
             lag: Duration::ZERO,
             turn: None,
             deadline: Time::ZERO,
@@ -107,6 +123,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             value_bytes_mean,
             requests_read,
             bytes_read,
+            is_large: false,
+            has_given_up: false,
+            writes_since_read: None,
             has_waited,
             empty_since: None,
             survey_timer: None,
@@ -122,15 +141,38 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.queue.is_cut()
     }
 
-    /// Whether it has as many writes in the background as it may.
+    /// Whether it is left unread for the sake of writes that are under way.
     pub(crate) fn is_backed_up(&self) -> bool {
-        let background = &self.calls.background;
-        background.is_full() || !self.is_short() && background.is_ahead()
+        self.calls.background.is_full() || self.pacer.is_waiting()
     }
 
+    /// Whether what is read next could still be part of a short pipeline.
     fn is_short(&self) -> bool {
         self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
             && self.bytes_read < SHORT_PIPELINE_BYTES_MAX
+    }
+
+    /// Whether the pipeline is known not to be.
+    fn is_long(&self) -> bool {
+        self.requests_read > SHORT_PIPELINE_REQUESTS_MAX
+            || self.bytes_read > SHORT_PIPELINE_BYTES_MAX
+            || self.is_large
+    }
+
+    fn only_writes(&self) -> bool {
+        self.writes_since_read.is_none_or(|writes| writes >= SHORT_PIPELINE_REQUESTS_MAX)
+    }
+
+    /// A client that also reads has somebody waiting for it, who is better served by an error.
+    fn is_bulk(&self, command: &Command) -> bool {
+        self.is_large && self.only_writes() && command.is_write()
+    }
+
+    /// The request that is about to be added has more behind it. A load must be known by its first
+    /// write, so `unread` says how much. That takes a system call, and is asked ever more rarely.
+    pub(crate) fn note_more(&mut self, unread: impl FnOnce() -> usize) {
+        let asks = !self.is_large && self.only_writes() && self.requests_read.count_ones() <= 1;
+        self.is_large |= asks && self.bytes_read + unread() > SHORT_PIPELINE_BYTES_MAX;
     }
 
     /// Clients that come and go could leave any number of writes behind. So while there are too
@@ -153,6 +195,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// The connection is about to give up its thread.
     pub(crate) fn suspend(&mut self) {
         self.turn = None;
+        self.pacer.suspend();
     }
 
     /// Whether the gateway's threads have fallen behind.
@@ -172,7 +215,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        if self.is_backed_up() {
+        if self.calls.background.is_full() {
             return false;
         } else if self.is_empty() {
             return true;
@@ -189,6 +232,18 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         (self.is_short() || keeps_up) && !self.account.must_save()
     }
 
+    /// Whether the window lets it read on, with this much of a request in hand.
+    pub(crate) fn poll_window(&mut self, context: &mut Context, so_far: Begun, now: Time) -> bool {
+        let is_lone = self.requests_read == 0 && self.calls.background.is_empty();
+        let is_writing = match so_far {
+            // Only a read can show that the pipeline has ended, and the next may be a short one.
+            Begun::Nothing if self.is_empty() => false,
+            Begun::Nothing | Begun::Line => self.writes_since_read != Some(0),
+            Begun::Value => true,
+        };
+        !self.is_long() || is_lone || !is_writing || self.pacer.poll_room(context, now)
+    }
+
     /// While a request that has used half of its time holds up the reading, has the gateway find
     /// out which shards are silent.
     pub(crate) fn poll_held_up(&mut self, context: &mut Context) {
@@ -196,7 +251,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let oldest = self.queue.oldest_deadline().filter(|&it| it > now && !self.has_room(now));
         let Some(deadline) = oldest else { return };
         let wait = match (deadline - now).checked_sub(timeout / 2) {
-            Some(wait) if !wait.is_zero() => wait,
+            Some(wait) if !wait.is_zero() => wait.min(timeout / 2),
             _ => {
                 self.shared.silence.survey(deadline - timeout, now);
                 // The gateway may have had to put that off.
@@ -231,6 +286,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.is_turned_away = false;
         if self.is_empty() {
             (self.requests_read, self.bytes_read) = (0, 0);
+            (self.is_large, self.has_given_up) = (false, false);
             self.queue.shrink();
             if self.calls.background.is_empty() {
                 self.order = Order::default();
@@ -249,8 +305,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             }
             command => command,
         };
+        self.is_large |= self.requests_read > 1 && self.bytes_read > SHORT_PIPELINE_BYTES_MAX;
+        if command.is_write() {
+            self.writes_since_read = self.writes_since_read.map(|writes| writes + 1);
+        } else if command.is_read() {
+            if self.is_large && self.only_writes() {
+                self.queue.await_none_beyond(self.shared.timeout);
+            }
+            self.writes_since_read = Some(0);
+        }
         let is_first = self.waiting.is_empty();
-        if is_first && noreply {
+        if is_first && (noreply || self.is_bulk(&command)) {
             self.start(Request { command, noreply }, self.deadline, now);
         } else if is_first && self.is_refusing(now) {
             self.refuse(Request { command, noreply }, self.deadline, now);
@@ -290,7 +355,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Says `busy`, unless the request needs nothing of the store, or nobody would hear it.
     fn refuse(&mut self, request: Request, deadline: Time, now: Time) {
-        if request.noreply || self.steps_in(&request.command) == 0 {
+        if request.noreply || self.is_bulk(&request.command) || self.steps_in(&request.command) == 0
+        {
             return self.start(request, deadline, now);
         }
         self.count(&request.command);
@@ -309,6 +375,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             _ => None,
         };
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
+        let is_bulk = self.is_bulk(&command);
+        let paced_bytes = (command.is_write() && self.is_long()).then_some(write_bytes as u32);
         let (form, work) = Form::split(command);
         let count_if = |is_wanted: fn(&Action) -> bool| {
             work.as_ref().filter(|(_, action)| is_wanted(action)).map_or(0, |_| steps)
@@ -331,12 +399,16 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
             let shard = if is_flush { index } else { shard_of(&key, shards) };
-            let permit = noreply.then(|| {
+            let is_patient = noreply || is_bulk && !self.is_away(shard, now);
+            if noreply {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
-                Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
-            });
+            } else if is_patient {
+                self.queue.await_last_until(deadline.max(now + LOAD_PATIENCE));
+            }
+            let (background, bytes) = (&self.calls.background, 2 * key.len() + write_bytes);
+            let permit = is_patient.then(|| Box::new(background.admit(shard, bytes, noreply, now)));
             let place = Place { request, index };
-            let step = Step { place, shard, key, action, deadline, permit };
+            let step = Step { place, shard, key, action, deadline, permit, paced_bytes };
             let blocked = match self.order.has_waiting_for(shard) {
                 true => Some(step),
                 false => self.try_start(step, now).err(),
@@ -350,6 +422,22 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
             self.queue.await_last_until(until);
         }
+    }
+
+    /// Whether a bulk load has waited for the shard in vain, or would.
+    fn is_away(&self, shard: usize, now: Time) -> bool {
+        self.shared.background.stall(shard, now) >= LOAD_PATIENCE
+            || self.has_given_up && self.shared.silence.is_silent(shard, now)
+    }
+
+    /// Writes to a shard that is away take no room, or they would hold up those to the others.
+    fn ticket_for(&self, step: &Step, now: Time) -> Option<Ticket> {
+        let bytes = step.paced_bytes?;
+        let is_away = match step.permit {
+            Some(_) => self.shared.background.is_stalled(step.shard, now),
+            None => self.shared.silence.is_silent(step.shard, now),
+        };
+        (!is_away).then(|| self.shared.window.take(bytes as usize, now))
     }
 
     /// A reply to any later request could show the value that this `noreply` write was to change.
@@ -408,7 +496,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             self.queue.record(step.place, Err(Failure::Busy));
         } else if let Some(seat) = self.order.try_begin(&step, self.calls.free_seat(step.deadline))
         {
-            self.calls.start(step, seat);
+            let ticket = self.ticket_for(&step, now);
+            self.calls.start(step, seat, ticket);
         } else if may_refuse
             && has_background
             && time_left < self.shared.timeout / 2
@@ -449,7 +538,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
             self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
         }
-        if let (Some(_), Err(failure)) = (&step.permit, &result) {
+        if let (Some(permit), Err(failure)) = (&step.permit, &result)
+            && permit.noreply
+        {
             self.drop_write(step.place.request, &reply::failure(failure));
         }
         self.queue.record(step.place, result);
@@ -468,6 +559,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// Adds the replies that are ready to `output`, until that holds `bytes_max`. Returns whether
     /// there were any, though they may all have been silent ones.
     pub(crate) fn put_replies(&mut self, output: &mut Vec<u8>, bytes_max: usize) -> bool {
-        self.queue.put_replies(output, bytes_max, self.shared)
+        let has_put = self.queue.put_replies(output, bytes_max, self.shared);
+        if std::mem::take(&mut self.queue.has_given_up) {
+            (self.has_waited, self.has_given_up) = (true, true);
+        }
+        has_put
     }
 }

@@ -8,10 +8,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::memory::{Account, Charge};
+use crate::tcp;
 
 /// The most that is read at once, and how much output gathers before it is sent.
 const INPUT_BYTES_MAX: usize = 32 << 10;
@@ -26,13 +28,33 @@ const HOARDING_MAX: Duration = Duration::from_secs(2);
 /// Less than this is mostly sent in one flight, from which no sender judges the path.
 const ACKNOWLEDGED_BYTES_MIN: usize = 8 << 10;
 
-/// A stream, and how to have it acknowledge at once what has been read.
-pub(crate) type Stream<Client> = (Client, fn(&Client));
+/// The way to a client.
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
+    /// The socket beneath it, if there is one.
+    fn tcp(&self) -> Option<&TcpStream>;
+}
+
+impl Stream for &mut TcpStream {
+    fn tcp(&self) -> Option<&TcpStream> {
+        Some(self)
+    }
+}
+
+/// One that is in memory, from [`tokio::io::join`].
+impl<Input: AsyncRead + Unpin, Output: AsyncWrite + Unpin> Stream for Join<Input, Output> {
+    fn tcp(&self) -> Option<&TcpStream> {
+        None
+    }
+}
+
+pub(crate) fn in_memory(stream: impl AsyncRead + AsyncWrite) -> impl Stream {
+    let (input, output) = tokio::io::split(stream);
+    tokio::io::join(input, output)
+}
 
 /// Both buffers are charged to the connection's account.
 pub(crate) struct Socket<Client> {
     stream: Client,
-    acknowledge: fn(&Client),
     account: Arc<Account>,
     pub(crate) input: BytesMut,
     pub(crate) output: Vec<u8>,
@@ -51,11 +73,10 @@ pub(crate) struct Socket<Client> {
     hoarding_timer: Option<Pin<Box<Sleep>>>,
 }
 
-impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
-    pub(crate) fn new((stream, acknowledge): Stream<Client>, account: &Arc<Account>) -> Self {
+impl<Client: Stream> Socket<Client> {
+    pub(crate) fn new(stream: Client, account: &Arc<Account>) -> Self {
         Self {
             stream,
-            acknowledge,
             account: Arc::clone(account),
             input: BytesMut::new(),
             output: Vec::new(),
@@ -92,8 +113,12 @@ impl<Client: AsyncRead + AsyncWrite + Unpin> Socket<Client> {
     /// A large request must not [wait for its reply](crate::tcp) to be acknowledged.
     pub(crate) fn acknowledge_if_large(&self) {
         if self.unanswered_bytes >= ACKNOWLEDGED_BYTES_MIN {
-            (self.acknowledge)(&self.stream);
+            self.stream.tcp().into_iter().for_each(tcp::acknowledge);
         }
+    }
+
+    pub(crate) fn unread_bytes(&self) -> usize {
+        self.stream.tcp().map_or(0, tcp::unread_bytes)
     }
 
     pub(crate) fn is_deaf(&self) -> bool {

@@ -75,13 +75,19 @@ impl Stats {
     }
 
     /// The whole reply, but for its last line end.
-    pub(crate) fn report(&self, buffer_bytes: usize, pending_writes: usize) -> String {
+    pub(crate) fn report(
+        &self,
+        buffer_bytes: usize,
+        pending_writes: usize,
+        window_bytes: usize,
+    ) -> String {
         let facts = [
             ("pid", std::process::id().into()),
             ("uptime", self.started.elapsed().as_secs()),
             ("time", unix_time().as_secs()),
             ("max_connections", self.connections_max as u64),
             ("buffer_bytes", buffer_bytes as u64),
+            ("write_window_bytes", window_bytes as u64),
             ("pending_noreply", pending_writes as u64),
         ];
         let counts =

@@ -19,8 +19,10 @@ pub(crate) struct Step {
     pub(crate) key: Bytes,
     pub(crate) action: Action,
     pub(crate) deadline: Time,
-    /// Only a `noreply` write has one. It goes on after its deadline.
+    /// A write that has one goes on after its deadline.
     pub(crate) permit: Option<Box<Permit>>,
+    /// The size of its value, if it is a write beyond the short part of its pipeline.
+    pub(crate) paced_bytes: Option<u32>,
 }
 
 /// Where a step's answer goes.

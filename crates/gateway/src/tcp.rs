@@ -78,6 +78,11 @@ pub(crate) fn acknowledge(stream: &TcpStream) {
     let _ = SockRef::from(stream).set_tcp_quickack(true);
 }
 
+/// How much has arrived and is still to be read.
+pub(crate) fn unread_bytes(stream: &TcpStream) -> usize {
+    rustix::io::ioctl_fionread(stream).map_or(0, |bytes| bytes as usize)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

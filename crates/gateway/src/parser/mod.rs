@@ -87,6 +87,15 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it changes one key, and reads none.
+    pub(crate) fn is_write(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::MetaWrite { .. })
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Get { .. } | Self::MetaGet { .. })
+    }
+
     /// The size of the value that it carries, if any.
     pub fn value_bytes(&self) -> usize {
         match self {
@@ -166,6 +175,14 @@ impl From<Rejection> for Request {
     }
 }
 
+/// How much of a request has come.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Begun {
+    Nothing,
+    Line,
+    Value,
+}
+
 /// The state of one connection's input.
 #[derive(Debug, Default)]
 pub struct Parser {
@@ -217,6 +234,14 @@ impl Parser {
             Expecting::Value(storage) => (storage.length + END.len()).saturating_sub(input.len()),
             Expecting::UnwantedBytes(count) => (*count).min(BUFFERED_BYTES_MAX as u64) as usize,
             _ => 0,
+        }
+    }
+
+    pub(crate) fn begun(&self, input: &[u8]) -> Begun {
+        match input {
+            _ if self.missing_bytes(input) > 0 => Begun::Value,
+            [] => Begun::Nothing,
+            _ => Begun::Line,
         }
     }
 

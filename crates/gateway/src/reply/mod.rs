@@ -63,7 +63,7 @@ impl Form {
             (Self::Meta(echo), Some(answer)) => meta::put(output, echo, answer),
             (Self::Stats, _) => {
                 let (bytes, writes) = (shared.pool.lent_bytes(), shared.background.writes());
-                put_line(output, shared.stats.report(bytes, writes));
+                put_line(output, shared.stats.report(bytes, writes, shared.window.limit_bytes()));
             }
             (Self::Version, _) => put_line(output, format!("VERSION {VERSION}")),
             (Self::Line(line), _) => put_line(output, line),

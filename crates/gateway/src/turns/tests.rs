@@ -12,6 +12,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex}
 use super::*;
 use crate::connection::Connection;
 use crate::seats::Progress;
+use crate::socket::in_memory;
 use crate::{Call, Limits, Portions, Shared, Store};
 
 const WORK: Duration = Duration::from_millis(20);
@@ -58,7 +59,7 @@ async fn connect_to(shared: &Arc<Shared>, store: &Costly, count: usize) -> Vec<C
     for _ in 0..count {
         let ((client, stream), store, shared) = (duplex(1 << 20), store.clone(), shared.clone());
         tokio::spawn(async move {
-            Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await
+            Connection::serve(in_memory(stream), store, &shared, Progress::default()).await
         });
         let mut client = BufReader::new(client);
         ask(&mut client, "mn\r\n").await;

@@ -1,0 +1,64 @@
+//! How large the window is. It goes by outcomes alone, once in each round trip.
+
+use std::time::Duration;
+
+use oncue::Time;
+
+/// Even this little takes a whole flush, so less would make no write quicker.
+pub(super) const BYTES_MIN: usize = 256 << 10;
+const BYTES_MAX: usize = 16 << 20;
+
+pub(super) struct Limit {
+    bytes: usize,
+    /// Writes that take no longer leave enough of a timeout for a bad moment.
+    good_time: Duration,
+    /// What writes take when the window is at its least. A disk that is slow whatever its load is
+    /// not helped by a small window, so only the time beyond this is held against it.
+    base_time: Duration,
+    round: Round,
+}
+
+/// The writes that end before one does that began after them all.
+#[derive(Default)]
+struct Round {
+    began_at: Time,
+    writes: u32,
+    total_time: Duration,
+    has_failed: bool,
+    is_in_use: bool,
+}
+
+impl Limit {
+    pub(super) fn new(timeout: Duration) -> Self {
+        let (base_time, round) = Default::default();
+        Self { bytes: BYTES_MIN, good_time: timeout / 4, base_time, round }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes the outcome of a write, and whether the window was in use when that began.
+    pub(super) fn note(&mut self, (began_at, now): (Time, Time), is_saved: bool, is_in_use: bool) {
+        let round = &mut self.round;
+        (round.writes, round.total_time) = (round.writes + 1, round.total_time + (now - began_at));
+        round.has_failed |= !is_saved;
+        round.is_in_use |= is_in_use;
+        if began_at < round.began_at {
+            return;
+        }
+        let round = std::mem::replace(round, Round { began_at: now, ..Round::default() });
+        let mean_time = round.total_time / round.writes;
+        let is_slow = mean_time > self.good_time.max(self.base_time * 5 / 4);
+        // It fades, so that a disk which has become quicker is not given a queue in its place.
+        self.base_time = match self.bytes {
+            BYTES_MIN => (self.base_time * 3 + mean_time.min(4 * self.good_time)) / 4,
+            _ => self.base_time * 127 / 128,
+        };
+        if round.has_failed || is_slow {
+            self.bytes = (self.bytes - self.bytes / 8).max(BYTES_MIN);
+        } else if round.is_in_use {
+            self.bytes = (self.bytes + self.bytes / 8).min(BYTES_MAX);
+        }
+    }
+}

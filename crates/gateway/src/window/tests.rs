@@ -1,0 +1,215 @@
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::Waker;
+
+use bytes::Bytes;
+use futures_lite::stream;
+use futures_util::future::join_all;
+use oncue::{Outcome, Refusal};
+use oncue_cache::{Portion, Reply, Retry, Write, shard_of};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep};
+
+use super::limit::BYTES_MIN;
+use super::*;
+use crate::seats::Progress;
+use crate::{Call, Limits, Portions, Shared, Store, serve_one, serve_tcp};
+
+const TIMEOUT: Duration = Duration::from_millis(40);
+const MS: Duration = Duration::from_millis(1);
+
+/// The window's sizes over many round trips, once it has settled, if they take these times.
+fn settled_sizes(time_of: impl Fn(usize) -> Duration) -> (usize, usize) {
+    let (mut limit, mut now, mut sizes) = (Limit::new(TIMEOUT), Time::ZERO, Vec::new());
+    for _ in 0..2000 {
+        let began_at = now;
+        now = now + time_of(limit.bytes());
+        limit.note((began_at, now), true, true);
+        sizes.push(limit.bytes());
+    }
+    (sizes[1000..].iter().sum::<usize>() / 1000, *sizes[1000..].iter().max().unwrap())
+}
+
+#[test]
+fn the_window_holds_what_the_store_saves_in_a_quarter_of_a_timeout() {
+    let (mean, most) = settled_sizes(|bytes| MS * (1 + bytes / 200_000) as u32);
+    assert!(mean > 1_500_000 && most < 2_500_000, "{mean} and {most}");
+}
+
+#[test]
+fn a_flush_that_is_slow_whatever_the_load_does_not_keep_the_window_at_its_least() {
+    let (mean, most) = settled_sizes(|bytes| MS * (16 + bytes / 500_000) as u32);
+    assert!(mean > 2 * BYTES_MIN && most < 4_000_000, "{mean} and {most}");
+}
+
+#[tokio::test]
+async fn connections_take_turns_and_one_that_is_held_up_otherwise_leaves_the_line() {
+    let (window, now) = (Window::new(TIMEOUT), oncue::now() + Duration::from_secs(60));
+    let [mut first, mut deaf, mut last] = [(); 3].map(|()| Pacer::new(&window));
+    let poll = |pacer: &mut Pacer| {
+        let has_room = pacer.poll_room(&mut Context::from_waker(Waker::noop()), now);
+        pacer.suspend();
+        has_room
+    };
+    let ticket = window.take(BYTES_MIN, now);
+    assert!(!poll(&mut first) && !poll(&mut deaf) && !poll(&mut last));
+    ticket.give_back(true, now);
+    assert!(!poll(&mut last) && poll(&mut first) && !poll(&mut first));
+    deaf.suspend();
+    assert!(poll(&mut last) && poll(&mut first));
+}
+
+/// Has two shards. Each write takes a moment, and the first shard may be away.
+#[derive(Clone, Default)]
+struct Disk(Arc<(AtomicBool, AtomicUsize, AtomicUsize)>);
+
+impl Disk {
+    fn set_away(&self, is_away: bool) {
+        self.0.0.store(is_away, Relaxed);
+    }
+
+    fn most_bytes_under_way(&self) -> usize {
+        self.0.2.load(Relaxed)
+    }
+}
+
+impl Store for Disk {
+    fn shards(&self) -> usize {
+        2
+    }
+
+    fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
+        self.write_retrying(deadline, shard, write, Retry::Briefly)
+    }
+
+    fn write_retrying(
+        &self,
+        deadline: Time,
+        shard: usize,
+        write: Write,
+        retry: Retry,
+    ) -> Call<Outcome<Reply>> {
+        let (disk, bytes) = (Arc::clone(&self.0), write.value_bytes());
+        disk.2.fetch_max(disk.1.fetch_add(bytes, Relaxed) + bytes, Relaxed);
+        Box::pin(async move {
+            sleep(MS).await;
+            while shard == 0 && disk.0.load(Relaxed) {
+                if retry == Retry::Briefly && deadline < oncue::now() {
+                    return Outcome::Busy(Refusal::Deadline);
+                }
+                sleep(5 * MS).await;
+            }
+            // What has ended may be replaced before the others are seen to have ended too.
+            disk.1.fetch_sub(bytes, Relaxed);
+            Outcome::Response(Ok(Reply::Stored { cas: 1 }))
+        })
+    }
+
+    fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
+        let outcome = Outcome::Response(Ok(vec![None; keys.len()]));
+        Box::pin(stream::once(Portion { indexes: (0..keys.len()).collect(), outcome }))
+    }
+}
+
+fn sets(count: usize, bytes: usize, ending: &str) -> String {
+    let value = "v".repeat(bytes);
+    (0..count).map(|key| format!("set k{key} 0 0 {bytes}{ending}\r\n{value}\r\n")).collect()
+}
+
+/// Sends the requests on a new connection, which is served once its socket holds much of them.
+async fn ask(shared: &Arc<Shared>, disk: &Disk, requests: String) -> Vec<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (stream, (input, mut output)) = (listener.accept().await.unwrap().0, client.into_split());
+    let bytes = requests.len();
+    tokio::spawn(async move { output.write_all(requests.as_bytes()).await });
+    while crate::tcp::unread_bytes(&stream) < bytes.min(40_000) {
+        sleep(MS).await;
+    }
+    let (shared, disk) = (Arc::clone(shared), disk.clone());
+    tokio::spawn(async move { serve_tcp(stream, disk, &shared, Progress::default()).await });
+    let (mut lines, mut replies) = (BufReader::new(input).lines(), Vec::new());
+    while let Some(line) = lines.next_line().await.unwrap() {
+        replies.push(line);
+    }
+    replies
+}
+
+fn gateway(timeout: Duration) -> (Arc<Shared>, Disk) {
+    let (disk, limits) = (Disk::default(), Limits { timeout, ..Limits::default() });
+    (Arc::new(Shared::new(limits, disk.clone())), disk)
+}
+
+#[tokio::test]
+async fn loaders_share_one_window_however_many_they_are() {
+    for ending in ["", " noreply"] {
+        let (shared, disk) = gateway(Duration::from_secs(60));
+        let held = shared.window.take(BYTES_MIN, oncue::now() + Duration::from_secs(60));
+        let loads = join_all((0..20).map(|_| ask(&shared, &disk, sets(100, 4000, ending))));
+        let release = async {
+            sleep(200 * MS).await;
+            // Each has read the write by which it was known as a load.
+            assert!(disk.most_bytes_under_way() <= 20 * 4000);
+            held.give_back(true, oncue::now());
+        };
+        let (replies, ()) = tokio::join!(loads, release);
+        assert_eq!(replies.concat(), vec!["STORED"; if ending.is_empty() { 2000 } else { 0 }]);
+        assert!(disk.most_bytes_under_way() <= shared.window.limit_bytes() + 21 * 4000);
+    }
+}
+
+#[tokio::test]
+async fn a_short_pipeline_and_a_lone_large_value_do_not_wait_for_the_window() {
+    let (shared, disk) = gateway(Duration::from_secs(60));
+    let _held = shared.window.take(BYTES_MIN, oncue::now() + Duration::from_secs(600));
+    for (count, bytes) in [(32, 990), (1, 1_000_000)] {
+        let replies =
+            tokio::time::timeout(20_000 * MS, ask(&shared, &disk, sets(count, bytes, "")));
+        assert_eq!(replies.await.unwrap(), vec!["STORED"; count]);
+    }
+}
+
+#[tokio::test]
+async fn a_bulk_load_outlasts_a_stall_from_its_first_write_and_other_pipelines_do_not() {
+    let (shared, disk) = gateway(TIMEOUT);
+    disk.set_away(true);
+    let others = async {
+        let [short, mixed] = [sets(32, 10, ""), "get x\r\n".to_string() + &sets(20, 4000, "")];
+        for requests in [short, mixed] {
+            assert!(ask(&shared, &disk, requests).await.contains(&"SERVER_ERROR busy".into()));
+        }
+        disk.set_away(false);
+    };
+    let (replies, ()) = tokio::join!(ask(&shared, &disk, sets(500, 4000, "")), others);
+    assert_eq!(replies, ["STORED"; 500]);
+}
+
+#[tokio::test]
+async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
+    let (shared, disk) = gateway(TIMEOUT);
+    disk.set_away(true);
+    let began = Instant::now();
+    let replies = ask(&shared, &disk, sets(5000, 1000, "")).await;
+    assert!(began.elapsed() < Duration::from_secs(20), "it waits again and again");
+    assert_eq!(replies.len(), 5000);
+    for (key, reply) in replies.iter().enumerate() {
+        let is_dead = shard_of(format!("k{key}").as_bytes(), 2) == 0;
+        assert!(
+            reply.starts_with(if is_dead { "SERVER_ERROR " } else { "STORED" }),
+            "{key}: {reply}"
+        );
+    }
+    assert_eq!(shared.background.writes(), 0, "they were counted as noreply writes");
+}
+
+#[tokio::test]
+#[ignore = "known bug: a-full-backlog-stops-its-connection"]
+async fn a_read_behind_a_full_backlog_of_noreply_writes_is_answered() {
+    let (disk, (client, stream)): (Disk, (DuplexStream, _)) = (Disk::default(), duplex(8 << 20));
+    disk.set_away(true);
+    tokio::spawn(serve_one(stream, disk, Limits::default()));
+    let mut client = BufReader::new(client);
+    client.write_all((sets(80_000, 1, " noreply") + "get x\r\n").as_bytes()).await.unwrap();
+    let reply = tokio::time::timeout(10_000 * MS, client.lines().next_line()).await;
+    assert_eq!(reply.expect("the connection is not read").unwrap().unwrap(), "END");
+}
