@@ -52,8 +52,8 @@ impl Limit {
         let is_slow = mean_time > self.good_time.max(self.base_time * 5 / 4);
         // It fades, so that a disk which has become quicker is not given a queue in its place.
         self.base_time = match self.bytes {
-            BYTES_MIN => (self.base_time * 3 + mean_time.min(4 * self.good_time)) / 4,
-            _ => self.base_time * 127 / 128,
+            BYTES_MIN => mean_time.min(4 * self.good_time),
+            _ => self.base_time * 255 / 256,
         };
         if round.has_failed || is_slow {
             self.bytes = (self.bytes - self.bytes / 8).max(BYTES_MIN);

@@ -99,7 +99,6 @@ impl Store for Disk {
                 }
                 sleep(5 * MS).await;
             }
-            // What has ended may be replaced before the others are seen to have ended too.
             disk.1.fetch_sub(bytes, Relaxed);
             Outcome::Response(Ok(Reply::Stored { cas: 1 }))
         })
@@ -144,7 +143,7 @@ fn gateway(timeout: Duration) -> (Arc<Shared>, Disk) {
 async fn loaders_share_one_window_however_many_they_are() {
     for ending in ["", " noreply"] {
         let (shared, disk) = gateway(Duration::from_secs(60));
-        let held = shared.window.take(BYTES_MIN, oncue::now() + Duration::from_secs(60));
+        let held = shared.window.take(1 << 30, oncue::now() + Duration::from_secs(60));
         let loads = join_all((0..20).map(|_| ask(&shared, &disk, sets(100, 4000, ending))));
         let release = async {
             sleep(200 * MS).await;
@@ -161,7 +160,7 @@ async fn loaders_share_one_window_however_many_they_are() {
 #[tokio::test]
 async fn a_short_pipeline_and_a_lone_large_value_do_not_wait_for_the_window() {
     let (shared, disk) = gateway(Duration::from_secs(60));
-    let _held = shared.window.take(BYTES_MIN, oncue::now() + Duration::from_secs(600));
+    let _held = shared.window.take(1 << 30, oncue::now() + Duration::from_secs(600));
     for (count, bytes) in [(32, 990), (1, 1_000_000)] {
         let replies =
             tokio::time::timeout(20_000 * MS, ask(&shared, &disk, sets(count, bytes, "")));
