@@ -14,6 +14,7 @@ use bytes::Buf;
 use oncue_gateway::{Limits, serve_one};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::gateway_binary;
 use crate::gateway_store::Model;
 
 /// In an input, this byte stands for the end of a read.
@@ -30,7 +31,7 @@ pub(crate) fn run(input: &[u8]) {
     compare(&[first, second]);
 }
 
-fn compare(pieces: &[&[u8]]) {
+pub(crate) fn compare(pieces: &[&[u8]]) {
     // No request runs out of time, however slow the machine.
     let limits = Limits { timeout: Duration::from_secs(3600), ..Limits::default() };
     let stream = pieces.concat();
@@ -38,28 +39,35 @@ fn compare(pieces: &[&[u8]]) {
     let in_turn = converse(&lines, 0, limits);
     for (pieces, seed) in [(&[&stream[..]][..], 1), (pieces, 1 + pieces[0].len() as u64)] {
         let pipelined = converse(pieces, seed, limits);
-        assert!(pipelined.replies == in_turn.replies, "pipelining changed the replies");
+        let is_same = lasting_part(&pipelined.replies) == lasting_part(&in_turn.replies);
+        assert!(is_same, "pipelining changed the replies");
         assert!(pipelined.contents == in_turn.contents, "pipelining changed the writes");
     }
     // With no memory to borrow, the cuts do decide what is refused. But nothing may panic.
     converse(pieces, 1, Limits { buffer_bytes: 0, ..limits });
 }
 
-struct Transcript {
-    replies: Vec<Vec<u8>>,
-    contents: u64,
+pub(crate) struct Transcript {
+    pub(crate) replies: Vec<u8>,
+    pub(crate) contents: u64,
 }
 
-fn converse(pieces: &[&[u8]], seed: u64, limits: Limits) -> Transcript {
+pub(crate) fn converse(pieces: &[&[u8]], seed: u64, limits: Limits) -> Transcript {
     let unread = pieces.iter().copied().collect();
     let (mut received, store) = (Vec::new(), Model::new(seed));
     let client = Client { unread, received: &mut received };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(serve_one(client, store.clone(), limits)).expect("the client never fails");
-    // Statistics tell the time, and so can a time to live that was given as a date.
-    let lines = received.split_inclusive(|&byte| byte == b'\n');
-    let replies = lines.filter(|line| !line.starts_with(b"STAT ")).map(timeless).collect();
-    Transcript { replies, contents: store.contents() }
+    Transcript { replies: received, contents: store.contents() }
+}
+
+/// Statistics tell the time, and so can a time to live that was given as a date.
+fn lasting_part(replies: &[u8]) -> Vec<Vec<u8>> {
+    if replies.first() == Some(&gateway_binary::RESPONSE_MAGIC) {
+        return gateway_binary::lasting_part(replies);
+    }
+    let lines = replies.split_inclusive(|&byte| byte == b'\n');
+    lines.filter(|line| !line.starts_with(b"STAT ")).map(timeless).collect()
 }
 
 /// Blanks the seconds of each `t` flag in a meta command's reply, and leaves every other byte.

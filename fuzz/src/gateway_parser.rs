@@ -61,6 +61,8 @@ fn check(request: &Request) {
             assert!((!keys.is_empty() || touch.is_some()) && !request.noreply);
             keys.iter().for_each(|key| check_key(key));
         }
+        // A binary key may hold any bytes, and its reply gives its length.
+        Command::Write(write) if request.frame.is_some() => write.check().unwrap(),
         Command::Write(write) => {
             check_key(&write.key);
             assert!(write.value_bytes() <= VALUE_BYTES_MAX);

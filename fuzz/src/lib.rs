@@ -12,6 +12,7 @@
 //! Words that help the search go in `dictionaries/NAME.txt`.
 
 mod disk;
+mod gateway_binary;
 mod gateway_connection;
 mod gateway_parser;
 mod gateway_store;
@@ -37,4 +38,6 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("gateway_parser", gateway_parser::run),
     ("gateway_limits", gateway_parser::run_with_long_runs),
     ("gateway_connection", gateway_connection::run),
+    // Its binary protocol.
+    ("gateway_binary", gateway_binary::run),
 ];

@@ -6,6 +6,7 @@ mod node;
 mod output;
 mod probe;
 mod program;
+mod signals;
 mod silences;
 
 use std::process::ExitCode;
@@ -50,7 +51,7 @@ enum Command {
     /// Makes and rotates a cluster's secret.
     #[command(subcommand)]
     Secret(secret::Command),
-    /// Runs a gateway that speaks the memcached text protocol.
+    /// Runs a gateway that speaks memcached's protocols.
     Gateway(gateway::Arguments),
     /// Runs a gateway through which any gRPC client can call tonic services on oncue.
     GrpcGateway(grpc_gateway::Arguments),

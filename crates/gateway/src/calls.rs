@@ -16,6 +16,7 @@ use crate::background::Share;
 use crate::look::Visit;
 use crate::memory::{Account, Charge};
 use crate::order::Seat;
+use crate::stats::{Kind, Stats};
 use crate::step::{Action, Answer, Failure, Hit, Step, result_of};
 use crate::store::{Call, Portions, Store};
 use crate::window::Ticket;
@@ -30,6 +31,7 @@ pub(crate) struct Calls<Session> {
     pub(crate) session: Session,
     pub(crate) background: Arc<Share>,
     account: Arc<Account>,
+    stats: Arc<Stats>,
     unsent: Round,
     rounds_sent: u64,
     reads: Vec<(Portions, Round)>,
@@ -58,11 +60,16 @@ impl<Session> Drop for Calls<Session> {
 }
 
 impl<Session: Store> Calls<Session> {
-    pub(crate) fn new(session: Session, account: &Arc<Account>, background: Arc<Share>) -> Self {
+    pub(crate) fn new(
+        session: Session,
+        account: &Arc<Account>,
+        stats: &Arc<Stats>,
+        background: Arc<Share>,
+    ) -> Self {
         let (unsent, rounds_sent, reads, writes) = Default::default();
         let session = session.within(account.clone());
-        let account = Arc::clone(account);
-        Self { session, background, account, unsent, rounds_sent, reads, writes }
+        let (account, stats) = (Arc::clone(account), Arc::clone(stats));
+        Self { session, background, account, stats, unsent, rounds_sent, reads, writes }
     }
 
     /// Where the next read goes, if it has this deadline.
@@ -83,11 +90,13 @@ impl<Session: Store> Calls<Session> {
             }
             _ => return self.unsent.joined.entry(seat.index).or_default().push(step),
         };
+        let (kind, stats) = (Kind::of(&change), Arc::clone(&self.stats));
         let write = Write::new(&step.key[..], change);
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
         let call = self.session.write_retrying(step.deadline, step.shard, write, retry);
         self.writes.push(Box::pin(async move {
             let result = result_of(call.await);
+            result.iter().for_each(|&reply| stats.count_written(kind, reply));
             if let Some(ticket) = ticket {
                 ticket.give_back(result.is_ok(), oncue::now());
             }

@@ -70,9 +70,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
-        let (parser, pipeline) = (Parser::default(), Pipeline::new(session, shared, &account));
-        shared.stats.add(Counter::OpenConnections, 1);
-        shared.stats.add(Counter::TotalConnections, 1);
+        let (parser, pipeline) =
+            (Parser::for_keys(shared.keys_max()), Pipeline::new(session, shared, &account));
+        shared.stats.connection_opened();
         let (bell, (alarm, starved_since, is_leaving)) = (progress.bell(), Default::default());
         let mut connection = Connection {
             shared,
@@ -126,6 +126,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             ready!(self.socket.poll_send(context));
             let bytes_max = self.socket.output_bytes_max();
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
+            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
             let has_read = self.read_requests(context);
             if self.is_leaving && self.owes_nothing() {
                 // A gateway that is stopping takes no new client who could leave more.
@@ -142,7 +143,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
-        let (now, mut has_read) = (oncue::now(), false);
+        let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
         while !self.is_leaving
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
@@ -150,7 +151,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             if self.has_room_for_input(now) {
                 match self.poll_receive(context, now) {
                     Poll::Ready(Ok(0) | Err(_)) => self.is_leaving = true,
-                    Poll::Ready(Ok(bytes)) => self.pipeline.note_read(bytes, now),
+                    Poll::Ready(Ok(bytes)) => {
+                        self.pipeline.note_read(bytes, now);
+                        bytes_read += bytes;
+                    }
                     // Without a budget, tokio is only making way for other connections.
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
@@ -172,6 +176,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.parse_input(now);
         }
         if has_read {
+            self.shared.stats.add(Counter::BytesRead, bytes_read);
             self.socket.acknowledge_if_large();
         }
         has_read

@@ -1,4 +1,4 @@
-//! The memcached text protocol in front of the replicated store, for clients in any language.
+//! memcached's protocols in front of the replicated store, for clients in any language.
 //!
 //! [`parser`] turns bytes into requests, with no I/O. Each connection starts its requests in an
 //! order that keeps the store's promises, and answers them in the order asked. `docs/gateway.md`
@@ -11,6 +11,7 @@ mod calls;
 mod connection;
 mod look;
 mod memory;
+mod monitor;
 mod order;
 pub mod parser;
 mod pipeline;
@@ -24,6 +25,7 @@ mod stats;
 mod step;
 mod store;
 mod tcp;
+mod tls;
 mod turns;
 mod window;
 
@@ -34,12 +36,16 @@ use std::time::Duration;
 use futures_lite::FutureExt;
 use oncue::Time;
 use oncue_cache::{RETRY_TIME, Session};
+pub use oncue_operate::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
 
 use background::Background;
 use connection::{Connection, EndedBy};
 use memory::Pool;
+pub use monitor::Monitor;
 use seats::{Progress, Seats};
 use silence::Silence;
 use stats::{Counter, Stats};
@@ -58,6 +64,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Long enough for a connection that was made just before a stop to be accepted, or first read.
 const STOP_STEP: Duration = Duration::from_millis(50);
 
+/// A connection's thread works on a key for about a sixth of this. A request with more keys than
+/// fit in a timeout would end late, and so would those of the thread's other clients.
+const KEY_TIME_US: u128 = 4;
+
 /// What all of a gateway's clients may take together.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -74,6 +84,15 @@ impl Default for Limits {
     fn default() -> Self {
         Self { connections: 16_384, buffer_bytes: 256 << 20, timeout: Duration::from_millis(40) }
     }
+}
+
+/// Who may use a gateway, and for what.
+#[derive(Default)]
+pub struct Options {
+    /// Every client must speak TLS.
+    pub tls: Option<Tls>,
+    /// `flush_all` is an error.
+    pub refuses_flush_all: bool,
 }
 
 /// What a gateway could not finish once it was asked to stop.
@@ -95,12 +114,16 @@ struct Shared {
     turns: Turns,
     window: Arc<Window>,
     timeout: Duration,
+    connections_max: usize,
+    threads: usize,
+    tls: Option<TlsAcceptor>,
+    refuses_flush_all: bool,
     stopping_since: OnceLock<Time>,
 }
 
 impl Shared {
     fn new(limits: Limits, own_session: impl Store) -> Self {
-        let stats = Arc::new(Stats::new(limits.connections));
+        let stats = Arc::new(Stats::new());
         let pool = Pool::new(limits.buffer_bytes);
         Self {
             background: Background::new(&stats, &pool, own_session.shards()),
@@ -110,12 +133,65 @@ impl Shared {
             turns: Turns::new(limits.timeout),
             window: Window::new(limits.timeout),
             timeout: limits.timeout,
+            connections_max: limits.connections,
+            threads: tokio::runtime::Handle::current().metrics().num_workers(),
+            tls: None,
+            refuses_flush_all: false,
             stopping_since: OnceLock::new(),
         }
     }
 
+    /// The most that one `get` may name.
+    fn keys_max(&self) -> usize {
+        (self.timeout.as_micros() / KEY_TIME_US) as usize
+    }
+
     fn is_stopping(&self) -> bool {
         self.stopping_since.get().is_some()
+    }
+}
+
+/// One that is yet to serve.
+pub struct Gateway {
+    shared: Arc<Shared>,
+    session: Session,
+    monitor: Option<Monitor>,
+    /// The set ends its tasks when serving ends.
+    chores: JoinSet<()>,
+}
+
+impl Gateway {
+    /// It will serve through siblings of `session`.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn new(
+        session: Session,
+        limits: Limits,
+        Options { tls, refuses_flush_all }: Options,
+    ) -> Self {
+        let tls = tls.map(|tls| tls.acceptor(&[]));
+        let shared = Shared { tls, refuses_flush_all, ..Shared::new(limits, session.sibling()) };
+        Self { shared: Arc::new(shared), session, monitor: None, chores: JoinSet::new() }
+    }
+
+    /// A view of it, for as long as it serves. From now on it reads from some shard each second.
+    pub fn monitor(&mut self) -> Monitor {
+        let start = || {
+            let monitor = Monitor::new(&self.shared);
+            self.chores.spawn(monitor.clone().keep_probing(self.session.sibling()));
+            monitor
+        };
+        self.monitor.get_or_insert_with(start).clone()
+    }
+
+    /// As [`serve_until`].
+    pub async fn serve_until(
+        self,
+        listener: TcpListener,
+        stop: impl Future<Output = ()>,
+    ) -> Unfinished {
+        run(self, listener, stop).await
     }
 }
 
@@ -134,11 +210,17 @@ pub async fn serve_until(
     limits: Limits,
     stop: impl Future<Output = ()>,
 ) -> Unfinished {
-    let shared = Arc::new(Shared::new(limits, session.sibling()));
-    let mut seats = Seats::new(limits.connections, PATIENCE + limits.timeout);
-    // The set ends its task when serving ends.
-    let mut chores = tokio::task::JoinSet::new();
-    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, limits.timeout));
+    Gateway::new(session, limits, Options::default()).serve_until(listener, stop).await
+}
+
+async fn run(
+    gateway: Gateway,
+    listener: TcpListener,
+    stop: impl Future<Output = ()>,
+) -> Unfinished {
+    let Gateway { shared, session, mut chores, .. } = gateway;
+    let mut seats = Seats::new(shared.connections_max, PATIENCE + shared.timeout);
+    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;
         let dropped = shared.background.dropped();
@@ -169,6 +251,7 @@ async fn accept(
     shared: &Arc<Shared>,
     seats: &mut Seats,
 ) -> ! {
+    let mut was_full = false;
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -178,7 +261,12 @@ async fn accept(
                 continue;
             }
         };
-        if !seats.make_room(oncue::now()).await {
+        let is_full = !seats.make_room(oncue::now()).await;
+        if !std::mem::replace(&mut was_full, is_full) && is_full {
+            let limit = shared.connections_max;
+            tracing::warn!("turning away connections beyond {limit}; raise --connections-max");
+        }
+        if is_full {
             shared.stats.add(Counter::RejectedConnections, 1);
             // It may have left already.
             let _ = turn_away(stream);
@@ -202,8 +290,18 @@ async fn serve_tcp(
     progress: Progress,
 ) -> io::Result<()> {
     let mut socket = tcp::Accepted::new(stream)?;
-    let served = Connection::serve(&mut socket.0, store, shared, progress);
-    if served.await? == EndedBy::Client {
+    let ended_by = match &shared.tls {
+        None => Connection::serve(&mut socket.0, store, shared, progress).await?,
+        Some(acceptor) => {
+            let stream = tls::accept(acceptor, &mut socket.0).await;
+            shared.stats.add(Counter::FailedHandshakes, stream.is_err().into());
+            let mut stream = stream?;
+            let ended_by = Connection::serve(&mut *stream, store, shared, progress).await?;
+            tls::say_goodbye(&mut stream).await;
+            ended_by
+        }
+    };
+    if ended_by == EndedBy::Client {
         socket.cancel_reset();
     }
     Ok(())

@@ -29,7 +29,7 @@ use crate::order::Order;
 use crate::parser::{Begun, Command, Rejection, Request};
 use crate::queue::{Load, Queue};
 use crate::reply::{self, Form};
-use crate::stats::Counter;
+use crate::stats::{Counter, Kind};
 use crate::step::{Action, Answer, Failure, Place, Step};
 use crate::store::Store;
 use crate::turns::{Held, Turn, Waiting};
@@ -55,10 +55,6 @@ const LOAD_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A step with less time than this would turn a `busy` into a `timeout`.
 const STEP_TIME_MIN: Duration = Duration::from_millis(2);
-
-/// The connection's thread works on a key for about a sixth of this. A request with more
-/// keys than fit in a timeout would end late, and so would those of the thread's other clients.
-const KEY_TIME: Duration = Duration::from_micros(4);
 
 /// About what a step takes beside its key and value: its places in the lists, and its answer.
 const STEP_COST_BYTES: usize = 384;
@@ -104,7 +100,7 @@ pub(crate) struct Pipeline<'a, Session> {
 
 impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn new(session: Session, shared: &'a Shared, account: &Arc<Account>) -> Self {
-        let calls = Calls::new(session, account, Share::new(&shared.background));
+        let calls = Calls::new(session, account, &shared.stats, Share::new(&shared.background));
         let account = Arc::clone(account);
         let (order, queue, value_bytes_mean, requests_read, bytes_read, has_waited) =
             Default::default();
@@ -295,13 +291,16 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Takes a request that has just been read. Its wait for the thread counts against it.
-    pub(crate) fn add(&mut self, Request { command, noreply }: Request, now: Time) {
+    pub(crate) fn add(&mut self, Request { command, noreply, frame }: Request, now: Time) {
         self.requests_read += 1;
         // The store keeps a write's deadline only if those before it are no later.
         self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
         let command = match command {
-            Command::Get { keys, .. } if KEY_TIME * keys.count() as u32 > self.shared.timeout => {
-                Command::Rejected(Rejection::TooManyKeys)
+            Command::Get { keys, .. } if keys.count() > self.shared.keys_max() => {
+                Command::Rejected(Rejection::TooManyKeys(self.shared.keys_max()))
+            }
+            Command::FlushAll(_) if self.shared.refuses_flush_all => {
+                Command::Rejected(Rejection::FlushDisabled)
             }
             command => command,
         };
@@ -316,16 +315,16 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         }
         let is_first = self.waiting.is_empty();
         if is_first && (noreply || self.is_bulk(&command)) {
-            self.start(Request { command, noreply }, self.deadline, now);
+            self.start(Request { command, noreply, frame }, self.deadline, now);
         } else if is_first && self.is_refusing(now) {
-            self.refuse(Request { command, noreply }, self.deadline, now);
+            self.refuse(Request { command, noreply, frame }, self.deadline, now);
         } else if is_first
             && (self.turn.is_some() || !self.is_crowded() || self.steps_in(&command) == 0)
         {
-            self.start(Request { command, noreply }, self.deadline, now);
+            self.start(Request { command, noreply, frame }, self.deadline, now);
         } else {
             let (command, charge) = self.pay_for(command, noreply, 0);
-            let (steps, request) = (self.steps_in(&command), Request { command, noreply });
+            let (steps, request) = (self.steps_in(&command), Request { command, noreply, frame });
             let held = Held { request, steps, deadline: self.deadline, charge };
             self.waiting.push(held, &self.shared.turns);
         }
@@ -362,12 +361,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.count(&request.command);
         let mut charge = Charge::new(&self.account);
         charge.set(STEP_COST_BYTES);
-        self.queue.push(Form::Nothing, request.noreply, Load::default(), (now, deadline), charge);
+        let form = (Form::Nothing, request.frame);
+        self.queue.push(form, request.noreply, Load::default(), (now, deadline), charge);
         self.queue.refuse_last();
     }
 
     /// Starts as much of a request as may start.
-    fn start(&mut self, Request { command, noreply }: Request, deadline: Time, now: Time) {
+    fn start(&mut self, Request { command, noreply, frame }: Request, deadline: Time, now: Time) {
         let (command, mut charge) = self.pay_for(command, noreply, STEP_COST_BYTES);
         self.count(&command);
         let dropped_for = match command {
@@ -387,10 +387,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             // Its steps' permits pay for the rest.
             charge.set(STEP_COST_BYTES);
         }
-        let request = self.queue.push(form, noreply, load, (now, deadline), charge);
+        let request = self.queue.push((form, frame), noreply, load, (now, deadline), charge);
         if let Some(why) = dropped_for {
             self.shared.stats.add(Counter::UnreportedFailures, 1);
-            self.drop_write(request, reply::rejection(why));
+            self.drop_write(request, &reply::rejection(why));
         }
         let Some((keys, action)) = work else { return };
         self.order.reserve(keys.len());
@@ -477,7 +477,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         match command {
             Command::Get { keys, .. } => stats.add(Counter::KeysAsked, keys.count()),
             Command::MetaGet { .. } => stats.add(Counter::KeysAsked, 1),
-            Command::Write(_) | Command::MetaWrite { .. } => stats.add(Counter::Writes, 1),
+            Command::Write(write) | Command::MetaWrite { write, .. } => {
+                stats.count_write(Kind::of(&write.change))
+            }
             Command::FlushAll(_) => stats.add(Counter::Flushes, 1),
             _ => {}
         }

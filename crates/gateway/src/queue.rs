@@ -11,8 +11,9 @@ use oncue::Time;
 
 use crate::Shared;
 use crate::memory::Charge;
-use crate::reply::{self, Form};
-use crate::stats::Counter;
+use crate::parser::Frame;
+use crate::reply::{self, Form, binary};
+use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ pub(crate) struct Load {
 
 struct Slot {
     form: Form,
+    frame: Option<Box<Frame>>,
     noreply: bool,
     deadline: Time,
     started_at: Time,
@@ -71,7 +73,7 @@ impl Queue {
     /// Returns the request's number.
     pub(crate) fn push(
         &mut self,
-        form: Form,
+        (form, frame): (Form, Option<Box<Frame>>),
         noreply: bool,
         load: Load,
         (started_at, deadline): (Time, Time),
@@ -83,6 +85,7 @@ impl Queue {
         self.load.write_bytes += load.write_bytes;
         self.slots.push_back(Slot {
             form,
+            frame,
             noreply,
             deadline,
             started_at,
@@ -166,6 +169,11 @@ impl Queue {
             }
             let is_cut = self.cut_at.is_some_and(|first| first <= self.first_request);
             if is_cut || slot.is_in_background() || slot.put(output, bytes_max, shared) {
+                if slot.load.steps > 0 && !slot.noreply {
+                    let Stats { read_times, write_times, .. } = &*shared.stats;
+                    let times = if slot.load.writes > 0 { write_times } else { read_times };
+                    times.record(oncue::now() - slot.started_at);
+                }
                 self.load.steps -= slot.load.steps;
                 self.load.reads -= slot.load.reads;
                 self.load.writes -= slot.load.writes;
@@ -199,7 +207,10 @@ impl Slot {
             }
         }
         let start = output.len();
-        self.form.put_end(output, self.answers.first(), shared);
+        match &self.frame {
+            Some(frame) => binary::put(output, frame, (&self.form, self.answers.first()), shared),
+            None => self.form.put_end(output, self.answers.first(), shared),
+        }
         if self.noreply {
             let errors = [&b"ERROR"[..], b"CLIENT_ERROR", b"SERVER_ERROR"];
             let has_failed = errors.iter().any(|error| output[start..].starts_with(error));
@@ -217,6 +228,9 @@ impl Slot {
         let has_run_in_part = self.failed_steps < self.load.writes;
         let failure = if has_run_in_part { Failure::Timeout } else { failure };
         shared.stats.count_failure(&failure);
-        reply::put_line(output, reply::failure(&failure));
+        match &self.frame {
+            Some(frame) => binary::put_failure(output, frame, &failure),
+            None => reply::put_line(output, reply::failure(&failure)),
+        }
     }
 }

@@ -175,6 +175,14 @@ impl<Client: Stream> Socket<Client> {
                 }
             }
         }
+        // TLS keeps the end of what it has taken.
+        if self.sent_bytes > 0 && !self.is_deaf {
+            let Poll::Ready(flushed) = Pin::new(&mut self.stream).poll_flush(context) else {
+                self.output_charge.set(self.output.capacity());
+                return Poll::Pending;
+            };
+            self.is_deaf = flushed.is_err();
+        }
         (self.output, self.sent_bytes) = (Vec::new(), 0);
         self.output_charge.set(0);
         Poll::Ready(())

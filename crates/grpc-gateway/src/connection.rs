@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::Gateway;
+use crate::Shared;
 use crate::forward::Client;
 use crate::intake::Intake;
 use crate::memory::Charge;
@@ -37,7 +37,7 @@ type Ending = Result<(), Box<dyn Error + Send + Sync>>;
 
 /// `leaving` closes when the gateway is stopping.
 pub(crate) async fn run(
-    gateway: Arc<Gateway>,
+    gateway: Arc<Shared>,
     stream: TcpStream,
     peer: SocketAddr,
     mut leaving: watch::Receiver<()>,
@@ -46,21 +46,27 @@ pub(crate) async fn run(
     // hyper's keep-alive ends a connection by writing to it, which a full socket holds up for ever.
     let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(2 * gateway.limits.patience));
     let client = Arc::new(Client::new(&gateway, peer));
+    let counts = &gateway.counts;
+    counts.connections.fetch_add(1, Relaxed);
+    counts.open_connections.fetch_add(1, Relaxed);
     let life = async {
         let Some(tls) = &gateway.tls else { return speak(&gateway, stream, client, leaving).await };
         let stream = tokio::select! {
-            stream = timeout(gateway.limits.patience, tls.0.accept(stream)) => stream??,
+            stream = timeout(gateway.limits.patience, tls.accept(stream)) => stream,
             _ = leaving.changed() => return Ok(()),
         };
+        counts.failed_handshakes.fetch_add((!matches!(stream, Ok(Ok(_)))).into(), Relaxed);
+        let stream = stream??;
         speak(&gateway, stream, client, leaving).await
     };
     if let Err(error) = life.await {
         tracing::debug!(%peer, %error, "a connection has failed");
     }
+    counts.open_connections.fetch_sub(1, Relaxed);
 }
 
 async fn speak(
-    gateway: &Gateway,
+    gateway: &Shared,
     mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
@@ -99,15 +105,20 @@ async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin, patience: Durat
 }
 
 async fn serve(
-    gateway: &Gateway,
+    gateway: &Shared,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send,
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
     let patience = gateway.limits.patience;
     let forward = service_fn(|request| {
+        let (read_at, counts) = (Instant::now(), Arc::clone(&gateway.counts));
         let response = client.forward(request);
-        async move { Ok::<_, Infallible>(response.await) }
+        async move {
+            let response = response.await;
+            counts.count_call(&response, read_at.elapsed());
+            Ok::<_, Infallible>(response)
+        }
     });
     let mut connection = pin!(
         Builder::new(TokioExecutor::new())
@@ -199,12 +210,12 @@ struct Idleness {
 }
 
 impl Idleness {
-    fn new(gateway: &Gateway) -> Self {
+    fn new(gateway: &Shared) -> Self {
         Self { since: Instant::now(), calls: None, turned_away: gateway.turned_away.load(Relaxed) }
     }
 
     /// Whether it has long made no call, and a connection was turned away since the last look.
-    fn should_make_way(&mut self, gateway: &Gateway, calls: Option<u64>) -> bool {
+    fn should_make_way(&mut self, gateway: &Shared, calls: Option<u64>) -> bool {
         let is_idle = calls.is_some() && calls == self.calls;
         let mut next = Self { calls, ..Self::new(gateway) };
         if is_idle {

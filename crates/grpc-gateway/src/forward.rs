@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use tonic::{Code, Status};
 use tower_service::Service;
 
-use crate::Gateway;
+use crate::Shared;
 use crate::backlog::Backlog;
 use crate::connection::STREAMS_MAX;
 use crate::memory::{Account, Charge};
@@ -60,7 +60,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub(crate) fn new(gateway: &Gateway, peer: SocketAddr) -> Self {
+    pub(crate) fn new(gateway: &Shared, peer: SocketAddr) -> Self {
         Self {
             channel: gateway.channel.clone(),
             address: peer.ip().to_string().parse().expect("an address is plain text"),

@@ -10,8 +10,8 @@ mod forward;
 mod frames;
 mod intake;
 mod memory;
+mod metrics;
 mod tables;
-mod tls;
 mod unfinished;
 mod unread;
 mod unsent;
@@ -23,13 +23,16 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use oncue_operate::Tls;
 use oncue_tonic::Channel;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
 
 use self::memory::Memory;
-pub use self::tls::Tls;
+use self::metrics::Counts;
+pub use self::metrics::Monitor;
 use self::unread::Waits;
 
 /// A failure to accept is usually a want of files, which trying again at once would not mend.
@@ -59,14 +62,38 @@ impl Default for Limits {
 }
 
 /// What all connections share.
-struct Gateway {
+struct Shared {
     channel: Channel,
-    tls: Option<Tls>,
+    tls: Option<TlsAcceptor>,
     limits: Limits,
     memory: Arc<Memory>,
     waits: Arc<Waits>,
     /// How many connections have found no place.
     turned_away: AtomicU64,
+    counts: Arc<Counts>,
+}
+
+/// One that is yet to serve.
+pub struct Gateway(Arc<Shared>);
+
+impl Gateway {
+    /// Its clients can call whatever `channel` can locate.
+    pub fn new(channel: Channel, tls: Option<Tls>, limits: Limits) -> Self {
+        let memory = Arc::new(Memory::new(limits.buffer_bytes));
+        let waits = Arc::new(Waits::new(limits.patience / connection::MOMENTS));
+        let (tls, (turned_away, counts)) = (tls.map(|it| it.acceptor(&["h2"])), Default::default());
+        Self(Arc::new(Shared { channel, tls, limits, memory, waits, turned_away, counts }))
+    }
+
+    /// A view of it, for as long as it serves.
+    pub fn monitor(&self) -> Monitor {
+        Monitor(Arc::clone(&self.0))
+    }
+
+    /// As [`serve`].
+    pub async fn serve_until(self, listener: TcpListener, stop: impl Future<Output = ()>) {
+        accept(self.0, listener, stop).await;
+    }
 }
 
 /// Forwards the calls of `listener`'s clients through `channel`. Once `stop` comes it tells them to
@@ -79,10 +106,10 @@ pub async fn serve(
     (tls, limits): (Option<Tls>, Limits),
     stop: impl Future<Output = ()>,
 ) {
-    let memory = Arc::new(Memory::new(limits.buffer_bytes));
-    let waits = Arc::new(Waits::new(limits.patience / connection::MOMENTS));
-    let gateway =
-        Arc::new(Gateway { channel, tls, limits, memory, waits, turned_away: AtomicU64::new(0) });
+    Gateway::new(channel, tls, limits).serve_until(listener, stop).await;
+}
+
+async fn accept(gateway: Arc<Shared>, listener: TcpListener, stop: impl Future<Output = ()>) {
     let (mut connections, mut stop) = (JoinSet::new(), pin!(stop));
     let (leave, leaving) = watch::channel(());
     let mut was_full = false;
@@ -93,7 +120,7 @@ pub async fn serve(
             Some(_) = connections.join_next() => continue,
             accepted = listener.accept() => accepted,
         };
-        let is_full = connections.len() >= limits.connections;
+        let is_full = connections.len() >= gateway.limits.connections;
         if is_full && !was_full {
             tracing::warn!("turning connections away; raise --connections-max, or add gateways");
         }

@@ -32,6 +32,10 @@ impl Memory {
     pub(crate) fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, used_bytes: AtomicUsize::new(0), table_bytes: AtomicUsize::new(0) }
     }
+
+    pub(crate) fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
 }
 
 impl Account {

@@ -14,6 +14,8 @@ mod endpoints;
 pub mod metrics;
 mod operator;
 mod report;
+#[cfg(feature = "tls")]
+mod tls;
 mod visitors;
 
 use std::net::SocketAddr;
@@ -21,6 +23,8 @@ use std::net::SocketAddr;
 use oncue::{Error, Host};
 pub use operator::{Operated, Operator};
 pub use report::{Report, Usage};
+#[cfg(feature = "tls")]
+pub use tls::Tls;
 pub use visitors::{displaced_connections, serve_http};
 
 /// Operates `host`, with its endpoints at `http`. They have no authentication.

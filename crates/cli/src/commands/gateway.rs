@@ -1,17 +1,16 @@
-//! `oncue gateway`: the memcached text protocol in front of one cache.
+//! `oncue gateway`: memcached's protocols in front of one cache.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
-use oncue_gateway::{Limits, Unfinished};
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
+use oncue_gateway::{Gateway, Limits, Options, Unfinished};
 
-use crate::flags::{self, CacheFlags, DaemonFlags};
+use crate::flags::{self, CacheFlags, DaemonFlags, GatewayFlags};
 use crate::node;
+use crate::signals::{Endpoints, Signals};
 
 /// More than the lanes' sockets and all else that is not a client's connection.
 const OTHER_FILES: u64 = 128;
@@ -20,9 +19,18 @@ const OTHER_FILES: u64 = 128;
 pub(crate) struct Arguments {
     #[command(flatten)]
     cache: CacheFlags,
-    /// Where memcached clients connect. Anyone who can reach it can read and write.
+    /// Where memcached clients connect. Without --tls-client-ca-file, anyone who can reach it can
+    /// read and write.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:11211")]
     listen: SocketAddr,
+    #[command(flatten)]
+    gateway: GatewayFlags,
+    // Off by default. It keeps one mistaken client from emptying the cache. It is off because
+    // memcached's clients and their tests expect the command. Turn it on where the data cannot be
+    // made again. See journal/gateways-in-production.md.
+    /// Refuses `flush_all`, as memcached's flag of this name does.
+    #[arg(long)]
+    disable_flush_all: bool,
     /// Further connections are turned away, unless one has been still for 30 s, which is closed.
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -46,7 +54,10 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
     let runtime = node::runtime(arguments.connection_threads.get())?;
-    let (_host, session) = arguments
+    let signals = Signals::catch(&runtime, "noreply writes may have been dropped")?;
+    let options =
+        Options { tls: arguments.gateway.tls()?, refuses_flush_all: arguments.disable_flush_all };
+    let (host, session) = arguments
         .cache
         .connect(arguments.timeout_ms, |listen| arguments.daemon.host.config(listen))?;
     let limits = Limits {
@@ -55,21 +66,17 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         timeout: Duration::from_millis(arguments.timeout_ms),
     };
     runtime.block_on(async {
-        let mut terminate = signal(SignalKind::terminate()).context("cannot catch signals")?;
-        let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch signals")?;
-        let stop = Notify::new();
-        let second_signal = async {
-            for _ in 0..2 {
-                tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-                stop.notify_one();
-            }
-        };
+        let mut gateway = Gateway::new(session, limits, options);
+        let operator = arguments.gateway.operator()?.map(|operator| {
+            let (checked, scraped) = (gateway.monitor(), gateway.monitor());
+            let operator = operator.ready_when(move || checked.check());
+            operator.with_metrics(move || scraped.metrics().to_string())
+        });
+        let stop = signals.begin_serving();
         // Last, since a client's time runs from when the kernel lets it in.
         let listener = node::listen(arguments.listen, "--listen").await?;
-        let Unfinished { writes, connections } = tokio::select! {
-            left = oncue_gateway::serve_until(listener, session, limits, stop.notified()) => left,
-            () = second_signal => bail!("stopped at once, so noreply writes may have been dropped"),
-        };
+        let _endpoints = Endpoints::start(operator, host);
+        let Unfinished { writes, connections } = gateway.serve_until(listener, stop).await;
         ensure!(
             writes + connections == 0,
             "gave up {writes} noreply writes, and {connections} connections that had sent more; \

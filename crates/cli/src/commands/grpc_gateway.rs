@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use oncue::{Client, Config, Host};
-use oncue_grpc_gateway::{Limits, Tls};
+use oncue_grpc_gateway::{Gateway, Limits};
 use oncue_names::Names;
 use oncue_tonic::{Channel, Locate, Schema};
-use tokio::signal::unix::{SignalKind, signal};
 use tonic::Status;
 
 use super::gateway::room_for_connections;
-use crate::flags::{DaemonFlags, SecretFlag};
+use crate::flags::{DaemonFlags, GatewayFlags, SecretFlag};
 use crate::node;
+use crate::signals::{Endpoints, Signals};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -47,7 +47,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:50051")]
     listen: SocketAddr,
     #[command(flatten)]
-    tls: TlsFlags,
+    gateway: GatewayFlags,
     /// Further connections are turned away.
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -69,27 +69,12 @@ pub(crate) struct Arguments {
     daemon: DaemonFlags,
 }
 
-#[derive(clap::Args)]
-struct TlsFlags {
-    // TLS is off by default. It keeps clients' calls secret, and with the authority below keeps
-    // strangers out; its cost was not measured. It is off because it needs certificates, and the
-    // gateway listens on loopback. Turn both on before listening anywhere else. No journal entry
-    // covers it.
-    /// Speaks TLS, with this chain of certificates, as PEM.
-    #[arg(long, value_name = "FILE", requires = "tls_private_key_file")]
-    tls_certificate_file: Option<PathBuf>,
-    /// That certificate's key, as PEM.
-    #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
-    tls_private_key_file: Option<PathBuf>,
-    /// Lets in only clients whose certificates this authority has signed.
-    #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
-    tls_client_ca_file: Option<PathBuf>,
-}
-
 /// Runs until it is told to stop, and its calls have ended.
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
-    let (tls, schema) = (arguments.tls.load()?, arguments.schema()?);
+    let runtime = node::runtime(arguments.connection_threads.get())?;
+    let signals = Signals::catch(&runtime, "calls that have run may have lost their outcomes")?;
+    let (tls, schema) = (arguments.gateway.tls()?, arguments.schema()?);
     let config = arguments.daemon.host.config(any_address());
     let host = Host::bind(Config { secret: arguments.secret.secret()?, ..config })?.start()?;
     let channel = Channel::new(&host.client(), &schema, arguments.routes(&host.client())?);
@@ -99,15 +84,15 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         ..Limits::default()
     };
-    node::runtime(arguments.connection_threads.get())?.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let stop = async {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-        };
+    runtime.block_on(async {
+        let gateway = Gateway::new(channel, tls, limits);
+        let (monitor, operator) = (gateway.monitor(), arguments.gateway.operator()?);
+        let operator = operator.map(|it| it.with_metrics(move || monitor.metrics().to_string()));
+        let stop = signals.begin_serving();
         let listener = node::listen(arguments.listen, "--listen").await?;
+        let _endpoints = Endpoints::start(operator, host);
         println!("listening on {}", listener.local_addr()?);
-        oncue_grpc_gateway::serve(listener, channel, (tls, limits), stop).await;
+        gateway.serve_until(listener, stop).await;
         Ok(())
     })
 }
@@ -156,12 +141,4 @@ fn hosts(target: &str, names: Option<&Names>, client: &Client) -> Result<Box<dyn
     }
     let names = names.context("give its hosts after `=`, or give --names or --dns")?;
     Ok(Box::new(names.find(target, client)?))
-}
-
-impl TlsFlags {
-    fn load(&self) -> Result<Option<Tls>> {
-        let files = self.tls_certificate_file.as_ref().zip(self.tls_private_key_file.as_ref());
-        let authority = self.tls_client_ca_file.as_deref();
-        Ok(files.map(|(certificate, key)| Tls::load(certificate, key, authority)).transpose()?)
-    }
 }

@@ -1,12 +1,14 @@
 //! The groups of flags that several commands take, and what each group turns into.
 
 mod attach;
+mod gateway;
 mod host;
 mod log;
 mod map;
 mod secret;
 
 pub(crate) use self::attach::AttachFlags;
+pub(crate) use self::gateway::GatewayFlags;
 pub(crate) use self::host::HostFlags;
 use self::log::LogFlags;
 pub(crate) use self::map::{CacheFlags, DEFAULT_CACHE, MapFlag};

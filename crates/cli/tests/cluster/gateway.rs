@@ -28,8 +28,10 @@ fn run_against_gateway(command: &[&str]) -> String {
 #[test]
 fn memccapable_passes() {
     if require(Need::Memccapable) {
-        let report = run_against_gateway(&["memccapable", "-a", "-t", "60"]);
-        assert!(report.contains("All tests passed"), "{report}");
+        for protocol in ["-a", "-b"] {
+            let report = run_against_gateway(&["memccapable", protocol, "-t", "60"]);
+            assert!(report.contains("All tests passed"), "{report}");
+        }
     }
 }
 

@@ -4,10 +4,14 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
+use oncue_testing::wait_until;
 use socket2::{Domain, Socket, Type};
 
-use crate::support::{ONCUE, oncue, printed};
+use crate::hostile::free_address;
+use crate::production::{check_with_promtool, metric};
+use crate::support::{ONCUE, http, oncue, printed, signal};
 
 struct Gateway {
     process: Process,
@@ -62,6 +66,28 @@ fn a_grpc_call_with_no_deadline_ends_soon_unless_the_operator_gives_it_longer() 
     assert!(took < Duration::from_secs(5), "{took:?}");
     let took = Gateway::start(&["--timeout-ms", "3000"]).time_a_call();
     assert!(took > Duration::from_secs(2), "{took:?}");
+}
+
+#[test]
+fn the_grpc_gateway_counts_its_calls_and_is_unready_while_it_drains() {
+    let endpoints = free_address();
+    let mut gateway = Gateway::start(&["--timeout-ms", "2000", "--http", &endpoints.to_string()]);
+    assert!(http(endpoints, "/ready").contains(" 200 "));
+    gateway.time_a_call();
+    let ended = ["UNAVAILABLE", "DEADLINE_EXCEEDED"]
+        .map(|code| metric(endpoints, &format!("calls_total{{code=\"{code}\"}}")));
+    assert_eq!((ended[0] + ended[1], metric(endpoints, "call_seconds_count")), (1, 1));
+    check_with_promtool(endpoints);
+    std::thread::scope(|scope| {
+        scope.spawn(|| gateway.time_a_call());
+        wait_until("its call is open", || {
+            metric(endpoints, "total_connections_total") == 2
+                && metric(endpoints, "buffer_bytes") > 0
+        });
+        signal(gateway.process.pid(), Signal::SIGTERM);
+        wait_until("it says so", || http(endpoints, "/ready").ends_with("draining\n"));
+    });
+    assert!(gateway.process.wait().success());
 }
 
 #[test]

@@ -15,25 +15,30 @@ use crate::support::{Cluster, Memcached, ONCUE, oncue, printed, signal};
 const MIB: usize = 1 << 20;
 
 /// A gateway with flags of its own, in front of a cluster of its own.
-struct Gateway {
-    process: Process,
-    address: SocketAddr,
-    cluster: (Cluster, Scratch),
+pub(crate) struct Gateway {
+    pub(crate) process: Process,
+    pub(crate) address: SocketAddr,
+    pub(crate) cluster: (Cluster, Scratch),
 }
 
-fn free_address() -> SocketAddr {
+pub(crate) fn free_address() -> SocketAddr {
     TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
 }
 
 impl Gateway {
-    fn start(flags: &[&str]) -> Self {
-        Self::before(&[], flags)
+    pub(crate) fn start(flags: &[&str]) -> Self {
+        Self::before(&[], 5000, flags)
     }
 
-    fn before(cluster_flags: &[&str], flags: &[&str]) -> Self {
+    pub(crate) fn with_timeout_ms(timeout_ms: u32, flags: &[&str]) -> Self {
+        Self::before(&[], timeout_ms, flags)
+    }
+
+    fn before(cluster_flags: &[&str], timeout_ms: u32, flags: &[&str]) -> Self {
         let (folder, address) = (Scratch::new().unwrap(), free_address());
         let cluster = Cluster::start(folder.path(), cluster_flags);
-        let launch = Launch::new(ONCUE).args(["gateway", "--timeout-ms", "5000", "--map"]);
+        let launch =
+            Launch::new(ONCUE).args(["gateway", "--timeout-ms", &timeout_ms.to_string(), "--map"]);
         let launch = launch.args([&cluster.map, "--listen", &address.to_string()]).args(flags);
         Self { process: launch.spawn().unwrap(), address, cluster: (cluster, folder) }
     }
@@ -107,7 +112,8 @@ fn truncated_binary_and_slow_input_harm_nothing() {
         std::thread::sleep(Duration::from_millis(5));
     }
     client.expect("", "STORED\r\n");
-    assert_eq!(replies(gateway.address, b"\x80\x01\r\nflush_all\r\n"), "ERROR\r\n");
+    assert_eq!(replies(gateway.address, b"\x80\x01\r\nflush_all\r\n"), "");
+    assert_eq!(replies(gateway.address, b"mn\r\n\x80\x01\r\nflush_all\r\n"), "MN\r\nERROR\r\n");
     for seed in 1..200_u32 {
         let noise = (0..20_000_u32).map(|index| (index * index).wrapping_mul(seed << 12 | 1) >> 13);
         let replies = replies(gateway.address, &Vec::from_iter(noise.map(|word| word as u8)));
@@ -257,7 +263,7 @@ fn a_get_that_waits_for_its_client_does_not_keep_its_line() {
 
 #[test]
 fn idle_connections_keep_nothing_of_their_writes() {
-    let gateway = Gateway::before(&["--shards", "30"], &[]);
+    let gateway = Gateway::before(&["--shards", "30"], 5000, &[]);
     let request =
         format!("gat 60{}\r\n", String::from_iter((0..5000).map(|key| format!(" k{key}"))));
     let join = |_| {

@@ -1,5 +1,6 @@
 //! The `oncue` command, run as a user runs it.
 
+mod binary;
 mod clean_start;
 mod config;
 mod damage;
@@ -16,6 +17,7 @@ mod meta;
 mod noreply;
 mod outage;
 mod pipelines;
+mod production;
 mod readiness;
 mod restart;
 mod restore;

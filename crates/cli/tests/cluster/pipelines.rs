@@ -174,7 +174,8 @@ fn a_client_that_is_slow_to_read_its_replies_loses_no_request() {
 fn a_get_that_could_not_end_in_time_is_refused_whole() {
     with_client(|_, client| {
         let requests = format!("get{}\r\nget m\r\n", " n".repeat(250_001));
-        let refusal = "SERVER_ERROR too many keys; split them, or raise --timeout-ms";
+        let refusal =
+            "SERVER_ERROR too many keys; the limit is 250000, so split them, or raise --timeout-ms";
         client.expect(&requests, &format!("{refusal}\r\nEND\r\n"));
     });
 }

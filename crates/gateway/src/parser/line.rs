@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use oncue_cache::{Change, Edit, KEY_BYTES_MAX, Ttl, VALUE_BYTES_MAX, Value, Write};
 
-use super::{Command, Echo, Keys, Rejection, Request, meta};
+use super::{Command, Echo, Keys, Rejection, Request, Topic, meta};
 
 /// A larger expiry is a Unix time.
 const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 60 * 60;
@@ -116,7 +116,7 @@ fn may_have_value(name: &[u8]) -> bool {
 }
 
 fn request(command: Result<Command, Rejection>, noreply: bool) -> Request {
-    Request { command: command.unwrap_or_else(Command::Rejected), noreply }
+    Request { command: command.unwrap_or_else(Command::Rejected), noreply, frame: None }
 }
 
 fn split_noreply<'a>(name: &[u8], words: &'a [&'a [u8]]) -> (&'a [&'a [u8]], bool) {
@@ -181,7 +181,8 @@ fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Co
         (b"md", [word, flags @ ..]) => meta::delete(word, flags, unix_time),
         (b"ma", [word, flags @ ..]) => meta::count(word, flags, unix_time),
         (b"mn", _) => Ok(Command::NoOp),
-        (b"stats", []) => Ok(Command::Stats),
+        (b"stats", []) => Ok(Command::Stats(Topic::General)),
+        (b"stats", [word]) => Topic::named(word).map(Command::Stats).ok_or(Rejection::NoSuchStats),
         (b"version", _) => Ok(Command::Version),
         (b"quit", _) => Ok(Command::Quit),
         // A web page can make a browser send this to loopback, with commands as its body.
@@ -200,13 +201,16 @@ pub(super) fn number<T: FromStr>(word: &[u8]) -> Result<T, Rejection> {
 
 /// `None` never expires, and zero has expired already.
 pub(super) fn ttl(word: &[u8], unix_time: Duration) -> Result<Ttl, Rejection> {
-    Ok(match u64::try_from(number::<i64>(word)?) {
-        Ok(0) => None,
-        Ok(seconds @ ..=RELATIVE_SECONDS_MAX) => Some(Duration::from_secs(seconds)),
-        Ok(seconds @ ..=0xffff_ffff) => {
-            Some(Duration::from_secs(seconds).saturating_sub(unix_time))
-        }
-        Ok(_) => return Err(Rejection::BadFormat),
-        Err(_negative) => Some(Duration::ZERO),
-    })
+    match number::<i64>(word)? {
+        ..0 => Ok(Some(Duration::ZERO)),
+        seconds => Ok(ttl_of(seconds.try_into().map_err(|_| Rejection::BadFormat)?, unix_time)),
+    }
+}
+
+pub(super) fn ttl_of(seconds: u32, unix_time: Duration) -> Ttl {
+    match seconds.into() {
+        0 => None,
+        seconds @ ..=RELATIVE_SECONDS_MAX => Some(Duration::from_secs(seconds)),
+        seconds => Some(Duration::from_secs(seconds).saturating_sub(unix_time)),
+    }
 }

@@ -1,35 +1,39 @@
 //! Bytes in, requests out, with no I/O and no clock.
 //!
 //! Any bytes are safe to feed it, split anywhere. When it asks for more it has left at most
-//! [`BUFFERED_BYTES_MAX`] in the buffer.
+//! [`BUFFERED_BYTES_MAX`] in the buffer, or as long a `get` as it was [made for](Parser::for_keys).
 
+mod binary;
 mod keys;
 mod line;
 mod meta;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
-use oncue_cache::{Ttl, VALUE_BYTES_MAX, Write};
+use bytes::{Bytes, BytesMut};
+use oncue_cache::{KEY_BYTES_MAX, Ttl, VALUE_BYTES_MAX, Write};
 
 pub use crate::look::{Look, Recache};
+pub use crate::stats::Topic;
+pub use binary::Frame;
+pub(crate) use binary::{HEADER_BYTES, Operation};
 pub use keys::Keys;
-use line::{Line, Storage};
 pub use meta::{Echo, Field, GivenTtl};
 
-/// The longest command line: a `get` of some 4,000 of the longest keys.
+/// The longest command line, but for a `get`'s.
 pub const LINE_BYTES_MAX: usize = 1024 * 1024;
+
+/// Over 100,000 of the longest keys.
+const GET_LINE_BYTES_MAX: usize = 32 << 20;
 
 /// The most that an unfinished request can hold.
 pub const BUFFERED_BYTES_MAX: usize = VALUE_BYTES_MAX + END.len();
 const _: () = assert!(LINE_BYTES_MAX <= BUFFERED_BYTES_MAX);
 
 const END: &[u8] = b"\r\n";
-
-/// Starts each request of the binary protocol, whose values must not be read as lines.
-const BINARY_MAGIC: u8 = 0x80;
 
 /// One command from a client.
 #[derive(Debug, PartialEq)]
@@ -38,6 +42,8 @@ pub struct Request {
     pub command: Command,
     /// The client will not read a reply, not even an error.
     pub noreply: bool,
+    /// Only a request in the binary protocol has one.
+    pub frame: Option<Box<Frame>>,
 }
 
 /// What a request asks for.
@@ -54,7 +60,7 @@ pub enum Command {
     },
     /// Any classic command that changes one key.
     Write(Write),
-    /// `mg`.
+    /// `mg`, or a read in the binary protocol.
     MetaGet {
         /// What to read. It may hold any bytes.
         key: Bytes,
@@ -75,7 +81,7 @@ pub enum Command {
     /// `flush_all`, after this long.
     FlushAll(Duration),
     /// `stats`.
-    Stats,
+    Stats(Topic),
     /// `version`.
     Version,
     /// `verbosity`.
@@ -130,8 +136,8 @@ pub enum Rejection {
     BadHoldTime,
     /// The value did not end where its length said.
     BadChunk,
-    /// The line is over [`LINE_BYTES_MAX`].
-    LineTooLong,
+    /// The line is over this many bytes.
+    LineTooLong(usize),
     /// The value is more than the store takes.
     TooLarge,
     /// See [`Parser::abandon`].
@@ -140,8 +146,12 @@ pub enum Rejection {
     NoRoomForValue,
     /// The request is whole, but there is no memory to work on its keys.
     NoRoomForKeys,
-    /// The request has more keys than can be read in one timeout.
-    TooManyKeys,
+    /// The request has more than the keys that can be read in one timeout, which are so many.
+    TooManyKeys(usize),
+    /// `stats` has no such form.
+    NoSuchStats,
+    /// The gateway was told to refuse `flush_all`.
+    FlushDisabled,
     /// A key that is said to be in base 64 is not.
     BadBase64,
     /// No meta command has this flag.
@@ -171,7 +181,13 @@ impl Rejection {
 
 impl From<Rejection> for Request {
     fn from(rejection: Rejection) -> Request {
-        Request { command: Command::Rejected(rejection), noreply: false }
+        Command::Rejected(rejection).into()
+    }
+}
+
+impl From<Command> for Request {
+    fn from(command: Command) -> Request {
+        Request { command, noreply: false, frame: None }
     }
 }
 
@@ -183,57 +199,52 @@ pub(crate) enum Begun {
     Value,
 }
 
-/// The state of one connection's input.
-#[derive(Debug, Default)]
+/// The state of one connection's input. Its first byte says which protocol it speaks.
+#[derive(Debug)]
 pub struct Parser {
-    expecting: Expecting,
-    /// How much of the buffer is known to have no line end, so that no byte is searched twice.
-    searched_bytes: usize,
+    protocol: Protocol,
+    has_begun: bool,
 }
 
-#[derive(Debug, Default)]
-enum Expecting {
-    #[default]
-    Line,
-    Value(Storage),
-    /// What is left of a rejected request, which must not be mistaken for commands.
-    UnwantedBytes(u64),
-    /// What follows those, unless their length was false.
-    EndOfUnwantedValue,
-    UnwantedLine,
-    /// There is no telling where the next request starts.
-    Nothing,
+#[derive(Debug)]
+enum Protocol {
+    Text(text::Parser),
+    Binary(binary::Parser),
+}
+
+impl Default for Parser {
+    fn default() -> Self {
+        Self::for_keys(0)
+    }
 }
 
 impl Parser {
+    /// One whose line for a `get` may be longer than others, so as to hold this many of any keys.
+    pub fn for_keys(keys: usize) -> Self {
+        // One more has room for the command's name.
+        let bytes = ((keys + 1) * (KEY_BYTES_MAX + 1)).clamp(LINE_BYTES_MAX, GET_LINE_BYTES_MAX);
+        Self { protocol: Protocol::Text(text::Parser::new(bytes)), has_begun: false }
+    }
+
     /// Takes the next whole request off `input`, or returns `None` if that needs more bytes.
     /// It is not to be called again after a `Quit`.
     /// `unix_time` turns absolute expiry times into durations.
     pub fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
-        loop {
-            let request = match std::mem::take(&mut self.expecting) {
-                Expecting::Line => self.take_line(input, unix_time)?,
-                Expecting::Value(storage) => Some(self.take_value(input, storage)?),
-                Expecting::UnwantedBytes(count) => self.drop_bytes(input, count).map(|()| None)?,
-                Expecting::EndOfUnwantedValue => self.take_end(input).map(|_| None)?,
-                Expecting::UnwantedLine => self.drop_line(input).map(|()| None)?,
-                Expecting::Nothing => {
-                    self.expecting = Expecting::Nothing;
-                    return Some(Request { command: Command::Quit, noreply: false });
-                }
-            };
-            if request.is_some() {
-                return request;
-            }
+        if !self.has_begun && *input.first()? == binary::MAGIC {
+            self.protocol = Protocol::Binary(binary::Parser::default());
+        }
+        self.has_begun = true;
+        match &mut self.protocol {
+            Protocol::Text(parser) => parser.next(input, unix_time),
+            Protocol::Binary(parser) => parser.next(input, unix_time),
         }
     }
 
     /// How many more bytes are known to belong to the unfinished request in `input`.
     pub fn missing_bytes(&self, input: &[u8]) -> usize {
-        match &self.expecting {
-            Expecting::Value(storage) => (storage.length + END.len()).saturating_sub(input.len()),
-            Expecting::UnwantedBytes(count) => (*count).min(BUFFERED_BYTES_MAX as u64) as usize,
-            _ => 0,
+        match &self.protocol {
+            Protocol::Text(parser) => parser.missing_bytes(input),
+            Protocol::Binary(parser) => parser.missing_bytes(input),
         }
     }
 
@@ -247,109 +258,17 @@ impl Parser {
 
     /// If the unfinished request is a `noreply` write, the size of its value and its line end.
     pub(crate) fn noreply_value_bytes(&self) -> Option<usize> {
-        match self.expecting {
-            Expecting::Value(Storage { length, noreply: true, .. }) => Some(length + END.len()),
-            _ => None,
+        match &self.protocol {
+            Protocol::Text(parser) => parser.noreply_value_bytes(),
+            Protocol::Binary(_) => None,
         }
     }
 
     /// Rejects the unfinished request in `input`, for want of memory. The rest of it is skipped.
     pub fn abandon(&mut self, input: &[u8]) -> Request {
-        let Expecting::Value(Storage { length, noreply, .. }) = self.expecting else {
-            return self.skip_line(input, Rejection::NoRoomForLine);
-        };
-        self.expecting = Expecting::UnwantedBytes(length as u64);
-        Request { command: Command::Rejected(Rejection::NoRoomForValue), noreply }
-    }
-
-    /// Any line but a read may have a value after it, whose length will now never be read.
-    fn skip_line(&mut self, input: &[u8], why: Rejection) -> Request {
-        let is_get = ["get ", "gets ", "gat ", "gats ", "mg "]
-            .iter()
-            .any(|name| input.starts_with(name.as_bytes()));
-        self.expecting = if is_get { Expecting::UnwantedLine } else { Expecting::Nothing };
-        self.searched_bytes = 0;
-        why.into()
-    }
-
-    /// `Some(None)` when the line was taken but its value is still to come.
-    fn take_line(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Option<Request>> {
-        if input.first() == Some(&BINARY_MAGIC) {
-            return Some(Some(self.skip_line(input, Rejection::Unknown)));
+        match &mut self.protocol {
+            Protocol::Text(parser) => parser.abandon(input),
+            Protocol::Binary(parser) => parser.abandon(),
         }
-        let allowed = &input[..input.len().min(LINE_BYTES_MAX)];
-        let searched = std::mem::take(&mut self.searched_bytes);
-        let Some(length) = line_length(&allowed[searched..]) else {
-            if allowed.len() == LINE_BYTES_MAX {
-                return Some(Some(self.skip_line(input, Rejection::LineTooLong)));
-            }
-            self.searched_bytes = allowed.len();
-            return None;
-        };
-        let line = line::parse(&input[..searched + length], unix_time);
-        input.advance(searched + length);
-        Some(match line {
-            Line::Whole(request) => Some(request),
-            Line::BeforeValue(storage) => {
-                self.expecting = Expecting::Value(storage);
-                None
-            }
-            Line::BeforeUnwantedValue(request, length) => {
-                self.expecting = Expecting::UnwantedBytes(length);
-                Some(request)
-            }
-            Line::BeforeUnknownValue(why) => {
-                self.expecting = Expecting::Nothing;
-                Some(why.into())
-            }
-        })
     }
-
-    fn take_value(&mut self, input: &mut BytesMut, storage: Storage) -> Option<Request> {
-        if input.len() < storage.length + END.len() {
-            self.expecting = Expecting::Value(storage);
-            return None;
-        }
-        let (value, noreply) = (input.split_to(storage.length), storage.noreply);
-        Some(match self.take_end(input)? {
-            true => Request { command: storage.into_command(value.to_vec()), noreply },
-            false => Rejection::BadChunk.into(),
-        })
-    }
-
-    /// Says whether a value ends here. If it does not, any of what follows may be more of it.
-    fn take_end(&mut self, input: &mut BytesMut) -> Option<bool> {
-        if input.len() < END.len() {
-            self.expecting = Expecting::EndOfUnwantedValue;
-            return None;
-        }
-        let is_end = input.split_to(END.len()) == END;
-        self.expecting = if is_end { Expecting::Line } else { Expecting::Nothing };
-        Some(is_end)
-    }
-
-    fn drop_bytes(&mut self, input: &mut BytesMut, count: u64) -> Option<()> {
-        let dropped = count.min(input.len() as u64);
-        input.advance(dropped as usize);
-        if dropped < count {
-            self.expecting = Expecting::UnwantedBytes(count - dropped);
-            return None;
-        }
-        self.expecting = Expecting::EndOfUnwantedValue;
-        Some(())
-    }
-
-    fn drop_line(&mut self, input: &mut BytesMut) -> Option<()> {
-        let Some(length) = line_length(input) else {
-            input.clear();
-            self.expecting = Expecting::UnwantedLine;
-            return None;
-        };
-        input.advance(length);
-        Some(())
-    }
-}
-
-fn line_length(bytes: &[u8]) -> Option<usize> {
-    bytes.iter().position(|&byte| byte == b'\n').map(|position| position + 1)
 }

@@ -33,7 +33,7 @@ fn a_value_may_hold_line_ends() {
     let value = Value { bytes: b"a\r\nb".into(), flags: 7, ttl: Some(Duration::from_secs(60)) };
     let command = write("k", Change::Cas(value, 99));
     let requests = parse_in_pieces(b"cas k 7 60 4 99 noreply\r\na\r\nb\r\n", 1);
-    assert_eq!(requests, [Request { command, noreply: true }]);
+    assert_eq!(requests, [Request { command, noreply: true, frame: None }]);
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn noreply_is_also_a_key() {
         requests[0].command,
         Command::Get { keys: Keys::parse(b" noreply").unwrap(), with_cas: false, touch: None }
     );
-    assert_eq!(requests[1], Request { command: write("noreply", Change::Delete), noreply: false });
+    assert_eq!(requests[1], write("noreply", Change::Delete).into());
 }
 
 #[test]
@@ -68,7 +68,10 @@ fn no_part_of_a_rejected_request_runs_and_the_next_one_does() {
         (format!("set k 0 0 {}\r\n{huge}\r\n", huge.len()), Rejection::TooLarge),
         (format!("set {} 0 0 9\r\nflush_all\r\n", "k".repeat(251)), Rejection::BadFormat),
         ("set k -1 0 9\r\nflush_all\r\n".into(), Rejection::BadFormat),
-        (format!("get{}flush_all\r\n", " ".repeat(3 * LINE_BYTES_MAX)), Rejection::LineTooLong),
+        (
+            format!("get{}flush_all\r\n", " ".repeat(3 * LINE_BYTES_MAX)),
+            Rejection::LineTooLong(LINE_BYTES_MAX),
+        ),
         ("ms k 9 z\r\nflush_all\r\n".into(), Rejection::UnknownFlag),
         (format!("ms k {}\r\n{huge}\r\n", huge.len()), Rejection::TooLarge),
         ("incr k 18446744073709551616\r\n".into(), Rejection::BadDelta),
@@ -83,7 +86,7 @@ fn no_part_of_a_rejected_request_runs_and_the_next_one_does() {
 #[test]
 fn nothing_runs_after_input_whose_end_cannot_be_told() {
     let long_set = format!("set {} 0 0 9", "k".repeat(LINE_BYTES_MAX));
-    for start in [b"POST / HTTP/1.1\r\n", &b"\x80\x01\0\x01"[..], long_set.as_bytes()] {
+    for start in [b"POST / HTTP/1.1\r\n", &b"\r\n\x80\x01\0\x01"[..], long_set.as_bytes()] {
         let requests = parse_in_pieces(&[start, b"\r\nflush_all\r\n"].concat(), 4096);
         let (last, earlier) = requests.split_last().unwrap();
         assert_eq!(last.command, Command::Quit);
@@ -130,7 +133,7 @@ fn the_rest_of_an_abandoned_request_is_skipped() {
         assert_eq!(parser.next(&mut input, NOW), None);
         assert_eq!(parser.abandon(&input), why.into());
         input.extend_from_slice(format!("{rest}stats\r\n").as_bytes());
-        assert_eq!(parser.next(&mut input, NOW).unwrap().command, Command::Stats);
+        assert_eq!(parser.next(&mut input, NOW).unwrap().command, Command::Stats(Topic::General));
     }
 }
 

@@ -1,13 +1,16 @@
 //! The store's outcomes, in memcached's words.
 
+pub(crate) mod binary;
 mod meta;
+
+use std::borrow::Cow;
 
 use bytes::Bytes;
 use oncue_cache::{Reply, Write};
 
 use crate::Shared;
 use crate::look::Look;
-use crate::parser::{Command, Echo, Rejection};
+use crate::parser::{Command, Echo, Rejection, Topic};
 use crate::step::{Action, Answer, Failure};
 
 /// Clients choose commands by this number. The tests compare with that release of memcached.
@@ -21,7 +24,8 @@ pub(crate) enum Form {
     Values { keys: Vec<Bytes>, with_cas: bool },
     Written,
     Meta(Echo),
-    Stats,
+    Stats(Topic),
+    Rejected(Rejection),
     Version,
     Line(&'static str),
     Nothing,
@@ -46,11 +50,11 @@ impl Form {
             }
             Command::MetaWrite { write, echo } => (Self::Meta(echo), writing(write)),
             Command::FlushAll(delay) => (Self::Written, Some((Vec::new(), Action::Flush(delay)))),
-            Command::Stats => (Self::Stats, None),
+            Command::Stats(topic) => (Self::Stats(topic), None),
             Command::Version => (Self::Version, None),
             Command::Verbosity => (Self::Line("OK"), None),
             Command::NoOp => (Self::Line("MN"), None),
-            Command::Rejected(why) => (Self::Line(rejection(why)), None),
+            Command::Rejected(why) => (Self::Rejected(why), None),
             Command::Quit => (Self::Nothing, None),
         }
     }
@@ -61,10 +65,13 @@ impl Form {
             (Self::Values { .. }, _) => put_line(output, "END"),
             (Self::Written, Some(&Answer::Written(reply))) => put_written(output, reply),
             (Self::Meta(echo), Some(answer)) => meta::put(output, echo, answer),
-            (Self::Stats, _) => {
-                let (bytes, writes) = (shared.pool.lent_bytes(), shared.background.writes());
-                put_line(output, shared.stats.report(bytes, writes, shared.window.limit_bytes()));
+            (&Self::Stats(topic), _) => {
+                for (name, value) in topic.ask(shared) {
+                    put_line(output, format!("STAT {name} {value}"));
+                }
+                put_line(output, "END");
             }
+            (&Self::Rejected(why), _) => put_line(output, &*rejection(why)),
             (Self::Version, _) => put_line(output, format!("VERSION {VERSION}")),
             (Self::Line(line), _) => put_line(output, line),
             (Self::Nothing, _) => {}
@@ -77,15 +84,15 @@ pub(crate) fn failure(failure: &Failure) -> String {
     let reason = match failure {
         Failure::Busy => "busy",
         Failure::Timeout => "timeout",
-        Failure::OutOfMemory => "out of memory writing get response",
+        Failure::OutOfMemory => return rejection(Rejection::NoRoomForKeys).into(),
         Failure::Error(message) => &message.replace(['\r', '\n'], " "),
     };
     format!("SERVER_ERROR {reason}")
 }
 
-pub(crate) fn rejection(rejection: Rejection) -> &'static str {
-    match rejection {
-        Rejection::Unknown => "ERROR",
+pub(crate) fn rejection(rejection: Rejection) -> Cow<'static, str> {
+    Cow::Borrowed(match rejection {
+        Rejection::Unknown | Rejection::NoSuchStats => "ERROR",
         Rejection::BadFormat => "CLIENT_ERROR bad command line format",
         Rejection::BadDelta => "CLIENT_ERROR invalid numeric delta argument",
         Rejection::BadExpiry => "CLIENT_ERROR invalid exptime argument",
@@ -93,11 +100,20 @@ pub(crate) fn rejection(rejection: Rejection) -> &'static str {
             "CLIENT_ERROR bad command line format.  Usage: delete <key> [noreply]"
         }
         Rejection::BadChunk => "CLIENT_ERROR bad data chunk",
-        Rejection::LineTooLong => "CLIENT_ERROR bad command line format",
-        Rejection::NoRoomForLine => "SERVER_ERROR out of memory reading request",
+        Rejection::LineTooLong(bytes) => {
+            return format!("CLIENT_ERROR line too long; the limit is {bytes} bytes").into();
+        }
+        Rejection::NoRoomForLine => {
+            "SERVER_ERROR out of memory reading request; raise --buffers-mib"
+        }
         Rejection::NoRoomForValue => "SERVER_ERROR out of memory storing object",
-        Rejection::NoRoomForKeys => "SERVER_ERROR out of memory writing get response",
-        Rejection::TooManyKeys => "SERVER_ERROR too many keys; split them, or raise --timeout-ms",
+        Rejection::NoRoomForKeys => {
+            "SERVER_ERROR out of memory writing get response; raise --buffers-mib"
+        }
+        Rejection::TooManyKeys(keys) => {
+            let advice = "split them, or raise --timeout-ms";
+            return format!("SERVER_ERROR too many keys; the limit is {keys}, so {advice}").into();
+        }
         Rejection::BadBase64 => "CLIENT_ERROR error decoding key",
         Rejection::UnknownFlag => "CLIENT_ERROR invalid flag",
         Rejection::RepeatedFlag => "CLIENT_ERROR duplicate flag",
@@ -108,7 +124,8 @@ pub(crate) fn rejection(rejection: Rejection) -> &'static str {
         Rejection::BadSetMode => "CLIENT_ERROR invalid mode for ms M token",
         Rejection::BadCountMode => "CLIENT_ERROR invalid mode for ma M token",
         Rejection::TooLarge => "SERVER_ERROR object too large for cache",
-    }
+        Rejection::FlushDisabled => "CLIENT_ERROR flush_all not allowed",
+    })
 }
 
 fn put_written(output: &mut Vec<u8>, reply: Reply) {
@@ -122,7 +139,7 @@ fn put_written(output: &mut Vec<u8>, reply: Reply) {
         Reply::Flushed => "OK",
         Reply::Number(number) | Reply::Counted { number, .. } => &number.to_string(),
         Reply::NotANumber => "CLIENT_ERROR cannot increment or decrement non-numeric value",
-        Reply::TooLarge => rejection(Rejection::TooLarge),
+        Reply::TooLarge => &rejection(Rejection::TooLarge),
     };
     put_line(output, word);
 }

@@ -10,6 +10,7 @@
 //! The host keeps its own totals, each in memory that one core writes. All the work of adding them
 //! up is done at the scrape.
 
+mod durations;
 mod host;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,8 @@ use prometheus::TextEncoder;
 use prometheus::proto::{
     Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType,
 };
+
+pub use self::durations::Durations;
 
 /// The `Content-Type` of a [`Page`].
 pub const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;

@@ -1,4 +1,4 @@
-//! The gateway's certificate, and whose it accepts.
+//! A gateway's certificate, and whose it accepts.
 
 use std::fmt::Display;
 use std::path::Path;
@@ -13,7 +13,7 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
 
 /// What a gateway needs to speak TLS.
-pub struct Tls(pub(crate) TlsAcceptor);
+pub struct Tls(ServerConfig);
 
 impl Tls {
     /// Reads PEM files. With `client_authority`, a client must show a certificate that it signed.
@@ -39,14 +39,19 @@ impl Tls {
         };
         let key = PrivateKeyDer::from_pem_file(private_key)
             .map_err(unusable(private_key, "a private key, as PEM and with no password"))?;
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the default provider has the default versions")
             .with_client_cert_verifier(verifier)
             .with_single_cert(certificates(certificate)?, key)
             .map_err(unusable(private_key, "the key that belongs to the certificate"))?;
-        config.alpn_protocols = vec![b"h2".into()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self(config))
+    }
+
+    /// What makes handshakes, offering these application protocols.
+    pub fn acceptor(mut self, protocols: &[&str]) -> TlsAcceptor {
+        self.0.alpn_protocols = protocols.iter().map(|it| it.as_bytes().into()).collect();
+        Arc::new(self.0).into()
     }
 }
 

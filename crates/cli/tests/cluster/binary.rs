@@ -1,0 +1,126 @@
+//! The binary protocol, beside memcached's own.
+
+use std::collections::HashMap;
+use std::io::{BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use nix::sys::signal::Signal;
+use oncue_rig::Launch;
+use oncue_testing::{Need, require, wait_until};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::hostile::{Gateway, free_address};
+use crate::support::{Memcached, is_gone, signal};
+
+const GET: u8 = 0x00;
+const SET: u8 = 0x01;
+const NO_OP: u8 = 0x0a;
+
+#[derive(Debug, PartialEq)]
+struct Reply {
+    opcode: u8,
+    status: u16,
+    /// With the lengths of its extras and its key.
+    body: (u8, u8, Vec<u8>),
+}
+
+struct Client {
+    stream: BufReader<TcpStream>,
+    /// The version that was last given for each key.
+    versions: HashMap<Vec<u8>, u64>,
+}
+
+impl Client {
+    fn connect(address: SocketAddr) -> Self {
+        Memcached::connect(address);
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_nodelay(true).unwrap();
+        Self { stream: BufReader::new(stream), versions: HashMap::new() }
+    }
+
+    /// Sends a request and a no-op, and returns the reply between them, if there is one.
+    fn ask(&mut self, opcode: u8, [extras, key, value]: [&[u8]; 3], cas: u64) -> Option<Reply> {
+        let body = [extras, key, value].concat();
+        let start = [0x80, opcode, 0, key.len() as u8, extras.len() as u8, 0, 0, 0];
+        let length = (body.len() as u32).to_be_bytes();
+        let request =
+            [&start[..], &length, b"mark", &cas.to_be_bytes(), &body, &[0x80, NO_OP], &[0; 22]];
+        self.stream.get_ref().write_all(&request.concat()).unwrap();
+        let (mut header, mut reply) = ([0; 24], None);
+        loop {
+            self.stream.read_exact(&mut header).unwrap();
+            let mut body = vec![0; u32::from_be_bytes(header[8..12].try_into().unwrap()) as usize];
+            self.stream.read_exact(&mut body).unwrap();
+            if header[1] == NO_OP {
+                return reply;
+            }
+            assert!(reply.is_none() && header[0] == 0x81 && header[12..16] == *b"mark");
+            if let cas @ 1.. = u64::from_be_bytes(header[16..].try_into().unwrap()) {
+                self.versions.insert(key.into(), cas);
+            }
+            let status = u16::from_be_bytes([header[6], header[7]]);
+            reply = Some(Reply { opcode: header[1], status, body: (header[4], header[3], body) });
+        }
+    }
+}
+
+#[test]
+fn random_binary_requests_get_the_replies_that_memcached_gives() {
+    if !require(Need::Memcached) {
+        return;
+    }
+    let (gateway, address) = (Gateway::start(&[]), free_address());
+    let flags = ["-u", "root", "-l", "127.0.0.1", "-p", &address.port().to_string()];
+    let _memcached = Launch::new("memcached").args(flags).spawn().unwrap();
+    let mut clients = [gateway.address, address].map(Client::connect);
+    let mut coin = SmallRng::seed_from_u64(1);
+    let count = |expiry: u32| {
+        [&3_u64.to_be_bytes()[..], &5000_u64.to_be_bytes(), &expiry.to_be_bytes()].concat()
+    };
+    // No number loses a digit, which memcached would pad.
+    let kinds: [(&[u8], Vec<u8>, &[u8]); 8] = [
+        (&[0x00, 0x09, 0x0c, 0x0d, 0x04, 0x14], vec![], b""),
+        (&[0x01, 0x11, 0x02, 0x12, 0x03, 0x13], vec![0, 0, 1, 7, 0, 0, 9, 0], b"7000"),
+        (&[0x01, 0x03], vec![0; 8], b"a\r\n\x80"),
+        (&[0x0e, 0x19, 0x0f, 0x1a], vec![], b"5"),
+        (&[0x1c, 0x1d, 0x1e, 0x23, 0x24], vec![0, 0, 9, 0], b""),
+        (&[0x05, 0x15, 0x06, 0x16], count(0), b""),
+        (&[0x05, 0x15, 0x06, 0x16], count(u32::MAX), b""),
+        (&[0x04, 0x30], vec![], b""),
+    ];
+    for round in 0..3000 {
+        let (opcodes, extras, value) = kinds.choose(&mut coin).unwrap();
+        let key = *[&b"a"[..], b"b c", b"\0\r\n\xff"].choose(&mut coin).unwrap();
+        let (opcode, condition) = (*opcodes.choose(&mut coin).unwrap(), coin.random_range(0..6));
+        let [ours, theirs] = clients.each_mut().map(|client| {
+            let cas = match condition {
+                0 => client.versions.get(key).copied().unwrap_or(0),
+                1 => u64::MAX,
+                _ => 0,
+            };
+            client.ask(opcode, [extras, key, value], cas)
+        });
+        assert_eq!(ours, theirs, "round {round}: {opcode:#x} on {key:?}, condition {condition}");
+    }
+}
+
+#[test]
+fn a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss() {
+    let gateway = Gateway::start(&["--disable-flush-all"]);
+    let mut client = Client::connect(gateway.address);
+    let mut status = |opcode, parts: [&[u8]; 3]| client.ask(opcode, parts, 0).map(|it| it.status);
+    let flushes = [&[0x80, 0x08][..], &[0; 22]].concat().repeat(50_000);
+    assert_eq!(status(SET, [&[0; 8], b"k", &flushes[..1 << 20]]), Some(0));
+    assert_eq!(status(SET, [&[0; 8], b"k", &flushes]), Some(0x03));
+    assert_eq!(status(SET, [&[0; 8], &[b'k'; 251], &flushes[..24]]), Some(0x04));
+    assert_eq!(status(SET, [b"", b"k", &flushes[..24]]), Some(0x04));
+    assert_eq!(status(0x18, [b""; 3]), Some(0x20));
+    assert_eq!(status(GET, [b"", b"k", b""]), Some(0));
+    for server in &gateway.cluster.0.nodes.servers {
+        signal(server.pid, Signal::SIGKILL);
+        wait_until("it is dead", || is_gone(server.pid));
+    }
+    assert!(matches!(status(0x0d, [b"", b"absent", b""]), Some(0x85 | 0x86)));
+}

@@ -1,0 +1,30 @@
+"""Stock pymemcache over TLS. It is given the port, and finds the certificates in its folder."""
+import ssl
+import sys
+
+from pymemcache.client.base import Client
+from pymemcache.exceptions import MemcacheError
+
+ADDRESS = "127.0.0.1", int(sys.argv[1])
+
+
+def connect(holder):
+    context = ssl.create_default_context(cafile="ca")
+    if holder:
+        context.load_cert_chain(holder)
+    return Client(ADDRESS, tls_context=context, default_noreply=False, timeout=60)
+
+
+client = connect("client")
+values = {f"k{number}": bytes([number]) * 100_000 for number in range(100)}
+assert client.set_many(values) == []
+# Far more than a socket holds, so the end of the last record has to wait for room.
+assert client.get_many(values) == values
+for outsider in connect(None), connect("stranger"), Client(ADDRESS, timeout=60):
+    try:
+        outsider.flush_all(noreply=False)
+    except (OSError, MemcacheError):
+        continue
+    sys.exit("an outsider got in")
+assert client.get("k1") == values["k1"]
+assert client.stats()[b"ssl_handshake_errors"] >= 3

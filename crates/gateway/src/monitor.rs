@@ -1,0 +1,88 @@
+//! What a gateway tells a load balancer and Prometheus.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_lite::StreamExt;
+use oncue::{Outcome, Refusal};
+use oncue_operate::metrics::Page;
+use parking_lot::Mutex;
+
+use crate::Shared;
+use crate::silence::key_in_each;
+use crate::stats::levels;
+use crate::store::Store;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// After a failure the next shard is asked this soon, and so many in a row make it unready.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const FAILURES_MAX: usize = 20;
+
+/// A view of a running gateway. Made by [`Gateway::monitor`](crate::Gateway::monitor).
+#[derive(Clone)]
+pub struct Monitor {
+    shared: Arc<Shared>,
+    readiness: Arc<Mutex<Result<(), String>>>,
+}
+
+impl Monitor {
+    pub(crate) fn new(shared: &Arc<Shared>) -> Self {
+        let readiness = Arc::new(Mutex::new(Err("no shard has answered yet".into())));
+        Self { shared: Arc::clone(shared), readiness }
+    }
+
+    /// Fails, with the reason, if no shard answers the gateway. A dead shard or an overload would
+    /// be the same through any other, so neither counts.
+    pub fn check(&self) -> Result<(), String> {
+        self.readiness.lock().clone()
+    }
+
+    /// Its figures, under the names that `stats` gives them.
+    pub fn metrics(&self) -> Page {
+        let (mut page, stats) = (Page::default(), &self.shared.stats);
+        for (name, help, value) in levels(&self.shared) {
+            page.gauge(&format!("gateway_{name}"), help, &[], value as f64);
+        }
+        for (name, help, value) in stats.counts() {
+            page.counter(&format!("gateway_{name}"), help, &[], value as f64);
+        }
+        let help = "From the start of a request to its reply, whatever that is.";
+        for (kind, times) in [("read", &stats.read_times), ("write", &stats.write_times)] {
+            page.histogram("gateway_request_seconds", help, &[("kind", kind)], &times.read());
+        }
+        let help = "1 while some shard answers it.";
+        page.gauge("gateway_reaches_store", help, &[], self.check().is_ok().into());
+        page
+    }
+
+    /// Reads from one shard after another. `session` shares the gateway's position, so it fails
+    /// where the clients' reads would.
+    pub(crate) async fn keep_probing(self, session: impl Store) {
+        let mut failures = 0;
+        for key in key_in_each(session.shards()).into_iter().cycle() {
+            let mut read = session.read_by(oncue::now() + self.shared.timeout, vec![key]);
+            let why = match read.next().await.expect("each key has an outcome").outcome {
+                Outcome::Response(Ok(_))
+                | Outcome::Busy(Refusal::Overloaded | Refusal::CallerOverloaded) => None,
+                Outcome::Response(Err(error)) => Some(error.message),
+                Outcome::Busy(why) => Some(format!("refused: {why:?}")),
+                Outcome::Timeout => Some("timeout".into()),
+            };
+            failures = if why.is_some() { failures + 1 } else { 0 };
+            match why {
+                None => *self.readiness.lock() = Ok(()),
+                Some(why) if failures == FAILURES_MAX => {
+                    let problem = format!(
+                        "no shard answers ({why}); check `cluster status`, the secret and the \
+                         network, and restart the gateway if the store has gone back in time"
+                    );
+                    tracing::warn!("{problem}");
+                    *self.readiness.lock() = Err(problem);
+                }
+                Some(_) => {}
+            }
+            tokio::time::sleep(if failures == 0 { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
+        }
+    }
+}
