@@ -155,9 +155,7 @@ impl Shared {
 pub struct Gateway {
     shared: Arc<Shared>,
     session: Session,
-    monitor: Option<Monitor>,
-    /// The set ends its tasks when serving ends.
-    chores: JoinSet<()>,
+    monitor: Monitor,
 }
 
 impl Gateway {
@@ -172,17 +170,13 @@ impl Gateway {
     ) -> Self {
         let tls = tls.map(|tls| tls.acceptor(&[]));
         let shared = Shared { tls, refuses_flush_all, ..Shared::new(limits, session.sibling()) };
-        Self { shared: Arc::new(shared), session, monitor: None, chores: JoinSet::new() }
+        let shared = Arc::new(shared);
+        Self { monitor: Monitor::new(&shared), shared, session }
     }
 
-    /// A view of it, for as long as it serves. From now on it reads from some shard each second.
-    pub fn monitor(&mut self) -> Monitor {
-        let start = || {
-            let monitor = Monitor::new(&self.shared);
-            self.chores.spawn(monitor.clone().keep_probing(self.session.sibling()));
-            monitor
-        };
-        self.monitor.get_or_insert_with(start).clone()
+    /// A view of it, for as long as it serves.
+    pub fn monitor(&self) -> Monitor {
+        self.monitor.clone()
     }
 
     /// As [`serve_until`].
@@ -218,8 +212,11 @@ async fn run(
     listener: TcpListener,
     stop: impl Future<Output = ()>,
 ) -> Unfinished {
-    let Gateway { shared, session, mut chores, .. } = gateway;
+    let Gateway { shared, session, monitor } = gateway;
     let mut seats = Seats::new(shared.connections_max, PATIENCE + shared.timeout);
+    // The set ends its tasks when serving ends.
+    let mut chores = JoinSet::new();
+    chores.spawn(monitor.keep_probing(session.sibling()));
     chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;

@@ -66,7 +66,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         timeout: Duration::from_millis(arguments.timeout_ms),
     };
     runtime.block_on(async {
-        let mut gateway = Gateway::new(session, limits, options);
+        let gateway = Gateway::new(session, limits, options);
         let operator = arguments.gateway.operator()?.map(|operator| {
             let (checked, scraped) = (gateway.monitor(), gateway.monitor());
             let operator = operator.ready_when(move || checked.check());

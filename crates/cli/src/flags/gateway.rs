@@ -8,9 +8,9 @@ use oncue_operate::{Operator, Tls};
 
 #[derive(clap::Args)]
 pub(crate) struct GatewayFlags {
-    // Off by default. It lets a load balancer and Prometheus see the gateway, for one read a second.
-    // It is off because several gateways often share a machine, and would all want one port. Turn
-    // it on in production. See journal/gateways-in-production.md.
+    // Off by default. It lets a load balancer and Prometheus see the gateway. It is off because
+    // several gateways often share a machine, and would all want one port. Turn it on in
+    // production. See journal/gateways-in-production.md.
     /// Serves /metrics, /ready, /healthz and /stats here, with no authentication.
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,

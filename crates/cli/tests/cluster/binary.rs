@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io::{BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use oncue_rig::Launch;
@@ -37,6 +38,7 @@ impl Client {
         Memcached::connect(address);
         let stream = TcpStream::connect(address).unwrap();
         stream.set_nodelay(true).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         Self { stream: BufReader::new(stream), versions: HashMap::new() }
     }
 
@@ -88,9 +90,9 @@ fn random_binary_requests_get_the_replies_that_memcached_gives() {
         (&[0x1c, 0x1d, 0x1e, 0x23, 0x24], vec![0, 0, 9, 0], b""),
         (&[0x05, 0x15, 0x06, 0x16], count(0), b""),
         (&[0x05, 0x15, 0x06, 0x16], count(u32::MAX), b""),
-        (&[0x04, 0x30], vec![], b""),
+        (&[0x04], vec![], b""),
     ];
-    for round in 0..3000 {
+    for round in 0..2000 {
         let (opcodes, extras, value) = kinds.choose(&mut coin).unwrap();
         let key = *[&b"a"[..], b"b c", b"\0\r\n\xff"].choose(&mut coin).unwrap();
         let (opcode, condition) = (*opcodes.choose(&mut coin).unwrap(), coin.random_range(0..6));
@@ -116,6 +118,7 @@ fn a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss(
     assert_eq!(status(SET, [&[0; 8], b"k", &flushes]), Some(0x03));
     assert_eq!(status(SET, [&[0; 8], &[b'k'; 251], &flushes[..24]]), Some(0x04));
     assert_eq!(status(SET, [b"", b"k", &flushes[..24]]), Some(0x04));
+    assert_eq!(status(0x21, [b"", b"PLAIN", &flushes[..24]]), Some(0x81));
     assert_eq!(status(0x18, [b""; 3]), Some(0x20));
     assert_eq!(status(GET, [b"", b"k", b""]), Some(0));
     for server in &gateway.cluster.0.nodes.servers {

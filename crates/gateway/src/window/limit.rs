@@ -13,7 +13,8 @@ pub(super) struct Limit {
     /// Writes that take no longer leave enough of a timeout for a bad moment.
     good_time: Duration,
     /// What writes take when the window is at its least. A disk that is slow whatever its load is
-    /// not helped by a small window, so only the time beyond this is held against it.
+    /// not helped by a small window, so only the time beyond this is held against it, up to
+    /// half of a timeout in all.
     base_time: Duration,
     round: Round,
 }
@@ -49,10 +50,11 @@ impl Limit {
         }
         let round = std::mem::replace(round, Round { began_at: now, ..Round::default() });
         let mean_time = round.total_time / round.writes;
-        let is_slow = mean_time > self.good_time.max(self.base_time * 5 / 4);
+        let is_slow =
+            mean_time > (self.base_time * 5 / 4).clamp(self.good_time, 2 * self.good_time);
         // It fades, so that a disk which has become quicker is not given a queue in its place.
         self.base_time = match self.bytes {
-            BYTES_MIN => mean_time.min(4 * self.good_time),
+            BYTES_MIN => mean_time,
             _ => self.base_time * 255 / 256,
         };
         if round.has_failed || is_slow {

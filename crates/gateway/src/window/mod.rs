@@ -21,8 +21,8 @@ use tokio::sync::{MutexGuard, Notify};
 use self::limit::Limit;
 use crate::background::STALL_TIME;
 
-/// What a write counts for beside its value.
-const WRITE_COST_BYTES: usize = 256;
+/// Beside its value, a write costs the store about as much as this many bytes more would.
+const WRITE_COST_BYTES: usize = 1024;
 
 pub(crate) struct Window {
     state: Mutex<State>,
