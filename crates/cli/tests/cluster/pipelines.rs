@@ -5,12 +5,13 @@
 
 use std::net::TcpListener;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
-use oncue_cache::{ShardMap, shard_of};
+use oncue::{Config, Host, Outcome, Secret};
+use oncue_cache::{Cache, ShardMap, Write, shard_of};
 use oncue_rig::{Launch, Scratch};
 use oncue_testing::wait_until;
 
@@ -233,6 +234,38 @@ fn a_dead_shard_fails_only_its_own_requests_however_they_are_pipelined() {
         let requests = format!("flush_all\r\nmg {well}\r\nms {well} 0\r\n\r\n");
         client.expect(&requests, "SERVER_ERROR timeout\r\nEN\r\nHD\r\n");
     });
+}
+
+#[test]
+#[ignore = "known bug, at times: a-write-waits-for-another-connections-request"]
+fn connections_that_share_a_writer_save_as_much_as_separate_sessions() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let secret = Secret::follow(folder.path().join("secret")).unwrap();
+    let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    let host = Host::bind(config).unwrap().start().unwrap();
+    let cache = Cache::new(&ShardMap::load(Path::new(&cluster.map)).unwrap(), "default").unwrap();
+    let session = cache.with_timeouts(TIMEOUT, TIMEOUT).session(host.client());
+    // A gateway's connections are clones of such a session.
+    let (shared, saved) = (session.shared_sibling(), [0, 0].map(AtomicUsize::new));
+    for round in 0..10 {
+        let (until, saved) = (Instant::now() + TIMEOUT / 2, &saved[round % 2]);
+        thread::scope(|scope| {
+            for _ in 0..32 {
+                let session = if round % 2 == 0 { shared.clone() } else { session.sibling() };
+                scope.spawn(move || {
+                    while Instant::now() < until {
+                        let write = session.write(Write::set(rand::random::<[u8; 2]>(), "v"));
+                        let is_saved =
+                            matches!(pollster::block_on(write), Outcome::Response(Ok(_)));
+                        saved.fetch_add(is_saved.into(), Relaxed);
+                    }
+                });
+            }
+        });
+    }
+    let [shared, separate] = saved.map(AtomicUsize::into_inner);
+    assert!(shared >= separate * 97 / 100, "{shared} against {separate}");
 }
 
 #[test]

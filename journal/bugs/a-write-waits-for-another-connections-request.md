@@ -1,0 +1,20 @@
+# A write waits for another connection's request
+
+This is open, and is a regression from `67ca83f`.
+
+**How it showed.** 32 connections that each waited for one `set` saved 12% fewer a second than on `67ca83f`. On a machine at a load of 110 to 135, where a write took about 12 ms, three runs of 3 s in turn gave:
+
+| | saved a second | failed |
+|---|---|---|
+| `67ca83f` | 4,048, 2,583 and 2,575 | 1, 43 and 12 |
+| one writer for each shard | 3,984, 2,512 and 2,407 | 125, 275 and 363 |
+| that, with [the window](../bulk-loads.md), which these clients never meet | 2,429, 2,416 and 2,490 | 292, 368 and 314 |
+
+**Who found it.** Not recorded. It came with [the retrying of `noreply` writes](../gateway-retries.md).
+
+**Cause.** All of a gateway's connections share one writer for each shard, which keeps their writes to a key in order. A writer has one request in flight. So a write that finds one waits for its flush, and then for its own.
+That is from reading the code, and was not traced.
+
+**Fix.** None yet. The writer could keep two requests in flight, if a shard held a request back until the one before it had run or been given up.
+
+**Test.** `connections_that_share_a_writer_save_as_much_as_separate_sessions`, on quiet CPUs.

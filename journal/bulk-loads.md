@@ -1,0 +1,47 @@
+# Bulk loads
+
+**Problem.** Eight pipelines of 4,000 values of 4 KB had 31 to 92% of their `set`s fail on a healthy cluster, and no stock client sends one again. Each connection limited only itself, to 128 writes or 1 MiB,
+so together they put far more in flight than is saved in 40 ms. Loaders with `noreply` lost nothing, but [each had a window of its own](gateway-retries.md#the-backlog), and beside them half or more of a neighbour's `set`s failed.
+
+All figures are from three servers and a gateway on one machine of 32 cores, which other work kept at a load of 30 to 135, with one busy disk. A lone write took about 11 ms. They compare designs, and say little of a quiet machine.
+"Before" is a release build, and the rest are development builds. A *neighbour* is one client that waits for each small `set`.
+
+## What each half gains
+
+The design has two halves: one **window** for all long pipelines, and **patience** for a bulk load's writes. One binary was switched between them, with the first rule for the window's size, in two runs each.
+
+| | failed of 32,000 | neighbour beside 8 loaders of 4 KB | beside 4 of 100 KB, `noreply` | beside 2 of 1 MB, `noreply` |
+|---|---|---|---|---|
+| before | 29,323 and 24,951 | 13 and 39% | 26 and 32% | 42 and 40% |
+| the window alone | 15,769 and 31,998 | 67 and 1% | 91 and 29% | 94 and 70% |
+| patience alone | 0 and 1 | 45 and 24% | 2 and 1% | 9 and 23% |
+| both | 0 and 0 | 76 and 68% | 96 and 99% | 92 and 96% |
+
+So patience saves the load, and the window saves the neighbours. In the second run of the window alone the store saved next to nothing, for a reason that we did not find. We had expected the window to be enough.
+It is not, since one flush of over 40 ms fails whatever is in flight, however little that is.
+
+## Patience
+
+| option | outcome |
+|---|---|
+| Leave each request in the socket until it is saved, by peeking. | Not built. It keeps the 50 ms only by not counting the first look. |
+| Send a write again after `busy`. | Not built. It could pass a later write to its key, and does nothing for a `timeout`. |
+| Give the write a later deadline. | Not built. The writer sheds by deadlines, so a load would be preferred to its neighbours. |
+| **Try it as a `noreply` write is tried, and hold its reply for 2 s.** | Chosen. Other writes already pass those. After the 2 s `timeout` is the truth, since it may yet run. |
+
+Which writes get it took two tries. At first a connection had to have had 32 writes in a row, one of them saved, so that a pipeline to a frozen cluster still failed in one timeout. That left 95 and 222 of 32,000 failing, and in a shorter load nearly all such were among a connection's first 60.
+Now the gateway asks the kernel how much the socket holds, and knows a load by its first write. A pipeline to a frozen cluster still fails in one timeout if it is under 32 KiB, or has a read in it.
+A load whose first bytes arrive alone still has those writes judged by the usual timeout. In six loads of 3 s that had patience and 4 KB values, one lost 3 writes, probably so.
+
+## The window's size
+
+| rule | saved a second, 8 loaders of 4 KB |
+|---|---|
+| Cut it when any write takes over 15 ms. | 2,400 to 2,800. On this disk some write always does, so it stayed at its least. |
+| **Cut it when a round trip's mean is over 10 ms, and over 1.25 times what it was at the least size, or is over 20 ms.** | FINAL |
+
+Before, the same loaders had 2,900 to 25,000 saved a second, among their failures. A loader is now slower than it could be, by about half with values of 1 MB, and that is what its neighbours gain.
+
+We first counted 1 KiB for each write beside its value, and then 256 bytes, since small writes seemed to be held back for nothing. With that the least window was 730 small writes, and a neighbour of 8 such loaders had 64 and 12% saved. It is 1 KiB again.
+
+The window is checked before each read, and taken after it. Reserving a value's room from its first line was considered, but a client that sent slowly would then hold up every other loader.

@@ -1,0 +1,46 @@
+# Gateways in production
+
+**Problem.** Tried as a memcached operator would, the gateway could not be adopted. PHP's `session_start()` was a fatal error, since it speaks the binary protocol. Anyone who reached the port could flush. Neither gateway had `/metrics` or `/ready`,
+`memcached-tool` hung on `stats items`, and as process 1 a gateway ignored SIGTERM. These choices were made by reasoning, and none was timed. The cost of TLS was not measured.
+
+## The binary protocol
+
+| option | outcome |
+|---|---|
+| Turn binary requests into text. | Not built. A binary key may hold a space, and each value would be parsed twice. |
+| A second pipeline. | Not built. Order, pacing and memory would be written twice. |
+| **A second parser, whose requests carry a frame for their reply.** | Chosen. A read is an `mg`, and a counter is an `ma`, so the store needed nothing new. |
+
+A quiet write could have been taken for `noreply`, and tried for a minute. But it has a reply if it fails, so it is like the meta commands' `q`.
+
+memcached closes a connection after a request of the wrong shape. Its header says where it ends, so the gateway skips it. A test gives both 2,000 random requests.
+That test first hung, and we suspected the gateway. It was waiting for memcached 1.6.18, which did not answer the no-op after an unknown opcode that had a key, so unknown opcodes are tested apart.
+
+The fuzzer reads each input twice: as raw bytes, and as a list of requests whose lengths agree, which random bytes rarely are.
+
+## Readiness
+
+| `/ready` fails | outcome |
+|---|---|
+| only in a drain | Chosen for the gRPC gateway, whose services fail one by one. For the memcached one it would pass with a wrong secret, or after a restore. |
+| if any shard is silent, or says `busy` | Every gateway would leave its load balancer at once, for a fault that none of them has. |
+| **if no shard answers 20 reads in a row** | Chosen. It costs one read a second. |
+
+At first the reads ran only with `--http`. But a gateway that had outlived a restore then failed every read and logged nothing, so they always run.
+
+## Stopping
+
+Both gateways caught SIGTERM only once they had their map or their names. The kernel drops a signal that process 1 does not catch, so one that was waiting for etcd could only be killed. They now catch it first of all.
+
+## A `get` of 100,000 keys
+
+Its line was over the limit of 1 MiB, and got an error about its format. A fixed limit of 32 MiB would let a client have a thread parse that much, only to be told that 10,000 keys are the most. So the limit follows from the number of keys that the timeout allows.
+
+## Errors that name their limit
+
+Those that are the gateway's own now do. `object too large for cache`, `out of memory storing object`, `Too many open connections` and the error for a long key are memcached's words for the same limits, and stay, since clients may match them.
+
+## `stats`
+
+`cmd_set` counted every write. A tool that takes memcached's meaning would show deletes as sets, so it now counts only stores, and the hits and misses of the other writes are counted beside it. A figure that a gateway cannot know, such as `curr_items`, is left out and not made up.
+Prometheus's `memcached_exporter` could not be installed here, so it has not been tried.
