@@ -26,7 +26,8 @@ The fuzzer reads each input twice: as raw bytes, and as a list of requests whose
 | if any shard is silent, or says `busy` | Every gateway would leave its load balancer at once, for a fault that none of them has. |
 | **if no shard answers 20 reads in a row** | Chosen. It costs one read a second. |
 
-At first the reads ran only with `--http`. But a gateway that had outlived a restore then failed every read and logged nothing, so they always run.
+At first the reads ran only with `--http`. But a gateway that had outlived a restore then failed every read and logged nothing. Running them always sent a starting cluster a hundred calls that nobody needed, and broke a test that counts calls.
+Without `--http` they now run only while requests fail.
 
 ## Stopping
 

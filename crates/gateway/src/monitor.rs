@@ -57,10 +57,18 @@ impl Monitor {
     }
 
     /// Reads from one shard after another. `session` shares the gateway's position, so it fails
-    /// where the clients' reads would.
+    /// where the clients' reads would. With no other view to tell, it reads only to find out why
+    /// requests are failing.
     pub(crate) async fn keep_probing(self, session: impl Store) {
-        let mut failures = 0;
+        let (mut failures, mut failed_requests) = (0, 0);
         for key in key_in_each(session.shards()).into_iter().cycle() {
+            while failures == 0
+                && Arc::strong_count(&self.readiness) == 1
+                && std::mem::replace(&mut failed_requests, self.shared.stats.failures())
+                    == failed_requests
+            {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+            }
             let mut read = session.read_by(oncue::now() + self.shared.timeout, vec![key]);
             let why = match read.next().await.expect("each key has an outcome").outcome {
                 Outcome::Response(Ok(_))

@@ -121,6 +121,13 @@ impl Stats {
         }
     }
 
+    pub(crate) fn failures(&self) -> u64 {
+        [Counter::Busy, Counter::Timeouts]
+            .map(|it| self.counts[it as usize].load(Relaxed))
+            .iter()
+            .sum()
+    }
+
     pub(crate) fn count_write(&self, kind: Kind) {
         match kind {
             Kind::Store | Kind::Swap => self.add(Counter::Stores, 1),
