@@ -19,6 +19,13 @@ groups:
         for: 10m
         annotations: { see: When things go wrong }
 
+      - alert: OncueMemoryIsNearItsLimit
+        expr: >
+          sum by (instance) (oncue_replica_memory_bytes)
+          > 0.8 * sum by (instance) (oncue_store_memory_limit_bytes)
+        for: 5m
+        annotations: { see: Memory is at its limit }
+
       - alert: OncueDiskRots
         expr: increase(oncue_scrub_damage_found_total[1d]) > 0
         annotations: { see: A disk is slow or full }

@@ -22,11 +22,11 @@ pub struct EtcdEntry {
     pub ca_file: Option<PathBuf>,
     /// The certificate that this machine shows to etcd.
     pub certificate_file: Option<PathBuf>,
-    /// That certificate's key, which only its owner may read.
+    /// That certificate's key, which other users may not read.
     pub private_key_file: Option<PathBuf>,
     /// The name to log in with.
     pub user: Option<String>,
-    /// That user's password, which only its owner may read.
+    /// That user's password, which other users may not read.
     pub password_file: Option<PathBuf>,
     // Off by default. It spares setting up TLS and a login, and no other gain was measured. It is
     // off because whoever can write the map can make servers delete data. Turn it on only where the

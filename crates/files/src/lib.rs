@@ -43,12 +43,12 @@ pub fn replace(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> 
     replace_within_mode(path, 0o644, write)
 }
 
-/// As [`replace`], but only the file's owner can read it, whoever could read the old one.
+/// As [`replace`], but of the old file's other readers only its group is kept.
 pub fn replace_private(
     path: &Path,
     write: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    replace_within_mode(path, 0o600, write)
+    replace_within_mode(path, 0o640, write)
 }
 
 fn inherit(file: &File, old: &Metadata, mode_max: u32) {

@@ -80,8 +80,9 @@ pub fn open_lock(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Opens a secret to be read. It must be closed to others, and not of another user's choosing:
-/// root reads another user's only from a folder where none but root can have put it.
+/// Opens a secret to be read. Its group may read it, as in a container's shared volume. It must be
+/// closed to others, and not of another user's choosing: root reads another user's only from a
+/// folder where none but root can have put it.
 pub fn open_secret(path: &Path) -> io::Result<File> {
     check_whole_way(path)?;
     // A pipe with no writer would otherwise keep this waiting, before it could be refused.
@@ -94,8 +95,9 @@ pub fn open_secret(path: &Path) -> io::Result<File> {
         }
     }
     let mode = status.mode() & 0o777;
-    if mode & 0o077 != 0 {
-        let problem = format!("its mode is {mode:o}, which lets others in; run `chmod 600` on it");
+    if mode & 0o037 != 0 {
+        let advice = "run `chmod 600` on it, or 640 if its group is to read it";
+        let problem = format!("its mode is {mode:o}, which lets others in; {advice}");
         return Err(refusal(problem));
     }
     nix::fcntl::fcntl(&file, nix::fcntl::FcntlArg::F_SETFL(OFlag::empty()))?;

@@ -52,6 +52,21 @@ fn whatever_is_made_is_closed_to_others() {
 }
 
 #[test]
+fn a_secret_may_be_read_by_its_group_and_stays_so() {
+    let folder = tempdir().unwrap();
+    let secret = folder.path().join("secret");
+    create(&secret).unwrap();
+    for open in [0o644, 0o604, 0o660] {
+        chmod(&secret, open);
+        assert_advises(open_secret(&secret), "chmod 600");
+    }
+    chmod(&secret, 0o440);
+    open_secret(&secret).unwrap();
+    replace_private(&secret, |_| Ok(())).unwrap();
+    assert_eq!(mode(&secret), 0o640);
+}
+
+#[test]
 fn an_open_folder_or_lock_is_closed_and_a_folder_that_anyone_can_write_is_refused() {
     let folder = tempdir().unwrap();
     let (folder, lock) = (folder.path(), folder.path().join("lock"));

@@ -70,7 +70,7 @@ impl Secret {
         started.map(|_| secret).map_err(|error| Error::System("start a thread", error))
     }
 
-    /// Writes the secret to a file that only its owner can read. Readers see all of it or none.
+    /// Writes the secret to a file that is closed to other users. Readers see all of it or none.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
         let (path, keys) = (path.as_ref(), self.keys.load());
         let lines: String = keys.expose().iter().map(|key| hex::encode(key) + "\n").collect();

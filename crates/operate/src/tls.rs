@@ -37,7 +37,9 @@ impl Tls {
                 builder.build().map_err(unusable(path, "an authority's certificate, as PEM"))?
             }
         };
-        let key = PrivateKeyDer::from_pem_file(private_key)
+        let key = oncue_files::open_secret(private_key)
+            .map_err(unusable(private_key, "a private key that other users cannot read"))?;
+        let key = PrivateKeyDer::from_pem_reader(key)
             .map_err(unusable(private_key, "a private key, as PEM and with no password"))?;
         let config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()

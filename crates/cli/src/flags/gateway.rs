@@ -21,7 +21,7 @@ pub(crate) struct GatewayFlags {
     /// Speaks TLS, with this chain of certificates, as PEM.
     #[arg(long, value_name = "FILE", requires = "tls_private_key_file")]
     tls_certificate_file: Option<PathBuf>,
-    /// That certificate's key, as PEM.
+    /// That certificate's key, as PEM, which other users may not read.
     #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
     tls_private_key_file: Option<PathBuf>,
     /// Lets in only clients whose certificates this authority has signed.

@@ -21,7 +21,7 @@ pub(crate) struct MapFlag {
     /// The shard map, or its last copy if it lives in etcd. `oncue up` writes one to DIR/map.toml.
     #[arg(long, value_name = "FILE")]
     map: PathBuf,
-    /// The cluster's secret, which only its owner may read [default: `secret`, beside the map].
+    /// The cluster's secret, which other users may not read [default: `secret`, beside the map].
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
 use nix::sys::signal::Signal;
@@ -116,6 +117,7 @@ fn with_tls_only_the_authoritys_clients_get_in() {
                 (KeyPair::generate().unwrap(), CertificateParams::new(["127.0.0.1".into()]));
             let certificate = fields.unwrap().signed_by(&key, &issuer).unwrap();
             std::fs::write(path(holder), certificate.pem() + &key.serialize_pem()).unwrap();
+            std::fs::set_permissions(path(holder), PermissionsExt::from_mode(0o440)).unwrap();
         }
     }
     let gateway = Gateway::start(&[

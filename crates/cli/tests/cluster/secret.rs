@@ -98,7 +98,7 @@ fn a_secret_that_is_open_missing_or_damaged_is_refused() {
 
     fs::write(&file, "password\n").unwrap();
     assert_advises(&format!("secret show {file}"), "64 hexadecimal digits");
-    fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+    fs::set_permissions(&file, Permissions::from_mode(0o644)).unwrap();
     assert_advises(&format!("secret show {file}"), "chmod 600");
 }
 

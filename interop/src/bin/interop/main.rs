@@ -81,7 +81,8 @@ fn write_files() -> Result<()> {
     fs::write("descriptors.bin", DESCRIPTORS)?;
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()])?;
     fs::write("gateway.pem", certified.cert.pem())?;
-    Ok(fs::write("gateway.key", certified.signing_key.serialize_pem())?)
+    fs::write("gateway.key", certified.signing_key.serialize_pem())?;
+    Ok(fs::set_permissions("gateway.key", std::os::unix::fs::PermissionsExt::from_mode(0o600))?)
 }
 
 /// It forwards both services, so that it is the server that says what is not implemented. One is

@@ -26,13 +26,13 @@ pub(crate) struct Arguments {
     /// The certificate to show to etcd, in PEM.
     #[arg(long, value_name = "FILE", requires = "private_key_file")]
     certificate_file: Option<PathBuf>,
-    /// That certificate's key, in PEM, which only its owner may read.
+    /// That certificate's key, in PEM, which other users may not read.
     #[arg(long, value_name = "FILE", requires = "certificate_file")]
     private_key_file: Option<PathBuf>,
     /// The name to log in to etcd with.
     #[arg(long, value_name = "NAME", requires = "password_file")]
     user: Option<String>,
-    /// That user's password, which only its owner may read.
+    /// That user's password, which other users may not read.
     #[arg(long, value_name = "FILE", requires = "user")]
     password_file: Option<PathBuf>,
     // Off by default. It spares setting up TLS and a login, and no other gain was measured. It is

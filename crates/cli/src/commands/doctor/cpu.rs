@@ -17,7 +17,7 @@ const STOLEN_SHARE_MAX: f64 = 0.01;
 const WAKE_US_MAX: u64 = 100;
 
 pub(super) fn quota(machine: &Machine) -> Option<Finding> {
-    let cgroups = machine.cpu_cgroups()?;
+    let cgroups = machine.cgroups("cpu")?;
     let limits = cgroups.iter().filter_map(|cgroup| Some((quota_cpus(machine, cgroup)?, cgroup)));
     let Some((cpus, cgroup)) = limits.min_by(|one, other| one.0.total_cmp(&other.0)) else {
         return Finding::new(true, "none", "");

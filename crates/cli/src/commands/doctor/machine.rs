@@ -52,18 +52,25 @@ impl Machine {
         wanted.map(|entry| entry.path()).collect()
     }
 
-    /// The process's cgroup for CPU time and all above it, in either version of cgroups.
-    pub(super) fn cpu_cgroups(&self) -> Option<Vec<PathBuf>> {
+    /// The process's cgroup for a controller and all above it, in either version of cgroups.
+    pub(super) fn cgroups(&self, controller: &str) -> Option<Vec<PathBuf>> {
         let mut folders = Vec::new();
         for line in self.read(format!("{}/cgroup", self.process))?.lines() {
             let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-            if controllers.is_empty() || controllers.split(',').any(|name| name == "cpu") {
+            if controllers.is_empty() || controllers.split(',').any(|name| name == controller) {
                 let mount = Path::new("sys/fs/cgroup").join(controllers);
                 let ancestors = Path::new(path.trim_start_matches('/')).ancestors();
                 folders.extend(ancestors.map(|path| mount.join(path)));
             }
         }
         Some(folders)
+    }
+
+    /// The least of those cgroups' limits on memory.
+    pub(super) fn memory_limit_bytes(&self) -> Option<u64> {
+        let files =
+            |folder: PathBuf| ["memory.max", "memory.limit_in_bytes"].map(|it| folder.join(it));
+        self.cgroups("memory")?.into_iter().flat_map(files).filter_map(|it| self.number(it)).min()
     }
 }
 

@@ -104,3 +104,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     ensure!(problems == 0, "{problems} of these will hurt the tail");
     Ok(())
 }
+
+/// What this process's cgroups let it take, if they set a limit.
+pub(super) fn cgroup_memory_bytes() -> Option<u64> {
+    Machine::new("/".into(), None, None, None).ok()?.memory_limit_bytes()
+}

@@ -5,7 +5,7 @@ fn advice(check: Check, files: &[(&str, &str)]) -> Option<String> {
     advice_with_mtu(check, files, None)
 }
 
-fn advice_with_mtu(check: Check, files: &[(&str, &str)], mtu: Option<usize>) -> Option<String> {
+fn machine_with(files: &[(&str, &str)]) -> (tempfile::TempDir, Machine) {
     let root = tempfile::tempdir().unwrap();
     let route = ("proc/net/route", "Iface\tDestination\neth1\t0000000A\neth0\t00000000");
     for (path, text) in [("proc/self/cgroup", "0::/"), route].iter().chain(files) {
@@ -13,7 +13,12 @@ fn advice_with_mtu(check: Check, files: &[(&str, &str)], mtu: Option<usize>) -> 
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, text).unwrap();
     }
-    let mut machine = Machine::new(root.path().into(), None, None, None).unwrap();
+    let machine = Machine::new(root.path().into(), None, None, None).unwrap();
+    (root, machine)
+}
+
+fn advice_with_mtu(check: Check, files: &[(&str, &str)], mtu: Option<usize>) -> Option<String> {
+    let (_root, mut machine) = machine_with(files);
     machine.configured_mtu = mtu;
     let finding = check(&machine).unwrap();
     finding.fix.map(|fix| format!("{}: {fix}", finding.saw))
@@ -92,4 +97,16 @@ fn only_offloads_that_can_be_turned_on_get_a_command() {
     let both = "generic-receive-offload: off\ntx-udp-segmentation: off [fixed]";
     assert_eq!(fix(both).unwrap(), "ethtool -K eth0 gro on");
     assert!(fix("tx-udp-segmentation: off [fixed]").unwrap().contains("driver cannot"));
+}
+
+#[test]
+fn the_least_limit_on_memory_is_found_in_either_version() {
+    let limit = |files: &[(&str, &str)]| machine_with(files).1.memory_limit_bytes();
+    let [own, pod] = ["sys/fs/cgroup/pod/oncue/memory.max", "sys/fs/cgroup/pod/memory.max"];
+    let second = ("proc/self/cgroup", "0::/pod/oncue");
+    assert_eq!(limit(&[second, (own, "max")]), None);
+    assert_eq!(limit(&[second, (own, "9000"), (pod, "7000")]), Some(7000));
+    // A container sees its own cgroup at the root, whatever the path says.
+    let root = ("sys/fs/cgroup/memory/memory.limit_in_bytes", "5000");
+    assert_eq!(limit(&[("proc/self/cgroup", "4:memory:/docker/x"), root]), Some(5000));
 }

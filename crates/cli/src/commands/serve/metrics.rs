@@ -22,6 +22,8 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
     ] {
         page.counter(name, help, &[], count as f64);
     }
+    let help = "The memory that its replicas' keys may take together.";
+    page.gauge("store_memory_limit_bytes", help, &[], snapshot.memory_limit_bytes as f64);
     snapshot.replicas.iter().for_each(|replica| add_replica(&mut page, replica));
     page.to_string()
 }

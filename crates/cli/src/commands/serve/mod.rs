@@ -49,7 +49,8 @@ pub(crate) struct Arguments {
     /// Where it serves /metrics, /ready, /can-stop and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
-    /// Writes are refused beyond this much data [default: 4096].
+    /// Writes are refused beyond this much data [default: 4096, or half of its cgroup's limit if
+    /// that is less].
     #[arg(long, value_name = "MIB")]
     memory_limit_mib: Option<u32>,
     /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
@@ -92,6 +93,7 @@ struct Running {
     source: MapSource,
     host: Host,
     server: Server,
+    memory_limit_bytes: u64,
     is_draining: AtomicBool,
 }
 
@@ -151,7 +153,11 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     config.map_hook = Some(source.hook());
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
+    } else if let Some(bytes) = super::doctor::cgroup_memory_bytes() {
+        // The rest is for logs, snapshots on their way, and what the allocator keeps.
+        config.memory_limit_bytes = config.memory_limit_bytes.min(bytes / 2);
     }
+    let memory_limit_bytes = config.memory_limit_bytes;
     if let Some(seconds) = arguments.scrub_interval_seconds {
         config.scrub_interval = Duration::from_secs(seconds.into());
     }
@@ -164,7 +170,7 @@ fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
     let server = Server::start(config, binding.client())?;
     let binding = server.services().into_iter().fold(binding, Binding::service);
     let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
-    Ok(Running { name: name.clone(), source, host, server, is_draining })
+    Ok(Running { name: name.clone(), source, host, server, memory_limit_bytes, is_draining })
 }
 
 /// The CPUs for the threads that do not poll. Empty if they may as well run anywhere.

@@ -22,6 +22,8 @@ pub(crate) struct Snapshot {
     #[serde(default)]
     pub(crate) scrub: ScrubStats,
     #[serde(default)]
+    pub(crate) memory_limit_bytes: u64,
+    #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
 }
 
@@ -35,6 +37,7 @@ impl Running {
             turned_away: turned_away.map(|(bound, count)| (bound.into(), count)).collect(),
             engine_waits: self.server.engine_waits(),
             scrub: self.server.scrub_stats(),
+            memory_limit_bytes: self.memory_limit_bytes,
             replicas: self.server.status(),
         }
     }
