@@ -230,7 +230,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether the window lets it read on, with this much of a request in hand.
     pub(crate) fn poll_window(&mut self, context: &mut Context, so_far: Begun, now: Time) -> bool {
-        let is_lone = self.requests_read == 0 && self.calls.background.is_empty();
+        let is_lone = self.requests_read == 0;
         let is_writing = match so_far {
             // Only a read can show that the pipeline has ended, and the next may be a short one.
             Begun::Nothing if self.is_empty() => false,
