@@ -31,17 +31,24 @@ It is not, since one flush of over 40 ms fails whatever is in flight, however li
 
 Which writes get it took two tries. At first a connection had to have had 32 writes in a row, one of them saved, so that a pipeline to a frozen cluster still failed in one timeout. That left 95 and 222 of 32,000 failing, and in a shorter load nearly all such were among a connection's first 60.
 Now the gateway asks the kernel how much the socket holds, and knows a load by its first write. A pipeline to a frozen cluster still fails in one timeout if it is under 32 KiB, or has a read in it.
-A load whose first bytes arrive alone still has those writes judged by the usual timeout. In six loads of 3 s that had patience and 4 KB values, one lost 3 writes, probably so.
+A load whose first bytes arrive alone still has those writes judged by the usual timeout. In eight loads of 3 s that had such patience and 4 KB values, one had 3 writes refused, probably so.
 
 ## The window's size
 
 | rule | saved a second, 8 loaders of 4 KB |
 |---|---|
 | Cut it when any write takes over 15 ms. | 2,400 to 2,800. On this disk some write always does, so it stayed at its least. |
-| **Cut it when a round trip's mean is over 10 ms, and over 1.25 times what it was at the least size, or is over 20 ms.** | FINAL |
+| **Cut it when a round trip's mean is over 10 ms, and over 1.25 times what it was at the least size, or is over 20 ms.** | 4,500 and 16,100 without the limit of 20 ms. With it, and on a busier disk, 2,800 and 1,900. |
 
-Before, the same loaders had 2,900 to 25,000 saved a second, among their failures. A loader is now slower than it could be, by about half with values of 1 MB, and that is what its neighbours gain.
+Before, the same loaders had 2,900 to 24,000 saved a second, among their failures. A loader is now slower than it could be, by about half with values of 1 MB, and that is what its neighbours gain.
 
 We first counted 1 KiB for each write beside its value, and then 256 bytes, since small writes seemed to be held back for nothing. With that the least window was 730 small writes, and a neighbour of 8 such loaders had 64 and 12% saved. It is 1 KiB again.
 
 The window is checked before each read, and taken after it. Reserving a value's room from its first line was considered, but a client that sent slowly would then hold up every other loader.
+At first a lone large value waited for the window if its connection had a `noreply` write under way. The audit found one that waited 99 ms, so it never does.
+
+## The result
+
+The eight pipelines had all 32,000 writes saved in each of five runs. A load of 30,000 values lost none when a server was killed in its midst.
+In the last two runs a neighbour had 93 and 97% saved beside loaders of 1 MB, but only 43 and 75% beside 8 loaders of 100 bytes, and 61 and 29% beside 8 of 4 KB. Before, those were 40 to 78%, 15 to 65% and 13 to 70%.
+Small values keep a request in flight at every shard, however small the window is, so [a neighbour waits for two flushes](bugs/a-write-waits-for-another-connections-request.md). None of this has been measured on a quiet machine.

@@ -10,6 +10,8 @@ This is open, and is a regression from `67ca83f`.
 | one writer for each shard | 3,984, 2,512 and 2,407 | 125, 275 and 363 |
 | that, with [the window](../bulk-loads.md), which these clients never meet | 2,429, 2,416 and 2,490 | 292, 368 and 314 |
 
+Beside 8 loaders of small values, which keep every shard's writer busy, 25 to 71% of a lone client's `set`s failed on that machine.
+
 **Who found it.** Not recorded. It came with [the retrying of `noreply` writes](../gateway-retries.md).
 
 **Cause.** All of a gateway's connections share one writer for each shard, which keeps their writes to a key in order. A writer has one request in flight. So a write that finds one waits for its flush, and then for its own.
