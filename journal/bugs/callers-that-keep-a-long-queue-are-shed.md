@@ -6,8 +6,8 @@
 
 **Cause.** A wait of half a timeout counts as a deadline in danger, which starts an overload. Callers that try again at once then renew it whenever it is lifted.
 
-**Fix.** **It is open.** [Shorter queues were mended](stall-sheds-closed-loop-for-ever.md). Nothing has been tried for these: a queue that has grown so far is also the first sign of a flood. Give such callers a timeout of over twice their queue.
+**Fix.** In [the one controller](../one-controller.md) only lost calls begin an overload, and no wait does. A deferred request that has waited for half of its time competes with prompt ones, so these callers lose none.
 
-**Test.** `callers_that_wait_for_their_answers_are_not_shed_for_a_queue_of_over_half_their_timeout`, which is expected to fail.
+**Test.** `callers_that_wait_for_their_answers_are_not_shed_for_a_queue_of_over_half_their_timeout`.
 
-**Cost.** None yet.
+**Cost.** A flood is seen only at its first lost call. If something else begins an overload, such callers keep it up.

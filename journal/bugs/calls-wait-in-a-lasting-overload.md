@@ -35,6 +35,8 @@ Other ranks are as they were. Their refusals are prompt, but the cutoff swings a
 
 ## What is still open
 
+[The one controller](../one-controller.md) counts the top rank by itself, and the first of the two tests below now passes. The second does not.
+
 The promise is `Busy` at once in a lasting overload, for every rank. A review of the limits that the promises had gained found that the fix keeps only part of it. These are on one simulated core, and both tests are expected to fail.
 
 - The top rank is refused at once only past shedding. Calls that come evenly at 110% never get there, and all 1,086 refusals of the second second took over 1 ms. At 200% the hold lapses about every 3 s, and 505 of 50,000 did.

@@ -1,6 +1,6 @@
 # A flood's neighbour that grew lost calls
 
-Part of this [is open](#what-is-still-open).
+The rule that this page describes is gone. In [the one controller](../one-controller.md) a neighbour is held back only at its fair share, and the marked test passes.
 
 **How it showed.** In simulation, a service goes from 10% to 20% of its host while another there is flooded. It lost its calls in 96% of the pages that call both.
 
@@ -29,7 +29,7 @@ The caches had 86% of their calls in time, and now have all. The one that grew h
 The rule of 15% still holds where the counts cannot tell: on a host that has [known no calm](host-that-starts-into-a-surge-collapses.md), for a neighbour that has been overloaded itself,
 beside a service that is overloaded by slower calls and not by more, and beside a flood of under about 2,000 calls a second.
 
-## What is still open
+## What was left open
 
 The promise is that a flood sheds no call of a neighbour's, and where the rule of 15% holds it is not kept. A review of the limits that the promises had gained found that no test was marked for that.
 A neighbour goes from 10% to 20% of its host, beside a service whose calls have become slower, or have tripled. It loses its calls in 99.6% of the pages that call both.
