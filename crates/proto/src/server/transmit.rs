@@ -109,12 +109,8 @@ impl Server {
             pack_notice(now, request, &mut packer);
             if let Stage::Answered(answered) = &mut request.stage {
                 let service = request.target.map(|target| target.service as u32);
-                let message = Message {
-                    key,
-                    service,
-                    bytes: answered.outbound.ready_bytes(),
-                    ahead_bytes: 0,
-                };
+                let bytes = answered.outbound.ready_bytes();
+                let message = Message { key, service, bytes, ahead_bytes: 0 };
                 let was_waiting = answered.clearance == Clearance::Waiting;
                 let may_wait = was_waiting || self.send_queue.len() < WAITING_RESPONSES_MAX;
                 if may_wait
