@@ -377,11 +377,7 @@ class Fleet:
             is_busy = now.states["filling"] or now.moves or not now.replicas_on(new)
             return is_busy and f"the newcomers have {now.replicas_on(new)} replicas"
         with self.costs("add-10"):
-            deadline = time.monotonic() + self.options.limit
-            for number in new:
-                if time.monotonic() > deadline:
-                    raise TooSlow(f"only {number - self.size} of {len(new)} are in the map")
-                self.cluster("add", self.entry(number), "--no-wait")
+            self.cluster("add", *map(self.entry, new), "--no-wait")
             self.start(new)
             self.wait(lack)
         self.note("add-10: replicas", self.map().replicas_on(new))

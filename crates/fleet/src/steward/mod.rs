@@ -8,6 +8,7 @@
 mod cuts;
 mod health;
 mod memory;
+mod peers;
 mod placing;
 mod plan;
 mod saved_moves;
@@ -15,6 +16,7 @@ mod sharing;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod traffic;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -23,7 +25,7 @@ use std::time::{Duration, Instant};
 
 pub use health::{reasons_not_to_stop, unfinished_caches};
 use oncue::Client;
-use oncue_cache::{ServerState, ShardMap, exit_on_panic};
+use oncue_cache::{CacheEntry, ServerState, ShardMap, exit_on_panic};
 pub use placing::{clashes, replicas_without_room};
 pub use plan::is_braked;
 pub use saved_moves::unsaved_map;
@@ -35,6 +37,9 @@ use crate::{Error, MapSource};
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const MOVING_INTERVAL: Duration = Duration::from_millis(250);
+/// Every follower pays for each version of the map. So while moves are under way, what has happened
+/// to them is gathered for this long after any steward's change.
+const BATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// This often a steward asks etcd even with nothing to change, to notice that it has lost the map.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A steward whose map was set back leaves it alone for this long, so that one with the latest can
@@ -69,12 +74,11 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
             let (is_confirmed, map) = (source.is_confirmed(), source.latest());
             let survey = is_on_duty(&map, &name).then(|| Survey::take(&client, &map));
             survey.iter().for_each(|survey| survey.tell_stragglers(&client, &map));
-            let is_moving = map.caches.iter().any(|cache| !cache.moves.is_empty());
+            let interval = if is_moving(&map) { MOVING_INTERVAL } else { IDLE_INTERVAL };
             // Unconfirmed, it might fill an empty etcd with an old copy, and so vouch for that.
             let round = survey.filter(|_| is_confirmed).map(|survey| (map, survey));
             // If the steward is still waiting for etcd, a later survey serves it better.
             drop(sender.try_send(round));
-            let interval = if is_moving { MOVING_INTERVAL } else { IDLE_INTERVAL };
             sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
         }
     })
@@ -83,6 +87,10 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
 /// A steward that had lost a thread would repair nothing, and nobody would know.
 fn spawn(name: &'static str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
     crate::spawn(name, move || exit_on_panic(&format!("the {name}"), work))
+}
+
+fn is_moving(map: &ShardMap) -> bool {
+    map.caches.iter().any(|cache| !cache.moves.is_empty())
 }
 
 fn is_on_duty(map: &ShardMap, name: &str) -> bool {
@@ -97,6 +105,8 @@ struct Steward {
     source: MapSource,
     ages: Ages,
     checked_at: Instant,
+    /// The map's caches, and since when they have been so.
+    caches: (Vec<CacheEntry>, Instant),
     set_back_at: Option<Instant>,
     /// When the others were last seen to read its map. Each change hides that for a moment.
     shared_at: Option<Instant>,
@@ -110,6 +120,7 @@ impl Steward {
             source,
             ages,
             checked_at: now,
+            caches: (Vec::new(), now),
             set_back_at: None,
             shared_at: None,
             is_troubled: false,
@@ -129,18 +140,28 @@ impl Steward {
         if self.set_back_at.is_some_and(|since| now - since < SET_BACK_PATIENCE) {
             return;
         }
+        if self.caches.0 != map.caches {
+            self.caches = (map.caches.clone(), now);
+        }
+        if is_moving(map) && now - self.caches.1 < BATCH_INTERVAL {
+            return;
+        }
         let mut planned = map.clone();
-        plan::step(&mut planned, survey, &self.ages);
+        let deeds = plan::step(&mut planned, survey, &self.ages);
         if planned == *map && now - self.checked_at < CHECK_INTERVAL {
             return;
         }
         self.checked_at = now;
-        let mut deeds = Vec::new();
-        let result = self.source.edit(|map| {
-            deeds = plan::step(map, survey, &self.ages);
+        let mut is_made = false;
+        let result = self.source.edit(|latest| {
+            // Otherwise another steward has just taken this step, or the wishes have changed.
+            is_made = latest == map;
+            if is_made {
+                latest.clone_from(&planned);
+            }
             Ok(())
         });
-        if result.is_ok() {
+        if result.is_ok() && is_made {
             deeds.iter().for_each(plan::Deed::log);
         }
         self.report(result.err().map(|error| format!("shards cannot move: {error}")));

@@ -1,19 +1,25 @@
-//! Which replica moves where. Failure domains come first, then memory, and then equal numbers of
-//! replicas. No move takes a server to its memory limit.
+//! Which replica moves where. Failure domains come first, then few peers for each server, then
+//! memory, and then equal numbers of replicas. No move takes a server to its memory limit.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use oncue_cache::{
     CacheEntry, MoveEntry, REPLICAS_MAX, ReplicaStatus, Replicas, ServerState, ShardMap, ShardTable,
 };
 
 use super::memory::Memory;
+use super::peers::{Peers, Scatter};
 use super::plan::Deed;
 use super::survey::{Ages, Survey};
+use super::traffic::Traffic;
 
-/// Moves share the links with clients, so few run at once, and each is soon done.
-pub(super) const MOVES_TO_A_SERVER_MAX: usize = 2;
-const MOVES_MAX: usize = 64;
+/// From this many tenths of its memory, a server is spared although another must gain a peer.
+const NEARLY_FULL_TENTHS: u64 = 9;
+/// Servers whose numbers of replicas differ by under one part in this many count as equal, so that
+/// a shard's neighbours can follow it to one server.
+const LOAD_STEPS: usize = 10;
 
 /// How many of `others` share a failure domain with `server`.
 pub fn clashes(map: &ShardMap, server: usize, others: impl Iterator<Item = usize>) -> usize {
@@ -28,6 +34,36 @@ struct Seat {
     rank: usize,
 }
 
+/// Seats that differ only in their shard.
+struct Bundle {
+    holder: usize,
+    stayers: Stayers,
+    rank: usize,
+    seats: Vec<Seat>,
+}
+
+/// How good a move to a server that is being filled would be. Earlier fields count for more.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Gain {
+    /// How many fewer of the shard's replicas share a failure domain.
+    parted: usize,
+    can_spare: bool,
+    excess: Reverse<usize>,
+    surplus: usize,
+    new_pairs: Reverse<usize>,
+    crowding: Reverse<usize>,
+    load: usize,
+    /// Equal numbers of each rank make for equal numbers of leaders.
+    same_rank: Reverse<usize>,
+}
+
+/// The servers that keep a shard while its third replica moves.
+type Stayers = [usize; REPLICAS_MAX - 1];
+
+fn stayers(servers: &[usize], rank: usize) -> Stayers {
+    [1, 2].map(|step| servers[(rank + step) % REPLICAS_MAX])
+}
+
 struct Placer<'a> {
     map: &'a mut ShardMap,
     survey: &'a Survey,
@@ -36,19 +72,32 @@ struct Placer<'a> {
     shards: Vec<ShardTable<Replicas>>,
     /// For each server, its replicas of each rank by then.
     loads: Vec<[usize; REPLICAS_MAX]>,
-    incoming: Vec<usize>,
+    /// The replicas of a server, were they all even.
+    fair_load: usize,
+    /// For each server, the first in its failure domain.
+    domains: Vec<usize>,
+    /// By cache, the servers that answer and can hold it.
+    are_up: Vec<Vec<bool>>,
+    /// The servers that answer, and have said that their disks are full.
+    lack_disk: Vec<bool>,
+    /// Without the servers that are being emptied.
+    peers: Peers,
+    traffic: Traffic,
     memory: Memory,
 }
 
 /// Writes in the map as many moves as may start now: first off the servers that must be emptied,
 /// and then onto those that are being filled.
 pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
+    if !has_work(map) {
+        return;
+    }
     let mut placer = Placer::new(map, survey, deeds);
     let mut leaving = placer.leaving();
     // Shards that are a replica short go first.
-    leaving.sort_by_key(|&seat| placer.is_ready(seat, placer.holder(seat)));
+    leaving.sort_by_cached_key(|&seat| placer.is_ready(seat, placer.holder(seat)));
     for seat in leaving {
-        if !placer.may_start_more() {
+        if !placer.traffic.has_room() {
             return;
         }
         if let Some(to) = placer.is_movable(seat, ages).then(|| placer.refuge(seat, ages)).flatten()
@@ -56,11 +105,19 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
             placer.start(seat, to);
         }
     }
+    let bundles = placer.bundles();
     for server in 0..placer.map.servers.len() {
         if placer.map.servers[server].state == ServerState::Filling {
-            placer.fill(server, ages);
+            placer.fill(server, &bundles, ages);
         }
     }
+}
+
+/// Whether a server is to be filled or emptied.
+pub(super) fn has_work(map: &ShardMap) -> bool {
+    map.servers.iter().zip(map.replica_counts()).any(|(server, count)| {
+        server.state == ServerState::Filling || !server.state.takes_shards() && count > 0
+    })
 }
 
 /// A line for each replica that must leave its server, and that no other has the room for.
@@ -68,10 +125,10 @@ pub fn replicas_without_room(map: &ShardMap, survey: &Survey) -> Vec<String> {
     let (mut copy, mut deeds) = (map.clone(), Vec::new());
     let placer = Placer::new(&mut copy, survey, &mut deeds);
     let is_stuck = |seat: &Seat| {
-        let places = placer.places(*seat);
+        let mut places = placer.places(*seat).peekable();
         !map.caches[seat.cache].moves.contains_key(&seat.shard)
-            && !places.is_empty()
-            && places.iter().all(|&server| placer.is_too_full(*seat, server))
+            && places.peek().is_some()
+            && places.all(|server| placer.is_too_full(*seat, server))
     };
     let explain = |seat: Seat| {
         let (cache, holder) =
@@ -88,19 +145,45 @@ pub fn replicas_without_room(map: &ShardMap, survey: &Survey) -> Vec<String> {
 
 impl<'a> Placer<'a> {
     fn new(map: &'a mut ShardMap, survey: &'a Survey, deeds: &'a mut Vec<Deed>) -> Self {
-        let count = map.servers.len();
-        let (mut loads, mut incoming) = (vec![[0; REPLICAS_MAX]; count], vec![0; count]);
+        let (servers, memory) = (&map.servers, Memory::new(map, survey));
+        let count = servers.len();
+        let mut loads = vec![[0; REPLICAS_MAX]; count];
+        let (mut peers, mut traffic) = (Peers::new(count), Traffic::new(count));
+        let stays = |server: &&usize| servers[**server].state.takes_shards();
         let mut shards = Vec::from_iter(map.caches.iter().map(|cache| cache.shards.clone()));
-        for (cache, shards) in map.caches.iter().zip(&mut shards) {
+        for (index, (cache, shards)) in map.caches.iter().zip(&mut shards).enumerate() {
             for (&shard, entry) in &cache.moves {
                 shards[shard][entry.rank] = entry.to;
-                incoming[entry.to] += 1;
+                traffic.add(entry.to, memory.shard_bytes(index, shard));
             }
-            for (rank, &server) in shards.iter().flat_map(|servers| servers.iter().enumerate()) {
-                loads[server][rank] += 1;
+            for holders in shards.iter() {
+                holders.iter().enumerate().for_each(|(rank, &server)| loads[server][rank] += 1);
+                let pairs = holders.iter().filter(stays).tuple_combinations();
+                pairs.for_each(|(&one, &other)| peers.join(one, other));
             }
         }
-        Self { memory: Memory::new(map, survey), map, survey, deeds, shards, loads, incoming }
+        let takers = servers.iter().filter(|server| server.state.takes_shards()).count();
+        let mut firsts = BTreeMap::new();
+        let domains = servers.iter().enumerate().map(|(index, server)| {
+            server.domain.as_ref().map_or(index, |name| *firsts.entry(name).or_insert(index))
+        });
+        let names = || servers.iter().map(|server| server.name.as_str());
+        let are_up =
+            |cache: &CacheEntry| names().map(|it| survey.can_hold(it, &cache.name)).collect();
+        Self {
+            fair_load: loads.iter().flatten().sum::<usize>() / takers.max(1),
+            domains: domains.collect(),
+            are_up: map.caches.iter().map(are_up).collect(),
+            lack_disk: names().map(|it| survey.hears(it) && !survey.has_disk_room(it)).collect(),
+            map,
+            survey,
+            deeds,
+            shards,
+            loads,
+            peers,
+            traffic,
+            memory,
+        }
     }
 
     /// Those of the shards that can move at all.
@@ -122,6 +205,21 @@ impl<'a> Placer<'a> {
         seats
     }
 
+    /// The seats, in groups that have the same rank in shards on the same servers. There are few.
+    fn bundles(&self) -> Vec<Bundle> {
+        let mut bundles = BTreeMap::<_, Vec<_>>::new();
+        for seat in self.seats() {
+            bundles.entry((Replicas::from(self.servers(seat)), seat.rank)).or_default().push(seat);
+        }
+        let bundle = |((servers, rank), seats): ((Replicas, usize), _)| Bundle {
+            holder: servers[rank],
+            stayers: stayers(&servers, rank),
+            rank,
+            seats,
+        };
+        bundles.into_iter().map(bundle).collect()
+    }
+
     fn bytes(&self, seat: Seat) -> u64 {
         self.memory.shard_bytes(seat.cache, seat.shard)
     }
@@ -134,8 +232,8 @@ impl<'a> Placer<'a> {
         self.servers(seat)[seat.rank]
     }
 
-    fn stayers(&self, seat: Seat) -> impl Iterator<Item = usize> {
-        self.servers(seat).iter().copied().filter(move |&server| server != self.holder(seat))
+    fn stayers(&self, seat: Seat) -> Stayers {
+        stayers(self.servers(seat), seat.rank)
     }
 
     /// Whether it still has a replica that is leaving, or has left. Until that is gone, nobody can
@@ -149,8 +247,26 @@ impl<'a> Placer<'a> {
         })
     }
 
-    fn clashes(&self, seat: Seat, server: usize) -> usize {
-        clashes(self.map, server, self.stayers(seat))
+    fn clashes(&self, stayers: Stayers, server: usize) -> usize {
+        stayers.iter().filter(|&&it| self.domains[it] == self.domains[server]).count()
+    }
+
+    fn stays(&self, server: usize) -> bool {
+        self.map.servers[server].state.takes_shards()
+    }
+
+    fn scatter(&self, stayers: Stayers, server: usize) -> Scatter {
+        self.peers.scatter(server, stayers.into_iter().filter(|&it| self.stays(it)))
+    }
+
+    /// Whether this number of replicas is over a step short of a server's fair share.
+    fn is_starved(&self, load: usize) -> bool {
+        load + self.fair_load / LOAD_STEPS < self.fair_load
+    }
+
+    /// By how many steps this number of replicas is over a server's fair share.
+    fn surplus(&self, load: usize) -> usize {
+        load.saturating_sub(self.fair_load) / (self.fair_load / LOAD_STEPS).max(1)
     }
 
     fn load(&self, server: usize) -> usize {
@@ -165,40 +281,33 @@ impl<'a> Placer<'a> {
     fn is_movable(&self, seat: Seat, ages: &Ages) -> bool {
         !self.map.caches[seat.cache].moves.contains_key(&seat.shard)
             && ages.saved_moves.may_move(&self.map.caches[seat.cache], seat.shard)
-            && self.stayers(seat).all(|server| self.is_ready(seat, server))
+            && self.stayers(seat).iter().all(|&server| self.is_ready(seat, server))
     }
 
-    fn can_receive_now(&self, server: usize) -> bool {
+    fn can_receive_now(&self, server: usize, bytes: u64) -> bool {
         self.survey.has_disk_room(&self.map.servers[server].name)
-            && self.incoming[server] < MOVES_TO_A_SERVER_MAX
-            && self.may_start_more()
-    }
-
-    fn may_start_more(&self) -> bool {
-        self.map.caches.iter().map(|cache| cache.moves.len()).sum::<usize>() < MOVES_MAX
+            && self.traffic.has_room_at(server, bytes)
     }
 
     /// Nothing is known of a server that is silent.
     fn is_too_full(&self, seat: Seat, server: usize) -> bool {
-        let name = &self.map.servers[server].name;
-        self.memory.would_overfill(server, self.bytes(seat))
-            || self.survey.hears(name) && !self.survey.has_disk_room(name)
+        self.memory.would_overfill(server, self.bytes(seat)) || self.lack_disk[server]
     }
 
     /// The servers that would keep a replica's shard in the most failure domains.
-    fn places(&self, seat: Seat) -> Vec<usize> {
-        let takers = (0..self.map.servers.len()).filter(|server| {
-            self.map.servers[*server].state.takes_shards() && !self.servers(seat).contains(server)
-        });
-        let fewest = takers.clone().map(|server| self.clashes(seat, server)).min();
-        takers.filter(|&server| Some(self.clashes(seat, server)) == fewest).collect()
+    fn places(&self, seat: Seat) -> impl Iterator<Item = usize> + Clone {
+        let (servers, stayers) = (self.servers(seat), self.stayers(seat));
+        let takers = (0..self.map.servers.len())
+            .filter(move |&server| self.stays(server) && !servers.contains(&server));
+        let fewest = takers.clone().map(|server| self.clashes(stayers, server)).min();
+        takers.filter(move |&server| Some(self.clashes(stayers, server)) == fewest)
     }
 
     /// Where a replica that must leave can go now. It waits for the best place, if that is only
     /// busy. A server that could not be filled of late comes last, so that each gets its turn.
     fn refuge(&self, seat: Seat, ages: &Ages) -> Option<usize> {
         let (servers, leaver) = (&self.map.servers, &self.map.servers[self.holder(seat)]);
-        let best = self.places(seat).into_iter().filter(|&server| !self.is_too_full(seat, server));
+        let best = self.places(seat).filter(|&server| !self.is_too_full(seat, server));
         let is_heir = |&server: &usize| match &leaver.state {
             ServerState::ReplacedBy(name) => *name == servers[server].name,
             _ => false,
@@ -207,39 +316,39 @@ impl<'a> Placer<'a> {
         let is_late = ages.of_stall(&leaver.name).zip(self.map.repair_after_seconds);
         let is_late = is_late.is_some_and(|(stall, seconds)| stall.as_secs() >= seconds.into());
         let cache = &self.map.caches[seat.cache].name;
-        let is_up = |&server: &usize| self.survey.can_hold(&servers[server].name, cache);
+        let is_up = |&server: &usize| self.are_up[seat.cache][server];
         let failures = |server: usize| ages.failures(&servers[server].name, cache, seat.shard);
         let is_sound = |heir: &usize| is_up(heir) && failures(*heir).0.is_none();
         let heir = best.clone().find(is_heir).filter(|heir| is_sound(heir) || !is_late);
+        let (bytes, stayers) = (self.bytes(seat), self.stayers(seat));
         let burden = |&server: &usize| {
-            let tenths = self.memory.tenths_with(server, self.bytes(seat));
-            (failures(server), tenths, self.load(server), self.incoming[server])
+            let (tenths, load) = (self.memory.tenths_with(server, bytes), self.load(server));
+            let Scatter { new_pairs, excess, .. } = self.scatter(stayers, server);
+            let harm = (failures(server), tenths >= NEARLY_FULL_TENTHS, excess);
+            (harm, tenths, self.surplus(load + 1), new_pairs, load, self.traffic.to(server))
         };
         let lightest = || best.filter(is_up).min_by_key(burden);
-        heir.or_else(lightest).filter(|&server| self.can_receive_now(server))
+        heir.or_else(lightest).filter(|&server| self.can_receive_now(server, bytes))
     }
 
     /// Takes replicas from the fullest servers, and any that it would part from their own domain.
-    fn fill(&mut self, server: usize, ages: &Ages) {
-        while self.can_receive_now(server) {
-            let gain = |&seat: &Seat| {
-                let holder = self.holder(seat);
-                let parted = self.clashes(seat, holder).checked_sub(self.clashes(seat, server))?;
-                let is_fairer = self.load(holder) >= self.load(server) + 2
-                    && self.memory.tenths_with(server, self.bytes(seat))
-                        <= self.memory.tenths_with(holder, 0);
-                let is_better = (parted > 0 || is_fairer)
-                    && !self.memory.would_overfill(server, self.bytes(seat));
-                // Equal numbers of each rank make for equal numbers of leaders.
-                let key = (parted, self.load(holder), Reverse(self.loads[server][seat.rank]));
-                (is_better && !self.servers(seat).contains(&server)).then_some((key, seat))
-            };
-            let mut wanted: Vec<_> = self.seats().iter().filter_map(gain).collect();
-            wanted.sort_by_key(|(key, _)| *key);
-            match wanted.iter().rfind(|(_, seat)| self.is_movable(*seat, ages)) {
-                Some(&(_, seat)) => self.start(seat, server),
-                None if wanted.is_empty()
-                    && self.incoming[server] == 0
+    fn fill(&mut self, server: usize, bundles: &[Bundle], ages: &Ages) {
+        while self.can_receive_now(server, 0) {
+            let mut offers: Vec<_> =
+                bundles.iter().filter_map(|it| Some((self.gain(it, server)?, it))).collect();
+            offers.sort_unstable_by_key(|(gain, _)| Reverse(*gain));
+            let seats = offers.iter().flat_map(|(gain, bundle)| {
+                let fits = |seat: &&Seat| self.fits(**seat, bundle, server, gain.parted > 0);
+                bundle.seats.iter().filter(fits).copied()
+            });
+            let mut wanted = seats.peekable();
+            let is_sated = wanted.peek().is_none();
+            match wanted.find(|&seat| self.is_movable(seat, ages)) {
+                Some(seat) if self.can_receive_now(server, self.bytes(seat)) => {
+                    self.start(seat, server);
+                }
+                None if is_sated
+                    && self.traffic.to(server) == 0
                     && !self.is_shedding(server)
                     && !self.could_part_a_moving_shard(server) =>
                 {
@@ -250,14 +359,47 @@ impl<'a> Placer<'a> {
         }
     }
 
+    /// What it gains to move one of these seats to `server`, if anything.
+    fn gain(&self, bundle: &Bundle, server: usize) -> Option<Gain> {
+        let &Bundle { holder, stayers, rank, .. } = bundle;
+        let parted = self.clashes(stayers, holder).checked_sub(self.clashes(stayers, server))?;
+        let (load, own_load) = (self.load(holder), self.load(server));
+        if holder == server || stayers.contains(&server) || parted == 0 && load < own_load + 2 {
+            return None;
+        }
+        let Scatter { new_pairs, excess, crowding } = self.scatter(stayers, server);
+        // Where everybody has too many peers already, a new server must still get its share.
+        (parted > 0 || excess == 0 || self.is_starved(own_load)).then_some(Gain {
+            parted,
+            can_spare: !self.is_starved(load.saturating_sub(1)),
+            excess: Reverse(excess),
+            surplus: self.surplus(load),
+            new_pairs: Reverse(new_pairs),
+            crowding: Reverse(crowding),
+            load,
+            same_rank: Reverse(self.loads[server][rank]),
+        })
+    }
+
+    /// Whether a seat is still where its bundle says, and the server's memory allows its move.
+    fn fits(&self, seat: Seat, bundle: &Bundle, server: usize, is_parted: bool) -> bool {
+        let bytes = self.bytes(seat);
+        (self.holder(seat), self.stayers(seat)) == (bundle.holder, bundle.stayers)
+            && !self.memory.would_overfill(server, bytes)
+            && (is_parted
+                || self.memory.tenths_with(server, bytes)
+                    <= self.memory.tenths_with(bundle.holder, 0))
+    }
+
     /// Whether it would be wanted, were another server's move to be called off. Only a server that
     /// is being filled parts replicas.
     fn could_part_a_moving_shard(&self, server: usize) -> bool {
         let moving = |(cache, entry): (usize, &CacheEntry)| {
             entry.moves.iter().any(|(&shard, &MoveEntry { rank, .. })| {
                 let (seat, leaver) = (Seat { cache, shard, rank }, entry.shards[shard][rank]);
+                let stayers = self.stayers(seat);
                 !self.servers(seat).contains(&server)
-                    && self.clashes(seat, server) < self.clashes(seat, leaver)
+                    && self.clashes(stayers, server) < self.clashes(stayers, leaver)
             })
         };
         self.map.caches.iter().enumerate().any(moving)
@@ -268,7 +410,13 @@ impl<'a> Placer<'a> {
         self.shards[cache][shard][rank] = to;
         self.loads[from][rank] -= 1;
         self.loads[to][rank] += 1;
-        self.incoming[to] += 1;
+        for stayer in self.stayers(seat) {
+            if self.stays(stayer) {
+                self.peers.part(from, stayer);
+                self.peers.join(to, stayer);
+            }
+        }
+        self.traffic.add(to, self.bytes(seat));
         self.memory.reserve(to, self.bytes(seat));
         self.map.caches[cache].moves.insert(shard, MoveEntry { rank, to, is_called_off: false });
         let ([from, to], cache) =

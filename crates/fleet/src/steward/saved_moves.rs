@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use oncue_cache::{CacheEntry, ServerEntry, ServerState, ShardMap};
+use oncue_cache::{CacheEntry, ShardMap};
 
+use super::placing::has_work;
 use super::survey::Survey;
 
 /// How many of the steward's recent maps it recognizes in a server's report.
@@ -16,10 +17,7 @@ const DIGESTS_MAX: usize = 256;
 /// A line for an operator, if replicas are to move, none does, and too few servers have saved the
 /// map for that.
 pub fn unsaved_map(map: &ShardMap, survey: &Survey) -> Option<String> {
-    let has_work = |(server, count): (&ServerEntry, usize)| {
-        server.state == ServerState::Filling || !server.state.takes_shards() && count > 0
-    };
-    let is_stalled = map.servers.iter().zip(map.replica_counts()).any(has_work)
+    let is_stalled = has_work(map)
         && map.caches.iter().all(|cache| cache.moves.is_empty())
         && map.caches.iter().any(|cache| !cache.rosters.is_empty());
     let digest = Some(map.digest());

@@ -32,18 +32,19 @@ pub(crate) enum Command {
     Status(status::Arguments),
     /// Fails, and says why, if stopping a server now would stop a shard.
     CanStop(can_stop::Arguments),
-    /// Adds a server, and moves its share of the shards to it. Start it once this has begun.
+    /// Adds servers, and moves their share of the shards to them. Start them once this has begun.
     Add {
-        /// Its name, where it takes calls, and its failure domain, such as its rack.
-        #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server)]
-        server: ServerEntry,
+        /// Each one's name, where it takes calls, and its failure domain, such as its rack.
+        #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server, required = true)]
+        servers: Vec<ServerEntry>,
         #[command(flatten)]
         change: Change,
     },
-    /// Moves all of a server's shards to others. It need not be running. `add` undoes this.
+    /// Moves all of these servers' shards to others. They need not be running. `add` undoes this.
     Drain {
-        /// Its name.
-        server: String,
+        /// Their names.
+        #[arg(value_name = "SERVER", required = true)]
+        servers: Vec<String>,
         #[command(flatten)]
         change: Change,
     },
@@ -102,14 +103,19 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Found(arguments) => return found::run(&arguments),
         Command::Status(arguments) => return status::run(&arguments),
         Command::CanStop(arguments) => can_stop::run(&arguments)?,
-        Command::Add { server, change } => {
-            change.make(&server.name, Goal::Added, |map| edits::add(map, &server))?
+        Command::Add { servers, change } => {
+            let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
+            let add = |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::add(map, it));
+            change.make(&names, Goal::Added, add)?
         }
-        Command::Drain { server, change } => {
-            change.make(&server, Goal::Drained, |map| edits::drain(map, &server))?
+        Command::Drain { servers, change } => {
+            let drain =
+                |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::drain(map, it));
+            change.make(&servers, Goal::Drained, drain)?
         }
         Command::Replace { old, new, change } => {
-            change.make(&old, Goal::Replaced(&new.name), |map| edits::replace(map, &old, &new))?
+            let replace = |map: &mut ShardMap| edits::replace(map, &old, &new);
+            change.make(std::slice::from_ref(&old), Goal::Replaced(&new.name), replace)?
         }
         Command::Remove { server, map } => {
             let source = open_to_change(&map)?;
@@ -162,7 +168,7 @@ fn check_not_set_back(source: &MapSource, survey: &Survey) -> Result<()> {
 impl Change {
     fn make(
         &self,
-        server: &str,
+        servers: &[String],
         goal: Goal,
         edit: impl FnMut(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
     ) -> Result<String> {
@@ -171,6 +177,8 @@ impl Change {
         if self.no_wait {
             return Ok(format!("the map is at version {version}; see `oncue cluster status`"));
         }
-        progress::wait(&self.map, &source, server, goal)
+        // They all move at once, so the later ones are mostly done when their turn comes.
+        let results = servers.iter().map(|it| progress::wait(&self.map, &source, it, goal));
+        Ok(results.collect::<Result<Vec<_>>>()?.join("\n"))
     }
 }

@@ -1,15 +1,18 @@
 //! The plan, against a make-believe fleet whose shards do at once whatever they can.
 
+mod scale;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use oncue_cache::{Capacity, Disk, ReplicaStatus, ServerEntry, ServerState, ShardMap};
 
 use super::health::shards_that_need;
-use super::placing::{MOVES_TO_A_SERVER_MAX, replicas_without_room};
+use super::placing::replicas_without_room;
 use super::plan::{self, MOVE_PATIENCE};
 use super::saved_moves::unsaved_map;
 use super::survey::{Ages, Survey};
+use super::traffic::{LARGE_BYTES, LARGE_TO_A_SERVER_MAX, weight};
 use super::{IDLE_INTERVAL, Steward};
 use crate::{MapSource, edits};
 
@@ -132,6 +135,13 @@ impl Fleet {
         survey
     }
 
+    /// So that only two move to a server at once.
+    fn make_shards_large(&mut self) {
+        self.shard_bytes = LARGE_BYTES;
+        let roomy = Capacity { memory_limit_bytes: 1000 * LARGE_BYTES, ..CAPACITY };
+        self.capacities.extend(self.map.servers.iter().map(|it| (it.name.clone(), roomy)));
+    }
+
     fn capacity(&self, name: &str) -> Capacity {
         self.capacities.get(name).copied().unwrap_or(CAPACITY)
     }
@@ -148,7 +158,8 @@ impl Fleet {
             plan::step(&mut self.map, &survey, &self.ages);
             let mut targets: Vec<_> = self.moves().collect();
             targets.sort_unstable();
-            assert!(targets.chunk_by(usize::eq).all(|it| it.len() <= MOVES_TO_A_SERVER_MAX));
+            let most = LARGE_TO_A_SERVER_MAX * LARGE_BYTES / weight(self.shard_bytes);
+            assert!(targets.chunk_by(usize::eq).all(|it| it.len() as u64 <= most));
             for (server, count) in self.map.servers.iter().zip(self.map.replica_counts()) {
                 let limit_bytes = self.capacity(&server.name).memory_limit_bytes;
                 assert!(count as u64 * self.shard_bytes < limit_bytes, "{} is full", server.name);
@@ -416,6 +427,7 @@ fn a_server_can_stop_only_if_the_others_are_a_majority_of_each_of_its_shards() {
     fleet.capacities.clear();
 
     // The shard has made the move, and the map does not know yet.
+    fleet.make_shards_large();
     edits::drain(&mut fleet.map, "s3").unwrap();
     fleet.run(1);
     fleet.down.insert("s3".into());
