@@ -91,12 +91,13 @@ impl Runtime {
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
             let server = Server::new(config.settings(), lane, workers, link, fresh_seed());
-            Lane::new(socket, server, specs.len(), config.core_wait_max)
+            Lane::new(socket, server.with_brief_reads(), specs.len(), config.core_wait_max)
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
         let shared = Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers);
         let shared = Arc::new(shared.with_direct(open_direct(config, &self.dialer)?));
         self.shared = Some(Arc::clone(&shared));
+        self.dialer.notes.host.get_or_init(|| Arc::downgrade(&shared));
         for index in 0..config.cores.count() {
             let (shared, reactor) = (Arc::clone(&shared), reactor.clone());
             let builder = std::thread::Builder::new().name(format!("oncue-{index}"));

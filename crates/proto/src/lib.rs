@@ -27,8 +27,8 @@ pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
 pub use server::{
-    Answer, Claim, Commitment, Drain, ErrorCode, Histogram, Job, RequestHandle, Server, Tally,
-    Target, Workers,
+    Answer, BriefRead, Claim, Commitment, Drain, ErrorCode, Histogram, Job, NOTE_BYTES_MAX, Note,
+    RequestHandle, Server, Tally, Target, Workers,
 };
 pub use settings::{
     MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX, TRAILER_ROOM_BYTES, packet_header_bytes,
@@ -36,7 +36,8 @@ pub use settings::{
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{
     Address, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Rejection, Status,
-    Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of, frame_table, is_version_query,
+    Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of, frame_table, header_bytes,
+    is_version_query, split_frames,
 };
 
 /// Where and when a datagram came in.

@@ -3,6 +3,7 @@
 mod field;
 mod frame;
 mod header;
+mod heads;
 mod packer;
 mod seal;
 mod version;
@@ -10,10 +11,12 @@ mod version;
 use field::Field;
 pub(crate) use frame::{Announce, Frame, Frames, Kind, Reason, Report, short_micros};
 pub use frame::{Status, frame_table};
-pub use header::{Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION_OFFSET, address_of};
+pub use header::{
+    Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION_OFFSET, address_of, header_bytes,
+};
 pub(crate) use header::{Header, Incarnation, new_incarnation};
 pub(crate) use packer::Packer;
-pub use packer::Transmit;
+pub use packer::{Transmit, split_frames};
 pub use seal::{KEYS_MAX, Key, Keys, Rejection};
 pub(crate) use version::LAST_SILENT_VERSION;
 pub use version::{Versions, WIRE_VERSION, is_version_query};
