@@ -48,3 +48,29 @@ busiest other server is as high (5.5). In a fault test, etcd got 4 messages besi
 The SLO is missed at every rate, even the lowest. We did not take that apart. The likely cause is that each call wakes a
 sleeping process, which a fleet's polling cores do not pay for. In the last row the servers are nearly idle, which points at the
 one builder. So this shows that 250 servers form, stay up and answer rightly, and says nothing of capacity.
+
+## Batches, and twelve peers
+
+**Problem.** Two replicas moved to a server at a time, and 64 in all, and each of three stewards wrote a version whenever a move had settled. Repairing a tenth of 100 servers took 52 versions, and adding a tenth was half done after 140.
+Each replica went to the lightest server of all, so that repair took every server from 4 peers to 14.8. A fleet drifted towards 58, where losing 1% of the servers stops some shard 93 times in 100, against 17 on the ring.
+
+**Moves are limited by bytes.** A replica counts for its size, between 4 and 64 MiB, so large ones move as before and empty ones 32 to a server. While any are under way a steward leaves the map alone for a second after it has seen it change.
+It also drops a step that it planned on an older map, where it used to plan again: another steward has most likely just taken that step.
+
+**Peers.** We considered fixed groups of 13 servers. They bound the peers for good, but existing maps are rings, and a full group has 22 triples for each server, where the ring has one. So placement stays greedy, and weighs the new pairs that a move makes.
+The figures are of the plan against a make-believe fleet of 300 servers with 120 replicas each. A tenth was drained and a tenth added, ten times over.
+
+| | most peers after one round | after any | replicas a server, after the last |
+|---|---|---|---|
+| a new server takes first from those over their fair share, and then minds the peers | 17 | 19 | 118 to 129 |
+| it minds the peers first, among the servers that have nine tenths of their share | 12 | 12 | 108 to 142 |
+
+With 100 servers, in rounds of five, the second still gave a server a thirteenth peer. Preferring the replicas whose other servers have the fewest peers ended that, and left 108 to 137.
+Counts within a tenth of the fair share are taken as equal. Otherwise each replica goes to another server, and a newcomer has twelve peers after six of them.
+
+**What failed.** Sorting the leaving replicas by their servers, so that they would be placed together, gained nothing and left a small cluster less even. A newcomer that found every shard already moving in the same step took itself for full, and stayed empty. A test on real processes found that.
+
+**Cost.** A step on 1,000 servers looked up names for each pair of a replica and a server, and a newcomer sorted all 120,000 replicas for each move. A step now works on arrays, and on groups of replicas that differ only in their shard, and it does nothing while no server is to be filled or emptied.
+It is still linear in the servers for each move.
+
+On 50 real servers with four caches, on a machine that other work kept full, a tenth was repaired in 23 s and 11 versions, and added in 20 s and 11 versions (`lab/fleet/scale.py`, one run).

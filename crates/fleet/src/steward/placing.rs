@@ -332,6 +332,8 @@ impl<'a> Placer<'a> {
     }
 
     /// Takes replicas from the fullest servers, and any that it would part from their own domain.
+    ///
+    /// A seat whose shard has begun to move since `bundles` were made is still waited for.
     fn fill(&mut self, server: usize, bundles: &[Bundle], ages: &Ages) {
         while self.can_receive_now(server, 0) {
             let mut offers: Vec<_> =
@@ -381,11 +383,10 @@ impl<'a> Placer<'a> {
         })
     }
 
-    /// Whether a seat is still where its bundle says, and the server's memory allows its move.
+    /// Whether the server's memory allows a seat's move.
     fn fits(&self, seat: Seat, bundle: &Bundle, server: usize, is_parted: bool) -> bool {
         let bytes = self.bytes(seat);
-        (self.holder(seat), self.stayers(seat)) == (bundle.holder, bundle.stayers)
-            && !self.memory.would_overfill(server, bytes)
+        !self.memory.would_overfill(server, bytes)
             && (is_parted
                 || self.memory.tenths_with(server, bytes)
                     <= self.memory.tenths_with(bundle.holder, 0))

@@ -125,3 +125,12 @@ fn three_stewards_make_one_version_a_second_between_them() {
     }
     assert_eq!(fleet.map.version - first, 2);
 }
+
+#[test]
+fn a_new_server_waits_its_turn_when_others_have_taken_every_shard() {
+    let mut fleet = Fleet::new(3, RACKS);
+    fleet.map.caches = ShardMap::spread(fleet.map.servers.clone(), &["a"], 4).caches;
+    fleet.add_servers(3);
+    fleet.settle();
+    assert_eq!(fleet.spread(), (2, 2));
+}
