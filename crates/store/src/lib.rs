@@ -17,6 +17,7 @@ mod engine;
 mod epoch;
 pub mod gate;
 mod history;
+pub mod hot;
 pub mod link;
 mod reading;
 mod replica;

@@ -11,7 +11,19 @@ pub const PART_BYTES_MAX: usize = (1 << 20) - 1024;
 /// What a caller knows of a shard. A replica that knows less, or otherwise, refuses that caller and
 /// goes on serving the others: a client may be wrong, so its word changes nothing. Zero in any
 /// field is for not known.
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    FromBytes,
+    IntoBytes,
+    KnownLayout,
+    Immutable,
+    Unaligned,
+)]
 #[repr(C)]
 pub struct Known {
     /// The version of its roster.
@@ -91,6 +103,9 @@ pub struct GetRequest {
     /// Unless it is zero, asks only for [`VOUCHED`]. So many more [`Place`]s follow, which the
     /// caller has seen besides `seen`, or it is [`EXACTLY`].
     pub only_checks: u8,
+    /// Zero, or else the caller knows that the key is [hot](crate::hot), and has had this many reads
+    /// of it since it last asked.
+    pub stands_for: u8,
 }
 
 /// The most places that follow a [`GetRequest`]. A caller that sends so many may have more.
@@ -113,6 +128,8 @@ pub struct GetResponse {
     pub shard: U32,
     /// [`FOUND`], or one of the others below.
     pub verdict: u8,
+    /// For how long after it was asked for this answer may be given to other reads.
+    pub keep_ms: u8,
 }
 
 /// There is no such key.
@@ -129,6 +146,9 @@ pub const ELSEWHERE: u8 = 4;
 /// The replica has all that the request had seen, and `flags` is its founding. An [`Again`]
 /// follows, and then the request's further [`Place`]s.
 pub const VOUCHED: u8 = 5;
+/// The key is [hot](crate::hot), so its caller is to ask once for all its reads of it. An [`Again`]
+/// follows.
+pub const HOT: u8 = 6;
 
 /// What a caller needs in order to ask again. The key follows.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -238,11 +258,22 @@ impl<'a> Get<'a> {
     #[inline]
     pub fn respond<T>(
         &self,
-        (seen, item): (Seen, Option<ItemRef<'_>>),
+        answer: (Seen, Option<ItemRef<'_>>),
         ranks: impl FnOnce() -> [u8; 2],
         join: impl FnOnce(&[&[u8]]) -> T,
     ) -> T {
-        let mut header = GetResponse { seen: seen.into(), ..self.header(MISSING) };
+        self.respond_to_keep(answer, 0, ranks, join)
+    }
+
+    #[inline]
+    pub(crate) fn respond_to_keep<T>(
+        &self,
+        (seen, item): (Seen, Option<ItemRef<'_>>),
+        keep_ms: u8,
+        ranks: impl FnOnce() -> [u8; 2],
+        join: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        let mut header = GetResponse { seen: seen.into(), keep_ms, ..self.header(MISSING) };
         let Some(item) = item else { return join(&[header.as_bytes()]) };
         (header.cas, header.flags) = (item.cas.into(), item.flags.into());
         let (verdict, part) = match item.value.split_at_checked(PART_BYTES_MAX) {
@@ -263,6 +294,15 @@ impl<'a> Get<'a> {
         join: impl FnOnce(&[&[u8]]) -> T,
     ) -> T {
         self.with_again(self.header(ELSEWHERE), ranks, whereabouts, join)
+    }
+
+    pub(crate) fn send_back<T>(
+        &self,
+        verdict: u8,
+        ranks: [u8; 2],
+        join: impl FnOnce(&[&[u8]]) -> T,
+    ) -> T {
+        self.with_again(self.header(verdict), ranks, &[], join)
     }
 
     fn header(&self, verdict: u8) -> GetResponse {

@@ -27,6 +27,8 @@ pub struct Options {
     pub balance: Balance,
     /// Where the compute services' replicas are.
     pub compute_replicas: ComputeReplicas,
+    /// Whether servers call keys hot.
+    pub hot_keys: HotKeys,
     /// The network's round trip, in place of the one that `hardware` or a slice would have. No host
     /// is told of it.
     pub round_trip: Option<Duration>,
@@ -71,3 +73,15 @@ pub enum ComputeReplicas {
 }
 
 oncue_proto::spelled!(ComputeReplicas { Ring => "ring", Scattered => "scattered", Any => "any" });
+
+/// What becomes of a key that is read very often.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum HotKeys {
+    /// Its callers share their reads of it, as the store's do.
+    #[default]
+    Shared,
+    // Off by default, and gains nothing. Turn it on to overload one shard's replicas, as many warm
+    // keys of one shard would. See journal/hot-keys.md.
+    /// No server calls it hot.
+    Unshared,
+}

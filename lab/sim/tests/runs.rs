@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_bench::measure::Report;
 use oncue_bench::workload::Workload;
 use oncue_proto::{Grants, Prefix};
-use oncue_sim::{ComputeReplicas, Options, measure};
+use oncue_sim::{ComputeReplicas, HotKeys, Options, measure};
 
 fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
     workload_with(name, "", scale, seconds)
@@ -165,7 +165,7 @@ fn a_hot_key_hurts_no_other_service_when_replicas_are_scattered() {
 }
 
 fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
-    let options = Options { compute_replicas, ..on(24) };
+    let options = Options { compute_replicas, hot_keys: HotKeys::Unshared, ..on(24) };
     // Its three replicas are asked for 7 Gbit/s each, on links that are nearly half full.
     let hot = "[[service]]\nname = 'hot'\nkind = 'cache'\ncalls_per_page = 20\n\
                guaranteed_cores = 1\nkeys_per_server = 10\nzipf = 0\nwrite_fraction = 0\n\

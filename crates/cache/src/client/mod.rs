@@ -4,6 +4,7 @@
 mod barrier;
 mod batch;
 mod gates;
+mod hot;
 mod page;
 mod pause;
 mod place;
@@ -19,6 +20,7 @@ mod write;
 mod writers;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use batch::{Batch, Entry, Portion};
@@ -49,6 +51,7 @@ pub struct Cache {
     gates: Arc<Gates>,
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
     barrier_gates: Arc<Gates>,
+    answered_at_caller: Arc<AtomicU64>,
     /// For reads and for writes, if they were chosen.
     timeouts: Option<(Duration, Duration)>,
 }
@@ -82,6 +85,7 @@ impl Cache {
             map: Arc::new(map.clone().into()),
             gates: Arc::default(),
             barrier_gates: Arc::default(),
+            answered_at_caller: Arc::default(),
             timeouts: None,
         })
     }
@@ -134,6 +138,12 @@ impl Cache {
         });
         let now = oncue::now();
         (deadline.min(now + read), deadline.min(now + write))
+    }
+
+    /// How many reads of its sessions were given the answer to another's call, because a server had
+    /// called their key hot.
+    pub fn reads_answered_at_caller(&self) -> u64 {
+        self.answered_at_caller.load(Ordering::Relaxed)
     }
 
     /// How many shards it has.

@@ -1,18 +1,20 @@
 //! A session's reads and writes as calls of an [`oncue::Page`].
 
 use std::borrow::Cow;
+use std::mem::take;
 use std::sync::Arc;
 
 use oncue::{
-    Buffer, CallError, Drafter, Handle, Outcome, Page, RawMethod, Resolver, Reviewer, Shard, Step,
-    Time,
+    Buffer, CallError, Client, Drafter, Handle, Outcome, Page, RawMethod, Resolver, Reviewer,
+    Shard, Step, Time,
 };
 use oncue_store::wire::{FOUND, GetResponse, MISSING};
 use oncue_store::{Reading, Target, decode, encode};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
-use super::read::{Progress, ReadSink, Reader, draft_read};
+use super::hot::{Answered, Waiter};
+use super::read::{Progress, ReadSink, Reader, draft_read, key_of};
 use super::routes::Routes;
 use crate::wire::join;
 use crate::{ItemRef, Reply};
@@ -78,9 +80,21 @@ impl Drafter for PageReader {
         self.routes.to_read(shard, Target::Any)
     }
 
-    fn complete(&self, shard: usize, draft: &mut Buffer, deadline: Time) -> Option<Step> {
-        self.routes.complete_read(shard, draft, deadline);
-        None
+    fn complete(
+        &self,
+        (shard, draft): (usize, &mut Buffer),
+        client: &Client,
+        deadline: Time,
+    ) -> Option<Step> {
+        if !self.routes.hot(shard).has(key_of(draft)) {
+            self.routes.complete_read(shard, draft, (deadline, 0));
+            return None;
+        }
+        let (routes, client, draft) = (Arc::clone(&self.routes), client.clone(), take(draft));
+        Some(Box::new(move |resolver| {
+            let waiter = Waiter { client, deadline, sink: Reread::of(resolver), token: 0 };
+            routes.share(shard, key_of(&draft), waiter).into_iter().for_each(Answered::tell);
+        }))
     }
 }
 
@@ -89,13 +103,12 @@ impl Reviewer for PageReader {
         if let Outcome::Response(Ok(response)) = outcome {
             match self.routes.hear_read(&Reading::default(), response) {
                 // The value of a first call is the rest of its response.
-                Progress::Found { .. } | Progress::Missing => {}
+                Progress::Answered(..) => {}
                 Progress::Failed(failure) => *outcome = failure,
                 Progress::Again(next) => {
                     let routes = Arc::clone(&self.routes);
                     return Some(Box::new(move |resolver| {
-                        let sink = Arc::new(Reread(Mutex::new(Some(resolver))));
-                        Reader::new(routes, sink).ask_again(next, 0);
+                        Reader::new(routes, Reread::of(resolver)).ask_again(next, 0);
                     }));
                 }
             }
@@ -104,8 +117,14 @@ impl Reviewer for PageReader {
     }
 }
 
-/// Ends a read that took more than one call.
+/// Ends a read that took more than one call, or none of its own.
 struct Reread(Mutex<Option<Resolver>>);
+
+impl Reread {
+    fn of(resolver: Resolver) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Some(resolver))))
+    }
+}
 
 impl ReadSink for Reread {
     fn finish(&self, _: u64, outcome: Outcome<Option<ItemRef<'_>>>) {

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Instant;
 
-use oncue::{Client, Outcome, Sink};
+use oncue::{Client, Outcome, Sink, Time};
 use oncue_store::PAUSE;
 use parking_lot::Mutex;
 
@@ -40,8 +40,17 @@ pub(super) fn start() {
 }
 
 pub(super) fn then(client: &Client, resume: impl FnOnce() + Send + 'static) {
+    until(oncue::now() + PAUSE, client, resume);
+}
+
+/// Has `resume` run as soon as may be, but not within this call.
+pub(super) fn briefly(client: &Client, resume: impl FnOnce() + Send + 'static) {
+    until(oncue::now(), client, resume);
+}
+
+fn until(at: Time, client: &Client, resume: impl FnOnce() + Send + 'static) {
     let sink: Arc<dyn Sink> = Arc::new(Once(Mutex::new(Some(|_| resume()))));
-    if !client.start_timer(oncue::now() + PAUSE, Arc::clone(&sink), 0) {
+    if !client.start_timer(at, Arc::clone(&sink), 0) {
         QUEUE.send((Instant::now() + PAUSE, sink)).expect("the timer thread never ends");
     }
 }

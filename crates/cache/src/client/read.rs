@@ -5,10 +5,11 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
-use oncue_store::wire::{FOUND, GetRequest, GetResponse, MISSING, Place, VOUCHED};
+use oncue_store::wire::{FOUND, GetRequest, GetResponse, HOT, MISSING, Place, VOUCHED};
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::hot::{Answered, Fetch, Waiter};
 use super::pause;
 use super::routes::Routes;
 use crate::ItemRef;
@@ -45,13 +46,20 @@ pub struct Reader(Arc<Call>);
 /// What is needed to go on when a call ends. All of a reader's first calls share one.
 struct Call {
     routes: Arc<Routes>,
-    sink: Arc<dyn ReadSink>,
+    hearer: Hearer,
     reading: Reading,
+}
+
+#[derive(Clone)]
+enum Hearer {
+    Sink(Arc<dyn ReadSink>),
+    /// The reads of a hot key that wait for this one.
+    Fetch(Fetch),
 }
 
 impl Reader {
     pub(super) fn new(routes: Arc<Routes>, sink: Arc<dyn ReadSink>) -> Self {
-        Self(Arc::new(Call { routes, sink, reading: Reading::default() }))
+        Self(Arc::new(Call { routes, hearer: Hearer::Sink(sink), reading: Reading::default() }))
     }
 
     /// Starts a read through `client`, which is a clone of the session's. It keeps that one's
@@ -60,13 +68,29 @@ impl Reader {
     /// # Panics
     /// If the cache has no such shard.
     pub fn start(&self, client: &Client, shard: usize, key: &[u8], token: u64) {
-        self.0.routes.prefetch(shard);
-        let mut request = match draft_read(key) {
-            Ok(draft) => draft,
-            Err(error) => return self.0.end(token, Err(error)),
-        };
-        self.0.routes.complete_read(shard, &mut request, client.deadline_from(oncue::now()));
-        self.0.send(client, (shard, Target::Any), request, token);
+        let Call { routes, hearer, .. } = &*self.0;
+        routes.prefetch(shard);
+        if let Hearer::Sink(sink) = hearer
+            && routes.hot(shard).has(key)
+        {
+            let (deadline, sink) = (client.deadline_from(oncue::now()), Arc::clone(sink));
+            let waiter = Waiter { client: client.clone(), deadline, sink, token };
+            // Its sink may start another read, or want a lock that our caller holds.
+            let tell = |answered: Answered| pause::briefly(client, || answered.tell());
+            return routes.share(shard, key, waiter).into_iter().for_each(tell);
+        }
+        self.0.start(client, (shard, key), 0, token);
+    }
+
+    /// Starts the call for a hot key, which `stands_for` so many reads.
+    pub(super) fn fetch(
+        routes: Arc<Routes>,
+        client: &Client,
+        read: (usize, &[u8]),
+        (fetch, stands_for): (Fetch, u8),
+    ) {
+        let call = Call { routes, hearer: Hearer::Fetch(fetch), reading: Reading::default() };
+        Arc::new(call).start(client, read, stands_for, 0);
     }
 
     pub(super) fn ask_again(&self, again: Again, token: u64) {
@@ -76,12 +100,8 @@ impl Reader {
 
 /// Where a read stands after a response.
 pub(super) enum Progress<'a> {
-    Missing,
-    Found {
-        value: Cow<'a, [u8]>,
-        flags: u32,
-        cas: u64,
-    },
+    /// It is over. With no value there is no such key.
+    Answered(GetResponse, Option<Cow<'a, [u8]>>),
     Again(Again),
     /// It is over, and has no response.
     Failed(Outcome<Buffer>),
@@ -94,6 +114,8 @@ pub(super) struct Again {
     deadline: Time,
     needs_pause: bool,
     reading: Reading,
+    /// Its key, if the server has just called that hot.
+    hot_key: Option<Box<[u8]>>,
 }
 
 /// A read's first request, with room for its header.
@@ -102,10 +124,20 @@ pub(super) fn draft_read(key: &[u8]) -> Result<Buffer, CallError> {
     Ok(join(&[&[0; size_of::<GetRequest>()], key]))
 }
 
+pub(super) fn key_of(draft: &[u8]) -> &[u8] {
+    &draft[size_of::<GetRequest>()..]
+}
+
 impl Routes {
     /// Fills in the header of a [draft](draft_read).
-    pub(super) fn complete_read(&self, shard: usize, draft: &mut Buffer, deadline: Time) {
+    pub(super) fn complete_read(
+        &self,
+        shard: usize,
+        draft: &mut Buffer,
+        (deadline, stands_for): (Time, u8),
+    ) {
         let (header, others) = self.read_header(shard, deadline, &Reading::default());
+        let header = GetRequest { stands_for, ..header };
         let (start, key) = draft.split_at_mut(size_of::<GetRequest>());
         start.copy_from_slice(header.as_bytes());
         if !others.is_empty() {
@@ -132,6 +164,7 @@ impl Routes {
             deadline_ns: deadline.as_nanos().into(),
             wants_rest: 0,
             only_checks: others.len() as u8,
+            stands_for: 0,
         };
         (header, others)
     }
@@ -172,17 +205,17 @@ impl Routes {
             return Progress::Failed(Outcome::Response(Err(undecodable())));
         };
         match heard {
-            Heard::Missing => Progress::Missing,
-            Heard::Found(value) => {
-                Progress::Found { value, flags: header.flags.get(), cas: header.cas.get() }
-            }
+            Heard::Missing => Progress::Answered(header, None),
+            Heard::Found(value) => Progress::Answered(header, Some(value)),
             Heard::Again(NextCall { target, request, key, needs_pause, reading, .. }) => {
                 let deadline = Time::from_nanos(request.deadline_ns.get());
                 let to = (header.shard.get() as usize, target);
                 let (next, others) = self.read_header(to.0, deadline, &reading);
-                let request = GetRequest { wants_rest: request.wants_rest, ..next };
+                let GetRequest { wants_rest, stands_for, .. } = request;
+                let request = GetRequest { wants_rest, stands_for, ..next };
+                let hot_key = (header.verdict == HOT).then(|| key.into());
                 let request = join(&[request.as_bytes(), others.as_bytes(), key]);
-                Progress::Again(Again { to, request, deadline, needs_pause, reading })
+                Progress::Again(Again { to, request, deadline, needs_pause, reading, hot_key })
             }
             Heard::Busy => Progress::Failed(Outcome::Busy(Refusal::Declined)),
         }
@@ -191,34 +224,65 @@ impl Routes {
 
 impl Sink for Call {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
-        let fail = |failure: Outcome<_>| self.sink.finish(token, failure.and_then(|_| Ok(None)));
-        let Outcome::Response(Ok(response)) = &outcome else { return fail(outcome) };
+        let Outcome::Response(Ok(response)) = &outcome else { return self.fail(token, outcome) };
         match self.routes.hear_read(&self.reading, response) {
-            Progress::Missing => self.end(token, Ok(None)),
-            Progress::Found { value, flags, cas } => {
-                self.end(token, Ok(Some(ItemRef { value: &value, flags, cas })));
+            Progress::Answered(header, value) => {
+                let (flags, cas) = (header.flags.get(), header.cas.get());
+                let item = value.as_deref().map(|value| ItemRef { value, flags, cas });
+                self.end(token, Outcome::Response(Ok(item)), Some(header));
             }
             Progress::Again(again) => self.ask_again(again, token),
-            Progress::Failed(failure) => fail(failure),
+            Progress::Failed(failure) => self.fail(token, failure),
         }
     }
 }
 
 impl Call {
+    fn start(
+        self: &Arc<Self>,
+        client: &Client,
+        (shard, key): (usize, &[u8]),
+        stands_for: u8,
+        token: u64,
+    ) {
+        let mut request = match draft_read(key) {
+            Ok(draft) => draft,
+            Err(error) => return self.fail(token, Outcome::Response(Err(error))),
+        };
+        let deadline = client.deadline_from(oncue::now());
+        self.routes.complete_read(shard, &mut request, (deadline, stands_for));
+        self.send(client, (shard, Target::Any), request, token);
+    }
+
     fn send(self: &Arc<Self>, client: &Client, to: (usize, Target), request: Buffer, token: u64) {
         let method = self.routes.cache.methods.get;
         match self.routes.to_read(to.0, to.1) {
             Ok(route) => client.start(&route, method, request, self.clone(), token),
-            Err(error) => self.end(token, Err(error)),
+            Err(error) => self.fail(token, Outcome::Response(Err(error))),
         }
     }
 
-    fn end(&self, token: u64, result: Result<Option<ItemRef<'_>>, CallError>) {
-        self.sink.finish(token, Outcome::Response(result));
+    fn fail(&self, token: u64, failure: Outcome<Buffer>) {
+        self.end(token, failure.and_then(|_| Ok(None)), None);
     }
 
-    fn ask_again(&self, Again { to, request, deadline, needs_pause, reading }: Again, token: u64) {
-        let call = Arc::new(Self { routes: self.routes.clone(), sink: self.sink.clone(), reading });
+    fn end(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>, header: Option<GetResponse>) {
+        match &self.hearer {
+            Hearer::Sink(sink) => sink.finish(token, outcome),
+            Hearer::Fetch(fetch) => self.routes.settle(fetch, outcome, header),
+        }
+    }
+
+    fn ask_again(&self, again: Again, token: u64) {
+        let Again { to, request, deadline, needs_pause, reading, hot_key } = again;
+        if let (Some(key), Hearer::Sink(sink)) = (hot_key, &self.hearer) {
+            let (client, sink) = (self.routes.client.clone(), Arc::clone(sink));
+            self.routes.hot(to.0).note(&key);
+            let answered = self.routes.share(to.0, &key, Waiter { client, deadline, sink, token });
+            return answered.into_iter().for_each(Answered::tell);
+        }
+        let (routes, hearer) = (Arc::clone(&self.routes), self.hearer.clone());
+        let call = Arc::new(Self { routes, hearer, reading });
         let send =
             move || call.send(&call.routes.client.with_deadline(deadline), to, request, token);
         if needs_pause { pause::then(&self.routes.client, send) } else { send() }

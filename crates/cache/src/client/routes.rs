@@ -12,6 +12,7 @@ use oncue_store::wire::{Addressed, Place};
 use parking_lot::Mutex;
 
 use super::gates::ServerGate;
+use super::hot::Hot;
 use super::room::Room;
 use super::seen::Sightings;
 use super::{Cache, ShardPlace};
@@ -31,6 +32,7 @@ pub(super) struct Routes {
 #[derive(Default)]
 struct ShardRoutes {
     seen: Sightings,
+    hot: Hot,
     /// For as long as the shard stays where it was when the cache was made.
     first: Ways,
     later: ArcSwapOption<(Arc<Whereabouts>, Ways)>,
@@ -68,6 +70,10 @@ impl Routes {
 
     pub(super) fn seen(&self, shard: usize) -> &Sightings {
         &self.shards[shard].seen
+    }
+
+    pub(super) fn hot(&self, shard: usize) -> &Hot {
+        &self.shards[shard].hot
     }
 
     /// The start of a request for the shard's engine.

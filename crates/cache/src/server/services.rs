@@ -1,5 +1,6 @@
 //! The handlers. They run on polling cores, and all but a read hand their request to the engine.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use futures_channel::oneshot;
 use futures_util::future::join_all;
 use oncue::{Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
+use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, Known};
 use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
 use serde::de::DeserializeOwned;
@@ -26,6 +28,8 @@ use crate::wire::{
 
 /// More than the end of the largest request.
 const STAGED_BYTES_MAX: usize = 4096;
+
+thread_local!(static HEAT: RefCell<Heat> = const { RefCell::new(Heat::new()) });
 
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
@@ -139,7 +143,8 @@ fn get(
         if let Some(hook) = hook {
             hook(context, get.key);
         }
-        get.respond((view.seen(), view.get(get.key)), || ranks(slot), join)
+        let (asked, item) = ((&get, times_of(context).0), view.get(get.key));
+        HEAT.with_borrow_mut(|heat| heat.respond(asked, (view, item), || ranks(slot), join))
     })
 }
 

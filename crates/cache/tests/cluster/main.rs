@@ -7,6 +7,7 @@ mod disks;
 mod founding;
 mod harness;
 mod histories;
+mod hot_keys;
 mod identity;
 mod moves;
 mod power_cuts;

@@ -101,6 +101,13 @@ impl Reach {
             position: node.visit.as_ref().map(|visit| visit.position.parse()).transpose()?,
         })
     }
+
+    pub(super) fn caches(&self) -> impl Iterator<Item = Cache> {
+        self.services.iter().filter_map(|route| match route {
+            Route::Cache(cache) => Some(cache.clone()),
+            Route::Compute(..) => None,
+        })
+    }
 }
 
 impl Caller {

@@ -1,12 +1,13 @@
 //! Open-loop load, started from the polling cores of a real host.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crossbeam_utils::CachePadded;
 use oncue::{Binding, Client, Poller, Stats, Time};
+use oncue_cache::Cache;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -45,6 +46,9 @@ pub(crate) struct Generator {
     incasts: Vec<Incast>,
     /// Where whole pages are built.
     tasks: Option<Tasks>,
+    /// Those of the builders, if they are oncue's.
+    caches: Vec<Cache>,
+    answered_at_caller_in_warm_up: OnceLock<u64>,
 }
 
 struct Stream {
@@ -75,14 +79,13 @@ impl Generator {
     ) -> Result<Self> {
         let workers = tasks.as_ref().map(Tasks::workers);
         let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec, workers));
-        let callers = |clients: &[Client], only_server, tasks: Option<&Tasks>| {
-            let reach = Reach::new(&plan, node, only_server)?;
+        let callers = |clients: &[Client], reach: &Reach, tasks: Option<&Tasks>| {
             let boxed = |caller: Caller| match tasks.map(Tasks::spawner) {
                 Some(spawner) => Box::new(PageBuilder { caller: caller.into(), spawner }),
                 None => Box::new(caller) as Box<dyn Calls>,
             };
             let caller = |client: &Client| {
-                Caller::new(client.with_hedging(node.policies.hedging), &reach, &ledger).map(boxed)
+                Caller::new(client.with_hedging(node.policies.hedging), reach, &ledger).map(boxed)
             };
             clients.iter().map(caller).collect::<Result<Vec<_>>>()
         };
@@ -90,13 +93,14 @@ impl Generator {
         if clients.is_empty() {
             clients.push(binding.client());
         }
-        let builders = callers(&clients, (!plan.size.whole_pages).then_some(0), tasks.as_ref())?;
+        let reach = Reach::new(&plan, node, (!plan.size.whole_pages).then_some(0))?;
+        let builders = callers(&clients, &reach, tasks.as_ref())?;
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let generator =
             Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
-                callers(&extra[..senders], Some(shard), None)
+                callers(&extra[..senders], &Reach::new(&plan, node, Some(shard))?, None)
             })?;
-        Ok(generator.with_tasks(tasks))
+        Ok(Self { caches: reach.caches().collect(), ..generator.with_tasks(tasks) })
     }
 
     /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
@@ -132,7 +136,18 @@ impl Generator {
             let senders = incast_callers(incast.senders, shard)?;
             incasts.push(Incast { event, senders, next: <_>::default() });
         }
-        Ok(Self { plan, clock, ledger, builders, streams, incasts, tasks: None })
+        let (tasks, caches, answered_at_caller_in_warm_up) = Default::default();
+        Ok(Self {
+            plan,
+            clock,
+            ledger,
+            builders,
+            streams,
+            incasts,
+            tasks,
+            caches,
+            answered_at_caller_in_warm_up,
+        })
     }
 
     pub(super) fn with_tasks(self, tasks: Option<Tasks>) -> Self {
@@ -158,12 +173,18 @@ impl Generator {
             while self.run_incast(incast, now_ns) <= now_ns {}
         }
         self.tasks.iter().for_each(Tasks::wait_until_offered);
-        let tally = self.ledger.tally();
+        let mut tally = self.ledger.tally();
+        let in_warm_up = self.answered_at_caller_in_warm_up.get().unwrap_or(&0);
+        tally.add_answered_at_caller(self.answered_at_caller() - in_warm_up);
         self.ledger
             .recorder
             .save()
             .context("cannot save the record of calls; point TMPDIR elsewhere")?;
         Ok(tally)
+    }
+
+    fn answered_at_caller(&self) -> u64 {
+        self.caches.iter().map(Cache::reads_answered_at_caller).sum()
     }
 
     /// Starts what is due by `until_ns`, up to about `calls_max`. Returns when more is due.
@@ -245,6 +266,9 @@ impl Poller for Generator {
     fn poll(&self, core: usize, now: Time) -> Time {
         let Some(epoch) = self.clock.epoch() else { return now + Duration::from_millis(10) };
         let Some(now_ns) = now.as_nanos().checked_sub(epoch.as_nanos()) else { return epoch };
+        if now_ns >= self.plan.measure_from_ns() {
+            self.answered_at_caller_in_warm_up.get_or_init(|| self.answered_at_caller());
+        }
         let own = &self.streams[core];
         let mut next_ns = self.run_stream(own, now_ns, CALLS_PER_TURN_MAX);
         // Another's stream costs more than its own, so a core that is behind leaves those alone.

@@ -54,6 +54,7 @@ pub struct Tally {
     /// From a call's intended start until its caller had `Busy`; one for each refusal.
     pub(super) refusals: Latencies,
     pub(super) timeouts: u64,
+    pub(super) answered_at_caller: u64,
     pub(super) wrong: u64,
     pub(super) wrong_examples: Vec<String>,
     pub(super) history_checked: u64,
@@ -145,6 +146,11 @@ impl Tally {
         }
     }
 
+    /// Counts reads of the measured time that had the answer to another's call.
+    pub fn add_answered_at_caller(&mut self, reads: u64) {
+        self.answered_at_caller += reads;
+    }
+
     /// Counts a broken promise.
     pub fn count_wrong(&mut self, why: &str) {
         self.wrong += 1;
@@ -189,6 +195,7 @@ impl Tally {
         self.responses += other.responses;
         self.refusals.merge(&other.refusals);
         self.timeouts += other.timeouts;
+        self.answered_at_caller += other.answered_at_caller;
         self.wrong += other.wrong;
         self.history_checked += other.history_checked;
         self.wrong_examples.extend_from_slice(&other.wrong_examples);

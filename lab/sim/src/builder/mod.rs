@@ -1,6 +1,7 @@
 //! A host's share of the load: what is due, and whose calls those are.
 
 mod burst;
+mod hot;
 mod ledger;
 mod reads;
 mod writes;
@@ -44,6 +45,8 @@ struct Client {
     /// How far it has seen each shard come.
     positions: Vec<oncue_store::Seen>,
     writers: BTreeMap<u32, WriteLane>,
+    /// By shard.
+    hot_keys: BTreeMap<u32, hot::ShardsHotKeys>,
 }
 
 enum Source {
@@ -63,6 +66,8 @@ pub(crate) struct Builder {
     pauses: VecDeque<(u64, Errand)>,
     /// The few reads that are past their first call, by their keys in `pending`.
     rereads: BTreeMap<usize, reads::Reread>,
+    /// Those that other reads of a hot key may wait for, by the same keys.
+    fetches: BTreeMap<usize, (hot::Fetch, reads::Read)>,
     /// One, or on a slice thousands. Each is made when it is first used.
     clients: Vec<Option<Client>>,
     pending: Slab<Pending>,
@@ -99,6 +104,7 @@ impl Builder {
             probes_due_ns,
             pauses: VecDeque::new(),
             rereads: BTreeMap::new(),
+            fetches: BTreeMap::new(),
             clients: (0..clients).map(|_| None).collect(),
             pending: Slab::new(),
             pages: Slab::new(),
@@ -208,7 +214,7 @@ impl Builder {
             Operation::Read(key, _) => {
                 let read = reads::Read::new(key, context.now());
                 let key = self.pending.insert(pending(Expected::Value(read)));
-                self.send_read(key, context);
+                self.start_read(key, read, context);
             }
             Operation::Write(key) => {
                 let write_id = self.new_id(context);
@@ -245,6 +251,7 @@ impl Builder {
             }
         }
         self.pauses.clear();
+        self.fetches.clear();
     }
 
     pub(crate) fn holds_credit(&self) -> bool {
@@ -272,6 +279,7 @@ impl Builder {
                 routes: Routes::new(world, link, context.random),
                 positions: vec![Default::default(); world.services.len() * world.plan.size.servers],
                 writers: BTreeMap::new(),
+                hot_keys: BTreeMap::new(),
             });
         }
         self.clients[client].as_mut().expect("it has just been made")

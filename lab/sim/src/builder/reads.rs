@@ -6,7 +6,7 @@ use oncue_bench::measure::{Class, Ending as Verdict};
 use oncue_bench::plan::{self, Key, REPLICAS};
 use oncue_history::Event;
 use oncue_proto::{Buffer, Call, Ending, Status, Time};
-use oncue_store::wire::{GetRequest, GetResponse};
+use oncue_store::wire::{GetRequest, GetResponse, HOT};
 use oncue_store::{Heard, NextCall, Reading, Target};
 use rand::Rng;
 use zerocopy::{FromBytes, IntoBytes};
@@ -25,9 +25,9 @@ const ALL_RANKS: usize = (1 << REPLICAS) - 1;
 /// A read of a cache, which may take several calls.
 #[derive(Clone, Copy)]
 pub(super) struct Read {
-    key: Key,
+    pub(super) key: Key,
     /// Of all its calls together.
-    deadline: Time,
+    pub(super) deadline: Time,
 }
 
 impl Read {
@@ -82,6 +82,7 @@ impl Builder {
             deadline_ns: read.deadline.as_nanos().into(),
             wants_rest: 0,
             only_checks: 0,
+            stands_for: self.fetches.get(&pending).map_or(0, |(fetch, _)| fetch.stands_for),
         };
         let (target, request) =
             self.rereads.get(&pending).map_or((Target::Any, first), |it| (it.target, it.request));
@@ -137,6 +138,10 @@ impl Builder {
     }
 
     pub(super) fn hear_read(&mut self, pending: usize, ending: Ending, context: &mut Context) {
+        let header = match &ending {
+            Ending::Response(_, body) => GetResponse::read_from_prefix(body).ok().map(|it| it.0),
+            _ => None,
+        };
         let verdict = match (ending, self.pending[pending].expected) {
             (Ending::Busy(_), _) => Some(Verdict::Refused),
             (Ending::Timeout, _) => Some(Verdict::TimedOut),
@@ -150,7 +155,10 @@ impl Builder {
             }
             (response, _) => Some(Verdict::Wrong(format!("a call got {response:?}"))),
         };
-        verdict.into_iter().for_each(|verdict| self.close(pending, verdict, context));
+        if let Some(verdict) = verdict {
+            self.settle(pending, (&verdict, header), context);
+            self.close(pending, verdict, context);
+        }
     }
 
     /// Returns `None` if the read goes on.
@@ -172,6 +180,10 @@ impl Builder {
             Some(Heard::Found(value)) if context.world.value(read.key, saw).matches(&value) => {
                 self.record(pending, read.key, Event::Read { saw, version }, context);
                 Some(Verdict::Right)
+            }
+            Some(Heard::Again(_)) if header.verdict == HOT => {
+                self.hear_of_heat(pending, read, context);
+                None
             }
             Some(Heard::Again(NextCall { target, request, needs_pause, reading, .. })) => {
                 self.rereads.insert(pending, Reread { reading, target, request });

@@ -9,7 +9,7 @@ use super::{Host, Surroundings};
 /// Names a request that is owed an answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Ticket {
-    lane: usize,
+    pub(crate) lane: usize,
     handle: RequestHandle,
     pub(crate) target: Target,
     pub(crate) deadline: Time,

@@ -8,12 +8,14 @@ use oncue_bench::payload::ComputeRequest;
 use oncue_bench::plan::{Key, PRELOADED, Window};
 use oncue_bench::workload::{self, ServiceKind};
 use oncue_proto::{Answer, Buffer, Ending, Status, Time};
+use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, NO_RANK};
 use oncue_store::{FIRST_CAS, ItemRef, View};
 use rand::Rng;
 use zerocopy::FromBytes;
 
 use self::engine::{Engine, Input};
+use crate::HotKeys;
 use crate::hardware::{Disk, Files};
 use crate::host::{Context, Ticket};
 use crate::routes::{join, written};
@@ -30,6 +32,8 @@ pub(crate) struct Server {
     backup: BTreeMap<usize, Files>,
     /// For each service.
     slowdowns: Vec<Vec<(Window, f64)>>,
+    /// By the lane that a read came in on, whose core nearly always runs it.
+    heat: BTreeMap<usize, Heat>,
 }
 
 impl Server {
@@ -43,6 +47,7 @@ impl Server {
             disk: Disk::default(),
             backup: BTreeMap::new(),
             slowdowns,
+            heat: BTreeMap::new(),
         }
     }
 
@@ -91,7 +96,9 @@ impl Server {
                 return (look_up_ns, None);
             }
             Some(spec) => match spec.kind {
-                ServiceKind::Cache(_) => (look_up_ns, self.read(service, &request, context)),
+                ServiceKind::Cache(_) => {
+                    (look_up_ns, self.read(ticket, (&request, arrived_at), context))
+                }
                 ServiceKind::Compute(_) => (0, compute(&request)),
             },
         };
@@ -106,9 +113,15 @@ impl Server {
     }
 
     /// A key that the store does not hold has its preloaded value, which follows from the key.
-    fn read(&mut self, service: usize, request: &[u8], context: &Context) -> (u32, Buffer) {
+    fn read(
+        &mut self,
+        ticket: Ticket,
+        (request, arrived_at): (&[u8], Time),
+        context: &Context,
+    ) -> (u32, Buffer) {
         let get = Get::parse(request).expect("the transport delivers what was sent");
-        let member = self.engine().member(get.request.shard_id.get() as u32);
+        let engine = self.engine.as_mut().expect("the store starts before the cores do anything");
+        let member = engine.member(get.request.shard_id.get() as u32);
         let ranks = [member.rank as u8, member.leader.map_or(NO_RANK, |rank| rank as u8)];
         let Some(view) = member.readable(context.now()).filter(|view| get.may_read(view)) else {
             return (0, get.send_elsewhere(&[], ranks, join));
@@ -120,8 +133,13 @@ impl Server {
             preloaded = written(value.bytes, |bytes| value.write(bytes));
             ItemRef { value: &preloaded, flags: PRELOADED, cas: FIRST_CAS }
         });
-        let work_ns = context.world.plan.read_work_ns(service, context.plan_ns());
-        (work_ns, get.respond((view.seen(), Some(item)), || ranks, join))
+        let work_ns = context.world.plan.read_work_ns(ticket.target.service, context.plan_ns());
+        if context.world.options.hot_keys == HotKeys::Unshared {
+            return (work_ns, get.respond((view.seen(), Some(item)), || ranks, join));
+        }
+        let asked = (&get, oncue_store::Time::from_nanos(arrived_at.as_nanos()));
+        let heat = self.heat.entry(ticket.lane).or_default();
+        (work_ns, heat.respond(asked, (view, Some(item)), || ranks, join))
     }
 
     fn engine(&mut self) -> &mut Engine {

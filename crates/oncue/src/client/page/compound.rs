@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use super::{Decode, Handle, Page, Record};
-use crate::{Buffer, CallError, Outcome, RawMethod, Shard, Sink, Time};
+use crate::{Buffer, CallError, Client, Outcome, RawMethod, Shard, Sink, Time};
 
 /// Carries an operation on, outside its page, and must not block. Dropping the page does not give
 /// up what a step has started.
@@ -31,9 +31,14 @@ pub trait Drafter: Reviewer {
     /// Where a draft goes. An error is its call's outcome.
     fn shard(&self, subject: usize) -> Result<Cow<'_, Shard>, CallError>;
 
-    /// Makes `draft` the request of a call that ends by `deadline`, or returns a step that is to be
-    /// taken in place of that call.
-    fn complete(&self, subject: usize, draft: &mut Buffer, deadline: Time) -> Option<Step>;
+    /// Makes a subject's `draft` the request of a call that ends by `deadline`, or returns a step
+    /// that is to be taken in place of that call. `client` has the page's rank.
+    fn complete(
+        &self,
+        draft: (usize, &mut Buffer),
+        client: &Client,
+        deadline: Time,
+    ) -> Option<Step>;
 }
 
 /// The duty to give one of a page's calls its outcome. Dropping it is a timeout.

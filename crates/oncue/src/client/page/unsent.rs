@@ -92,7 +92,7 @@ impl Unsent {
                     continue;
                 }
             };
-            match drafters[drafter].complete(subject, &mut request, deadline) {
+            match drafters[drafter].complete((subject, &mut request), client, deadline) {
                 Some(step) => steps.push((step, number)),
                 None => calls.push((
                     client.describe(&shard, &methods[drafter], request, deadline),

@@ -1,0 +1,145 @@
+//! Reads of the keys that a server has called hot. [`oncue_store::hot`] has the rules.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use oncue::{Buffer, Client, Outcome, Time};
+use oncue_store::hot::{Basis, Fetched, HotKeys, Shared};
+use oncue_store::wire::GetResponse;
+use parking_lot::Mutex;
+
+use super::read::{Item, ReadSink, Reader};
+use super::routes::{Once, Routes};
+use crate::ItemRef;
+
+type Answer = Option<Arc<Item>>;
+
+/// One session's hot keys of one shard.
+#[derive(Default)]
+pub(super) struct Hot {
+    /// So that a read of any other shard takes no lock.
+    has_keys: AtomicBool,
+    keys: OnceLock<Box<Mutex<HotKeys<Answer, Waiter>>>>,
+}
+
+/// A read of a hot key.
+pub(super) struct Waiter {
+    /// It has the read's rank.
+    pub(super) client: Client,
+    pub(super) deadline: Time,
+    pub(super) sink: Arc<dyn ReadSink>,
+    pub(super) token: u64,
+}
+
+/// A read whose answer was at hand, and that has yet to be told.
+#[must_use]
+pub(super) struct Answered(Answer, Waiter);
+
+/// The call that some reads wait for.
+#[derive(Clone)]
+pub(super) struct Fetch {
+    shard: usize,
+    key: Arc<[u8]>,
+    id: u64,
+}
+
+impl Hot {
+    #[inline]
+    pub(super) fn has(&self, key: &[u8]) -> bool {
+        self.has_keys.load(Relaxed)
+            && self.with(|keys| {
+                keys.expire(crate::now());
+                keys.has(key)
+            })
+    }
+
+    pub(super) fn note(&self, key: &[u8]) {
+        self.with(|keys| keys.note_hot(crate::now(), key));
+    }
+
+    fn with<T>(&self, change: impl FnOnce(&mut HotKeys<Answer, Waiter>) -> T) -> T {
+        let mut keys = self.keys.get_or_init(Box::default).lock();
+        let result = change(&mut keys);
+        self.has_keys.store(!keys.is_empty(), Relaxed);
+        result
+    }
+}
+
+impl Routes {
+    /// Has a read wait for a fetch, unless it can be answered now.
+    pub(super) fn share(
+        self: &Arc<Self>,
+        shard: usize,
+        key: &[u8],
+        waiter: Waiter,
+    ) -> Option<Answered> {
+        let (seen, others) = self.seen(shard).owed();
+        let (known, is_checked) = (self.place(shard).known(), others.is_empty());
+        let basis = Basis { known, seen: seen.get(), is_checked };
+        let client = waiter.client.with_deadline(waiter.deadline);
+        let deadline = oncue_store::Time::from_nanos(waiter.deadline.as_nanos());
+        match self.hot(shard).with(|it| it.share((crate::now(), deadline), (key, basis), waiter)) {
+            Shared::Kept(answer, waiter) => {
+                self.cache.answered_at_caller.fetch_add(1, Relaxed);
+                return Some(Answered(answer, waiter));
+            }
+            Shared::Joined => {}
+            Shared::Fetch { id, stands_for } => {
+                let fetch = Fetch { shard, key: key.into(), id };
+                Reader::fetch(Arc::clone(self), &client, (shard, key), (fetch, stands_for));
+            }
+        }
+        None
+    }
+
+    /// Ends a fetch, with the header of its last response if that has an answer.
+    pub(super) fn settle(
+        self: &Arc<Self>,
+        Fetch { shard, key, id }: &Fetch,
+        outcome: Outcome<Option<ItemRef<'_>>>,
+        header: Option<GetResponse>,
+    ) {
+        let fetched = header.map(|GetResponse { seen, keep_ms, .. }| {
+            let item = outcome.clone().into_result().ok().flatten().filter(|_| keep_ms > 0);
+            Fetched { answer: item.map(|it| Arc::new(it.into())), seen: seen.get(), keep_ms }
+        });
+        let settled = self.hot(*shard).with(|keys| keys.settle(*id, fetched));
+        if header.is_some() {
+            self.cache.answered_at_caller.fetch_add(settled.ended.len() as u64 - 1, Relaxed);
+        }
+        settled.kept_until.into_iter().for_each(|until| self.expire_at(*shard, until));
+        settled.ended.into_iter().for_each(|waiter| waiter.finish(outcome.clone()));
+        settled
+            .again
+            .into_iter()
+            .filter_map(|it| self.share(*shard, key, it))
+            .for_each(Answered::tell);
+    }
+
+    /// A value may be a megabyte, and its shard may never be read again.
+    fn expire_at(self: &Arc<Self>, shard: usize, at: oncue_store::Time) {
+        let routes = Arc::clone(self);
+        let expire = move |_: Outcome<Buffer>| routes.hot(shard).with(|keys| keys.expire(at));
+        let at = Time::from_nanos(at.as_nanos() as u64);
+        // If the host has no room for it, the shard's next read does the same.
+        let _ = self.client.start_timer(at, Arc::new(Once(Mutex::new(Some(expire)))), 0);
+    }
+}
+
+impl Answered {
+    pub(super) fn tell(self) {
+        let Self(answer, waiter) = self;
+        let item =
+            answer.as_deref().map(|it| ItemRef { value: &it.value, flags: it.flags, cas: it.cas });
+        waiter.finish(Outcome::Response(Ok(item)));
+    }
+}
+
+impl Waiter {
+    /// A sink that panics must not strand the reads that are told after it.
+    fn finish(self, outcome: Outcome<Option<ItemRef<'_>>>) {
+        let _ = catch_unwind(AssertUnwindSafe(|| self.sink.finish(self.token, outcome)));
+    }
+}

@@ -1,0 +1,22 @@
+//! Keys that are read so often that their replicas cannot answer each read.
+//!
+//! A server's [`Heat`] finds such a key, and the server sends its readers back with
+//! [`HOT`](crate::wire::HOT). A session's [`HotKeys`] then lets one call, a *fetch*, answer many
+//! reads of it, and keeps that answer for as long as the server allows.
+//!
+//! No promise on reads is weaker for this. An answer is given only to a session that has seen
+//! nothing later in the shard, so it is what a replica at that position would have said.
+
+mod heat;
+mod keys;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub use self::heat::Heat;
+pub use self::keys::{Basis, Fetched, HotKeys, Settled, Shared};
+
+/// How long after it was asked for a hot key's answer may be used. Longer gains little, since a
+/// busy session hears of a later position in the shard about as often.
+pub const KEEP: Duration = Duration::from_millis(10);
