@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use oncue_proto::*;
 
-use super::forgery::Header;
+use super::forgery::{Header, nonce};
 use super::workers::{READ, Service, WRITE};
 
 const SOUND: usize = 0;
@@ -43,7 +43,7 @@ pub(super) struct World {
     wire: VecDeque<(usize, Vec<u8>)>,
     /// The last on the broken caller's wire: toward it, and toward the server.
     headers: [Header; 2],
-    nonces: HashSet<(u8, [u8; 16], [u8; 8])>,
+    nonces: HashSet<Vec<u8>>,
     transmit: Option<Transmit>,
 }
 
@@ -66,8 +66,7 @@ impl World {
             let settings = Settings { versions, ..settings };
             (Caller::new(settings, 0, [255 - caller as u8; 32]), origin, replicas.into())
         });
-        let headers = [2, 1]
-            .map(|direction| std::array::from_fn(|at| [WIRE_VERSION, direction, 0][at.min(2)]));
+        let headers = [2, 1].map(|direction| [&[WIRE_VERSION, direction][..], &[0; 42]].concat());
         Self {
             server: Server::new(settings, 0, service.clone(), link.clone(), [0; 32]),
             now: Time::from_nanos(1_000_000_000),
@@ -235,13 +234,9 @@ impl World {
 
     fn send(&mut self, caller: usize, datagram: &[u8]) {
         assert!(datagram.len() + 28 <= self.settings.mtu);
-        let (header, is_to_server): (&Header, _) =
-            (datagram.first_chunk().unwrap(), datagram[1] == 1);
-        let sender = header[if is_to_server { 12 } else { 28 }..].first_chunk().unwrap();
-        let nonce = (header[1], *sender, *header[4..].first_chunk().unwrap());
-        assert!(self.nonces.insert(nonce), "a nonce was used twice");
+        assert!(self.nonces.insert(nonce(datagram)), "a nonce was used twice");
         if caller == BROKEN {
-            *self.header_of_broken(is_to_server) = *header;
+            *self.header_of_broken(datagram[1] == 1) = datagram[..header_bytes(datagram)].to_vec();
         }
         if self.wire.len() < WIRE_DATAGRAMS_MAX {
             self.wire.push_back((caller, datagram.to_vec()));

@@ -59,6 +59,10 @@ impl Hot {
         self.with(|keys| keys.note_hot(crate::now(), key));
     }
 
+    pub(super) fn suspect(&self, key: &[u8]) {
+        self.with(|keys| keys.suspect(crate::now(), key));
+    }
+
     fn with<T>(&self, change: impl FnOnce(&mut HotKeys<Answer, Waiter>) -> T) -> T {
         let mut keys = self.keys.get_or_init(Box::default).lock();
         let result = change(&mut keys);

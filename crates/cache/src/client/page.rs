@@ -8,6 +8,7 @@ use oncue::{
     Buffer, CallError, Client, Drafter, Handle, Outcome, Page, RawMethod, Resolver, Reviewer,
     Shard, Step, Time,
 };
+use oncue_store::hot::repeated;
 use oncue_store::wire::{FOUND, GetResponse, MISSING};
 use oncue_store::{Reading, Target, decode, encode};
 use parking_lot::Mutex;
@@ -74,6 +75,13 @@ impl PageReader {
 impl Drafter for PageReader {
     fn method(&self) -> RawMethod {
         self.routes.cache.methods.get
+    }
+
+    fn survey(&self, mut reads: Vec<(usize, &[u8])>) {
+        reads.iter_mut().for_each(|(_, draft)| *draft = key_of(draft));
+        for (shard, key) in repeated(&reads, self.routes.cache.shard_count()) {
+            self.routes.hot(shard).suspect(key);
+        }
     }
 
     fn shard(&self, shard: usize) -> Result<Cow<'_, Shard>, CallError> {

@@ -14,3 +14,4 @@ mod power_cuts;
 mod reads;
 mod space;
 mod stopping;
+mod undone_flushes;

@@ -47,6 +47,8 @@ pub(super) struct Session {
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
+    /// Until when even its brief reads' answers are kept, since it has lost one.
+    pub(super) keeps_answers_until: Time,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
     /// Refusals of attempts that have no record.
@@ -82,6 +84,8 @@ impl Session {
 pub(super) struct Sessions {
     slab: Slab<Session>,
     key_of_caller: FxHashMap<Incarnation, usize>,
+    /// By our own incarnation, which is all that a short header names.
+    key_of_server: FxHashMap<Incarnation, usize>,
     pub(super) peers: Peers,
     expiries: Timers,
     /// Sessions with something to send, served in turn.
@@ -113,8 +117,8 @@ impl Sessions {
         random: &mut impl Rng,
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
-        let known = self.key_of_caller.get(&header.caller).copied();
-        match known {
+        let keys = if header.is_short { &self.key_of_server } else { &self.key_of_caller };
+        match keys.get(&header.caller).copied() {
             Some(key) if header.server == 0 || header.server == self[key].header.server => {
                 if !self[key].seen.is_first(header.number) {
                     return Lookup::Replayed;
@@ -124,9 +128,10 @@ impl Sessions {
                     self[key].path = path;
                 }
                 self[key].heard_at = now;
+                self[key].header.is_short |= header.is_short;
                 Lookup::Found(key)
             }
-            _ if header.server != 0 => {
+            _ if header.server != 0 || header.is_short => {
                 Lookup::Stale { is_reset: self.reset((header, arrival), lanes, random) }
             }
             _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
@@ -183,6 +188,7 @@ impl Sessions {
             gaps: Gaps::default(),
             swept_to: 0,
             running: 0,
+            keeps_answers_until: Time::ZERO,
             sending: VecDeque::new(),
             turned_away: Vec::new(),
             owes_pong: None,
@@ -194,6 +200,7 @@ impl Sessions {
             is_due_a_trim: false,
         });
         self.key_of_caller.insert(header.caller, key);
+        self.key_of_server.insert(header.server, key);
         self.expiries.set(key, now + IDLE_MAX);
         key
     }
@@ -222,13 +229,14 @@ impl Sessions {
                 self.expiries.set(key, now + TRIM_AFTER);
             } else if session.heard_at + IDLE_MAX > now {
                 self.expiries.set(key, session.heard_at + IDLE_MAX);
-            } else if session.requests.len() > 0 {
+            } else if session.requests.len() > 0 || session.running > 0 {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
                 self.ready.leave(key);
                 self.unhurried.leave(key);
                 let session = self.slab.remove(key);
                 self.key_of_caller.remove(&session.header.caller);
+                self.key_of_server.remove(&session.header.server);
                 self.peers.remove_session(session.peer);
             }
         }

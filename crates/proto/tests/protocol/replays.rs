@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use oncue_proto::{Call, Settings, Time};
+use oncue_proto::{Call, Settings, Time, header_bytes};
 use rand::Rng;
 
 use crate::workers::{READ, WRITE};
 use crate::world::{TIMEOUT, Weather, World, micros};
 
 /// A header, a `Reply` and a trailer.
-const REPLY_BYTES: usize = 44 + 21 + 16;
+const REPLY_BYTES: usize = 44 + 15 + 16;
 
 /// A first-contact read, and then large and small calls of both kinds.
 fn recorded() -> World {
@@ -56,6 +56,7 @@ fn after_a_restart_only_a_first_contact_read_runs_and_it_draws_only_its_size() {
     (0..3).for_each(|_| play(&mut world, &recording));
     assert_eq!(runs(&world).iter().map(|runs| runs.len()).collect::<Vec<_>>(), [2, 1, 1, 1]);
 
+    assert!(recording.iter().all(|it| it[1] == 2 || it.len() >= 61), "a reset would be larger");
     let answers = world.recording.take().unwrap();
     let is_reset = |datagram: &&Vec<u8>| datagram.len() == 61 && datagram[44] == 11;
     let replies: Vec<_> = answers.iter().filter(|it| !is_reset(it)).map(Vec::len).collect();
@@ -78,8 +79,13 @@ fn no_nonce_is_used_twice_through_restarts_and_replays() {
     assert!(world.counters().resets > 50);
     let mut nonces = BTreeSet::new();
     for datagram in world.recording.unwrap() {
-        let sender = if datagram[1] == 1 { 12..28 } else { 28..44 };
-        assert!(nonces.insert([&datagram[sender], &datagram[4..12], &datagram[1..2]].concat()));
+        let (incarnation, number) = match (header_bytes(&datagram), datagram[1]) {
+            (28, _) => (8..20, 4..8),
+            (_, 1) => (12..24, 4..12),
+            _ => (28..40, 4..12),
+        };
+        let nonce = [&datagram[incarnation], &datagram[number], &datagram[1..2]].concat();
+        assert!(nonces.insert(nonce));
     }
 }
 

@@ -13,11 +13,58 @@ pub(crate) const DEAF_CLIENT: u16 = 1;
 
 const TIMEOUT_US: u32 = 60_000_000;
 
+pub(crate) fn varint(mut number: u64) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while number >= 128 {
+        bytes.push(128 + (number % 128) as u8);
+        number /= 128;
+    }
+    bytes.push(number as u8);
+    bytes
+}
+
+/// An `Announce` of a read that carries no bytes.
+pub(crate) struct Announce {
+    pub(crate) attempt: u64,
+    pub(crate) priority: u8,
+    pub(crate) timeout_us: u32,
+    pub(crate) round_trip_us: u16,
+    pub(crate) response_grant: u32,
+    pub(crate) size: u32,
+    pub(crate) prefix: u32,
+}
+
+impl Announce {
+    pub(crate) fn empty(attempt: u64, timeout_us: u32) -> Self {
+        let (priority, round_trip_us, response_grant) = (0, 0, 2000);
+        Self { attempt, priority, timeout_us, round_trip_us, response_grant, size: 0, prefix: 0 }
+    }
+
+    pub(crate) fn bytes(&self) -> Vec<u8> {
+        let parts: [&[u8]; _] = [
+            &[1, 0],
+            &varint(self.attempt),
+            &[self.priority],
+            &varint(self.timeout_us.into()),
+            &[0, 0],
+            &self.round_trip_us.to_le_bytes(),
+            &READ.service.to_le_bytes(),
+            &READ.method.to_le_bytes(),
+            &varint(self.response_grant.into()),
+            &[u8::MAX, u8::MAX, 0],
+            &varint(self.size.into()),
+            &varint(self.prefix.into()),
+            &[0, 0],
+        ];
+        parts.concat()
+    }
+}
+
 /// As a server: answers the header of a caller's datagram with a `Reply` of `size`, and no data.
 pub(crate) fn empty_promise(datagram: &[u8], attempt: u64, size: u32) -> Vec<u8> {
     let (number, server) = (attempt.to_le_bytes(), 1_u128.to_le_bytes());
     let header = [&[oncue_proto::WIRE_VERSION, 2, 0, 0], &number[..], &datagram[12..28], &server];
-    let reply = [&[2], &number[..], &[0], &size.to_le_bytes(), &[0; 8], &[0; 16]];
+    let reply = [&[2, 0], &varint(attempt)[..], &[0; 7], &varint(size.into()), &[0, 0], &[0; 16]];
     [header.concat(), reply.concat()].concat()
 }
 
@@ -46,20 +93,22 @@ impl Rogue {
     }
 
     pub(crate) fn announce_again(&mut self, attempt: u64, size: u32, prefix: u32) {
-        self.start(1, attempt);
-        self.frames.extend([READ.service, READ.method].map(u32::to_le_bytes).as_flattened());
-        self.frames.extend([0, u8::MAX]);
-        let timeout_us = self.timeout_us.unwrap_or(TIMEOUT_US);
-        self.frames.extend([size, prefix, 0, timeout_us].map(u32::to_le_bytes).as_flattened());
-        self.frames.extend([0, self.round_trip_us, u16::MAX].map(u16::to_le_bytes).as_flattened());
-        self.frames.push(0);
+        let announce = Announce {
+            attempt,
+            priority: u8::MAX,
+            timeout_us: self.timeout_us.unwrap_or(TIMEOUT_US),
+            round_trip_us: self.round_trip_us,
+            response_grant: 0,
+            size,
+            prefix,
+        };
+        self.frames.extend(announce.bytes());
     }
 
     pub(crate) fn data(&mut self, attempt: u64, offset: u32, bytes: &[u8]) {
-        self.start(3, attempt);
-        self.frames.extend(offset.to_le_bytes());
-        self.frames.extend((bytes.len() as u16).to_le_bytes());
-        self.frames.extend(bytes);
+        let length = (bytes.len() as u16).to_le_bytes();
+        let parts = [&[3], &varint(attempt)[..], &varint(offset.into()), &length, bytes];
+        self.frames.extend(parts.concat());
     }
 
     /// Sends the frames so far in one datagram, to the lane that client 0 uses.
@@ -73,10 +122,5 @@ impl Rogue {
         let remote = ([10, 6, 6, 6], DEAF_CLIENT).into();
         let arrival = Arrival { remote, local: None, at: world.now, has_more: false };
         world.host.lanes[0].handle_datagram(world.now, arrival, &parts.concat());
-    }
-
-    fn start(&mut self, tag: u8, attempt: u64) {
-        self.frames.push(tag);
-        self.frames.extend(attempt.to_le_bytes());
     }
 }

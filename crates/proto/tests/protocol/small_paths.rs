@@ -77,7 +77,7 @@ fn small_calls_that_share_large_datagrams_stop_being_late() {
     world.warm_up();
     world.path_mtus = [1400, ANY];
     let mut slowest_of_a_page = || {
-        let calls = [(); 14].map(|()| world.call(0, READ, (50, 50)));
+        let calls = [(); 27].map(|()| world.call(0, READ, (50, 50)));
         world.run_for(TIMEOUT);
         assert!(calls.iter().all(|&call| world.is_answered(call)));
         calls.map(|call| world.latency(call)).into_iter().max().unwrap()
@@ -132,8 +132,9 @@ fn ordinary_loss_and_outages_are_not_taken_for_a_small_path() {
         assert!(world.counters().mtu_probes > 0);
         assert_eq!(world.counters().mtu_reductions, 0);
         // Each probe begins with the size in use.
-        let probes = world.recording.iter().flatten().filter(|it| it[1] == 1 && it[44] == 128);
-        assert!(probes.map(|it| u16::from_le_bytes([it[47], it[48]])).all(|bytes| bytes == 1472));
+        let sent = world.recording.iter().flatten().filter(|it| it[1] == 1);
+        let probes = sent.map(|it| &it[oncue_proto::header_bytes(it)..]).filter(|it| it[0] == 128);
+        assert!(probes.map(|it| u16::from_le_bytes([it[3], it[4]])).all(|bytes| bytes == 1472));
     }
 }
 

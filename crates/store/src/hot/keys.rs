@@ -74,7 +74,7 @@ pub struct HotKeys<Answer, Waiter> {
 struct HotKey<Answer> {
     key: Box<[u8]>,
     called_hot_at: Time,
-    /// Whether a server's last word was that it is hot. Nothing is shared otherwise.
+    /// False if a server's last word was that it is not. No read then waits for another.
     is_hot: bool,
     /// Since the last fetch was started.
     reads: u8,
@@ -100,8 +100,17 @@ struct Fetch<Waiter> {
 impl<Answer: Clone, Waiter> HotKeys<Answer, Waiter> {
     /// Takes a server's word that `key` is hot.
     pub fn note_hot(&mut self, now: Time, key: &[u8]) {
-        if let Some(known) = self.keys.iter_mut().find(|it| *it.key == *key) {
-            return (known.called_hot_at, known.is_hot) = (now, true);
+        match self.keys.iter_mut().find(|it| *it.key == *key) {
+            Some(known) => (known.called_hot_at, known.is_hot) = (now, true),
+            None => self.suspect(now, key),
+        }
+    }
+
+    /// Has the reads of a key that a page [repeats](super::repeated) wait for one fetch, unless more
+    /// is known of it. They get its answer only if its server then calls the key hot.
+    pub fn suspect(&mut self, now: Time, key: &[u8]) {
+        if self.has(key) {
+            return;
         }
         if self.keys.len() == KEYS_MAX {
             let oldest = (0..KEYS_MAX).min_by_key(|&place| self.keys[place].called_hot_at);
@@ -180,7 +189,9 @@ impl<Answer: Clone, Waiter> HotKeys<Answer, Waiter> {
             fetched.as_ref().map(|it| started_at + Duration::from_millis(it.keep_ms.into()));
         let mut settled = Settled { ended: Vec::new(), again: Vec::new(), kept_until: None };
         for (waiter, began_at, own_deadline) in waiters {
-            match until.map_or(own_deadline <= deadline, |until| began_at <= until) {
+            let is_ended = settled.ended.is_empty()
+                || until.map_or(own_deadline <= deadline, |until| began_at < until);
+            match is_ended {
                 true => settled.ended.push(waiter),
                 false => settled.again.push(waiter),
             }

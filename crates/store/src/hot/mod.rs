@@ -9,6 +9,7 @@
 
 mod heat;
 mod keys;
+mod repeats;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 pub use self::heat::Heat;
 pub use self::keys::{Basis, Fetched, HotKeys, Settled, Shared};
+pub use self::repeats::repeated;
 
 /// How long after it was asked for a hot key's answer may be used. Longer gains little, since a
 /// busy session hears of a later position in the shard about as often.

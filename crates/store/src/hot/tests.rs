@@ -108,9 +108,9 @@ fn a_session_that_knows_more_shares_neither_a_fetch_nor_its_answer() {
 #[test]
 fn a_slow_answer_is_not_given_to_a_read_that_began_after_its_time() {
     let mut keys = hot_keys();
-    [0, 10_000, 10_001].into_iter().for_each(|now| _ = read(&mut keys, now, at(5)));
+    [0, 9_999, 10_000].into_iter().for_each(|now| _ = read(&mut keys, now, at(5)));
     let settled = keys.settle(1, fetched(5, 10));
-    assert_eq!((settled.ended, settled.again), (vec![0, 10_000], vec![10_001]));
+    assert_eq!((settled.ended, settled.again), (vec![0, 9_999], vec![10_000]));
 }
 
 #[test]
@@ -141,4 +141,28 @@ fn keys_and_the_reads_of_one_fetch_are_bounded() {
     assert_eq!((0..1000).filter(|_| is_fetch(read(&mut keys, 0, at(5)))).count(), 4);
     (1..100u8).for_each(|number| keys.note_hot(us(number.into()), &[number]));
     assert!((1..100).filter(|&number| keys.has(&[number])).eq(84..100) && !keys.has(KEY));
+}
+
+#[test]
+fn a_repeated_key_is_shared_only_if_its_server_calls_it_hot() {
+    for (keep_ms, shared) in [(0, 1), (10, 3)] {
+        let mut keys = Keys::default();
+        keys.suspect(us(0), KEY);
+        assert_eq!((0..3).filter(|_| is_fetch(read(&mut keys, 0, at(5)))).count(), 1);
+        assert_eq!(keys.settle(1, fetched(5, keep_ms)).ended.len(), shared);
+        keys.suspect(us(1), KEY);
+        assert_eq!(is_fetch(read(&mut keys, 1, at(5))), keep_ms == 0);
+    }
+}
+
+#[test]
+fn a_key_is_repeated_only_beyond_what_chance_brings_to_one_shard() {
+    let names = Vec::from_iter((0..100u8).map(|number| [number]));
+    let page = |shards: usize, repeats| {
+        let others = names.iter().map(|name| (usize::from(name[0]) % shards, &name[..]));
+        let reads = Vec::from_iter(others.chain(std::iter::repeat_n((5, KEY), repeats)));
+        repeated(&reads, shards) == [(5, KEY)]
+    };
+    assert_eq!([page(1000, 2), page(1000, 3), page(1000, 300)], [false, true, true]);
+    assert_eq!([page(8, 14), page(8, 300)], [false, true]);
 }

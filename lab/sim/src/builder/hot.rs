@@ -1,8 +1,9 @@
 //! Reads of hot keys, shared by the store's own `HotKeys`.
 
 use oncue_bench::measure::{Ending as Verdict, Offer};
+use oncue_bench::plan::{Call, Key, Operation};
 use oncue_history::Event;
-use oncue_store::hot::{Basis, Fetched, HotKeys, Shared};
+use oncue_store::hot::{Basis, Fetched, HotKeys, Shared, repeated};
 use oncue_store::wire::GetResponse;
 
 use super::Builder;
@@ -20,6 +21,26 @@ pub(super) struct Fetch {
 }
 
 impl Builder {
+    /// Looks for the keys that a page repeats, in each cache, as a session does.
+    pub(super) fn survey(&mut self, client: usize, calls: &[Call], context: &mut Context) {
+        for calls in calls.chunk_by(|one, next| one.service == next.service) {
+            let names = Vec::from_iter(calls.iter().filter_map(|call| match call.operation {
+                Operation::Read(key, _) => Some((key.shard(), key.name())),
+                _ => None,
+            }));
+            let reads = Vec::from_iter(names.iter().map(|(shard, name)| (*shard, &name[..])));
+            for (_, name) in repeated(&reads, context.world.plan.size.servers) {
+                let key = Key::from_name(name).expect("it was made from a key");
+                let (shard_id, now) = (context.world.shard_id(key), context.store_now());
+                self.client(client, context)
+                    .hot_keys
+                    .entry(shard_id)
+                    .or_default()
+                    .suspect(now, name);
+            }
+        }
+    }
+
     /// Shares a read if its key is hot, and otherwise sends it.
     pub(super) fn start_read(&mut self, pending: usize, read: Read, context: &mut Context) {
         let (shard_id, now) = (context.world.shard_id(read.key), context.store_now());

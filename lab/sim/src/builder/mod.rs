@@ -18,11 +18,10 @@ use slab::Slab;
 use self::burst::BurstCalls;
 use self::ledger::{Expected, Page, Pending};
 use self::writes::{Probe, WriteLane};
-use crate::Balance;
-use crate::NEVER;
 use crate::host::{Context, Token};
 use crate::routes::{Routes, written};
 use crate::world::World;
+use crate::{Balance, HotKeys, NEVER};
 
 /// As on the real rigs, a busy core still keeps up with its load, by making calls for this long.
 const TURN_NS_MAX: u64 = 100_000;
@@ -165,6 +164,9 @@ impl Builder {
         }
         let (client, priority) =
             (random.random_range(0..self.clients.len()), random.random_range(..u8::MAX));
+        if context.world.options.hot_keys == HotKeys::Shared {
+            self.survey(client, &calls, context);
+        }
         let first_call = context.calls.len();
         for call in calls {
             let is_write = matches!(call.operation, Operation::Write(_));

@@ -28,6 +28,9 @@ pub trait Drafter: Reviewer {
     /// What all its drafts call.
     fn method(&self) -> RawMethod;
 
+    /// Sees all its drafts of a round, with their subjects, before any is completed.
+    fn survey(&self, drafts: Vec<(usize, &[u8])>);
+
     /// Where a draft goes. An error is its call's outcome.
     fn shard(&self, subject: usize) -> Result<Cow<'_, Shard>, CallError>;
 

@@ -81,6 +81,12 @@ impl Unsent {
         let shards = Vec::from_iter(drafts.iter().map(|draft| {
             drafters[draft.drafter].shard(draft.subject).inspect(|shard| shard.0.prefetch())
         }));
+        for (place, drafter) in drafters.iter().enumerate() {
+            let mut own = Vec::with_capacity(drafts.len());
+            let drafts = drafts.iter().filter(|draft| draft.drafter == place);
+            own.extend(drafts.map(|draft| (draft.subject, &draft.request[..])));
+            drafter.survey(own);
+        }
         with_room(calls, &SPARE_CALLS).reserve(drafts.len());
         for (draft, shard) in drafts.drain(..).zip(shards) {
             let Draft { mut request, subject, drafter, number } = draft;
