@@ -207,20 +207,20 @@ impl Batch {
             Some(Heard::Busy) => return self.ask_again_later(ask, Refusal::Declined),
             Some(Heard::Missing) | None => Bytes::new(),
         };
-        let Some(parts) = parts_of(&answers).filter(|it| it.len() == ask.indexes.len()) else {
-            return fail(ask, Outcome::Response(Err(undecodable())));
-        };
-        let (mut indexes, mut left_out) = (Vec::with_capacity(parts.len()), Vec::new());
-        let mut entries = Vec::with_capacity(parts.len());
-        for (index, part) in ask.indexes.into_iter().zip(parts) {
-            match part {
-                Answer::Whole(entry) => {
-                    indexes.push(index);
-                    entries.push(entry.map(|entry| share(&answers, entry)));
-                }
-                Answer::Size(bytes) => left_out.push((index, bytes.min(VALUE_BYTES_MAX))),
+        let (mut rest, mut left_out) = (&answers[..], Vec::new());
+        let mut entries = Vec::with_capacity(ask.indexes.len());
+        for &index in &ask.indexes {
+            match batch::take_answer(&mut rest) {
+                Ok(Answer::Whole(entry)) => entries.push(entry.map(|it| share(&answers, it))),
+                Ok(Answer::Size(bytes)) => left_out.push((index, bytes.min(VALUE_BYTES_MAX))),
+                Err(_) => break,
             }
         }
+        if !rest.is_empty() || entries.len() + left_out.len() != ask.indexes.len() {
+            return fail(ask, Outcome::Response(Err(undecodable())));
+        }
+        let (mut indexes, mut skipped) = (ask.indexes, left_out.iter().peekable());
+        indexes.retain(|&index| skipped.next_if(|it| it.0 == index).is_none());
         self.ask_for_rest(ask.shard, left_out);
         let outcome = Outcome::Response(Ok(entries));
         (!indexes.is_empty()).then_some(Portion { indexes, outcome })
@@ -261,14 +261,6 @@ fn end_after(routes: Arc<Routes>, pauses: u32, resolver: Resolver) {
 
 fn fail(ask: Ask, outcome: Outcome<Vec<Option<Entry>>>) -> Option<Portion> {
     Some(Portion { indexes: ask.indexes, outcome })
-}
-
-fn parts_of(mut answers: &[u8]) -> Option<Vec<Answer<'_>>> {
-    let mut parts = Vec::new();
-    while !answers.is_empty() {
-        parts.push(batch::take_answer(&mut answers).ok()?);
-    }
-    Some(parts)
 }
 
 fn share(answers: &Bytes, EntryRef { item, ttl_s, marks }: EntryRef<'_>) -> Entry {

@@ -14,6 +14,8 @@ use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
 use crate::wire::{Whereabouts, split_notice};
 
 /// Shared by all the sessions of a [`Cache`](crate::Cache).
+// A page reads hundreds. All that a read needs is in the first cache line, which writes leave alone.
+#[repr(C, align(64))]
 pub(super) struct ShardPlace {
     pub(super) id: u64,
     /// The number of the latest epoch that a map or a server has named, above its nonce, which only
@@ -25,14 +27,14 @@ pub(super) struct ShardPlace {
     roster_version: AtomicU32,
     /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.
     pub(super) has_changed: AtomicBool,
+    /// The one server that reads go to while it holds the shard, if they are confined.
+    pub(super) read_server: Option<SocketAddr>,
     pub(super) whereabouts: ArcSwap<Whereabouts>,
     pub(super) replicas: usize,
     pub(super) leader_hint: AtomicUsize,
     time_hint_ms: AtomicU64,
     /// Zero for never.
     time_heard_at_ns: AtomicU64,
-    /// The one server that reads go to while it holds the shard, if they are confined.
-    pub(super) read_server: Option<SocketAddr>,
 }
 
 impl ShardPlace {

@@ -29,7 +29,9 @@ pub(super) struct Routes {
     shards: Box<[ShardRoutes]>,
 }
 
+// A usual read needs two cache lines of it, and the one that answers change has only `seen`.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct ShardRoutes {
     seen: Sightings,
     hot: Hot,
@@ -40,6 +42,7 @@ struct ShardRoutes {
 
 /// Made when first used: most sessions use few of a large cache's shards.
 #[derive(Default)]
+#[repr(C)]
 struct Ways {
     /// For a read's first call.
     usual: OnceLock<Shard>,
@@ -64,8 +67,10 @@ impl Routes {
 
     /// Starts to fetch what a call to the shard will read.
     pub(super) fn prefetch(&self, shard: usize) {
-        oncue_sync::prefetch(self.place(shard));
-        oncue_sync::prefetch(&self.shards[shard]);
+        let ShardRoutes { seen, first, .. } = &self.shards[shard];
+        oncue_sync::prefetch(&self.place(shard).id);
+        oncue_sync::prefetch(seen);
+        oncue_sync::prefetch(&first.usual);
     }
 
     pub(super) fn seen(&self, shard: usize) -> &Sightings {

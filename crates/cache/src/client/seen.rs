@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crossbeam_utils::atomic::AtomicCell;
 use oncue_store::wire::{OTHERS_MAX, Place};
 use oncue_store::{Epoch, SPANS_MAX, Seen};
 use parking_lot::Mutex;
+use portable_atomic::AtomicU128;
 
 /// Beyond so many tokens with no call to their shard in between, only a span's last is added.
 const UNCHECKED_MAX: usize = 16;
@@ -16,10 +16,33 @@ const UNCHECKED_MAX: usize = 16;
 /// until a replica has them.
 #[derive(Default)]
 pub(super) struct Sightings {
-    latest: AtomicCell<Seen>,
+    latest: AtomicSeen,
     has_called: AtomicBool,
     has_unchecked: AtomicBool,
     unchecked: Mutex<Vec<Seen>>,
+}
+
+/// It needs no lock, so that a read touches no memory but its own shard's.
+#[derive(Default)]
+struct AtomicSeen(AtomicU128);
+
+impl AtomicSeen {
+    #[inline]
+    fn load(&self) -> Seen {
+        Self::unpack(self.0.load(Ordering::Acquire))
+    }
+
+    #[inline]
+    fn fetch_update(&self, mut change: impl FnMut(Seen) -> Option<Seen>) -> Result<Seen, Seen> {
+        let pack = |it: Seen| u128::from(it.position) << 64 | u128::from(it.fingerprint);
+        let change = |bits| change(Self::unpack(bits)).map(pack);
+        let result = self.0.fetch_update(Ordering::AcqRel, Ordering::Acquire, change);
+        result.map(Self::unpack).map_err(Self::unpack)
+    }
+
+    fn unpack(bits: u128) -> Seen {
+        Seen { position: (bits >> 64) as u64, fingerprint: bits as u64 }
+    }
 }
 
 impl Sightings {

@@ -15,11 +15,12 @@ pub const REPLICAS_MAX: usize = 8;
 
 /// The servers that can answer for one shard, as one origin sees them.
 // Every call changes the count in its `Arc`, which this keeps off the line that all lanes read.
-#[repr(align(64))]
+// That one has the first five routes.
+#[repr(C, align(64))]
 pub struct Replicas {
+    preferred: Option<u8>,
     pub(super) origin: Arc<Origin>,
     pub(super) routes: ArrayVec<Arc<Route>, REPLICAS_MAX>,
-    preferred: Option<u8>,
 }
 
 impl Replicas {
@@ -43,7 +44,7 @@ impl Replicas {
     pub fn prefetch(self: &Arc<Self>) {
         // An `Arc` keeps its counts just before its value, which here is on the line before.
         oncue_sync::prefetch_to_write(Arc::as_ptr(self).cast::<u8>().wrapping_sub(1));
-        oncue_sync::prefetch(&**self);
+        oncue_sync::prefetch(&self.origin);
     }
 
     /// The replica that [`Self::preferring`] was given.

@@ -167,6 +167,15 @@ impl Route {
         self.cutoffs(now, service).is_some_and(|cutoffs| priority < cutoffs.calls)
     }
 
+    /// Whether its [weight](Self::weight) may be under one. If so, that is being fetched.
+    pub(super) fn prefetch_load(&self, now: Time, service: u32) -> bool {
+        let is_loaded = now.as_nanos() < self.loaded_until_ns.load(Relaxed);
+        if is_loaded {
+            self.services.prefetch(service);
+        }
+        is_loaded
+    }
+
     /// Its chance of being chosen, over that of a server with no load. It is never zero.
     pub(super) fn weight(&self, now: Time, service: u32) -> f32 {
         if now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {

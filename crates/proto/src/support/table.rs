@@ -39,6 +39,12 @@ impl<T, const SLOTS: usize> Table<T, SLOTS> {
         Some(&self.values[slot])
     }
 
+    /// Starts to fetch the place where the key most likely is.
+    pub(crate) fn prefetch(&self, key: u32) {
+        oncue_sync::prefetch(&self.keys[key as usize % SLOTS]);
+        oncue_sync::prefetch(&self.values[key as usize % SLOTS]);
+    }
+
     fn slots(key: u32) -> impl Iterator<Item = usize> {
         (key as usize % SLOTS..SLOTS).chain(0..key as usize % SLOTS)
     }

@@ -98,7 +98,7 @@ struct Server {
     /// The calls that it could take, of those that have no replica yet.
     calls_in_reach: u32,
     calls: u32,
-    calls_of_service: [u32; SERVICES_MAX],
+    calls_of_service: [u16; SERVICES_MAX],
     /// From 0 to 1.
     draw: f32,
 }
@@ -132,15 +132,18 @@ fn find_candidates<T>(
         servers[server as usize].calls_in_reach += 1;
         candidates.push(Candidate { server, class: Class::Willing, weight: 1.0 });
     }
-    let mut unjudged = candidates.iter_mut();
+    // Loads are on lines that the lanes write, so all are asked for before any is read.
+    let (mut unjudged, mut loaded) = (candidates.iter_mut(), Vec::with_capacity(count));
     for (call, _) in calls {
-        for (route, candidate) in call.replicas.routes.iter().zip(&mut unjudged) {
-            if call.replicas.routes.len() > 1 {
-                candidate.class = route.class(now, call.rank());
-                candidate.weight = route.weight(now, call.method.service);
+        let (routes, service) = (&call.replicas.routes, call.method.service);
+        for (route, candidate) in routes.iter().zip(&mut unjudged).filter(|_| routes.len() > 1) {
+            candidate.class = route.class(now, call.rank());
+            if route.prefetch_load(now, service) {
+                loaded.push((&**route, service, &mut candidate.weight));
             }
         }
     }
+    loaded.into_iter().for_each(|(route, service, weight)| *weight = route.weight(now, service));
     (servers, candidates)
 }
 
@@ -170,7 +173,7 @@ fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max:
         let covering = 1 << 17 | u64::from(server.calls > 0) << 16 | reach;
         let so_far = server.calls_of_service[service];
         let (covering, so_far) = select_unpredictable(is_eligible, (covering, 0), (0, so_far));
-        let load = (so_far as f32 + server.draw) / it.weight;
+        let load = (f32::from(so_far) + server.draw) / it.weight;
         u64::from(Some(it.class) == best_class) << 50 | covering << 32 | u64::from(!load.to_bits())
     };
     let scores = replicas.iter().zip(0..).map(|(it, place)| score(it) << 8 | place);
