@@ -59,8 +59,8 @@ impl Hot {
         self.with(|keys| keys.note_hot(crate::now(), key));
     }
 
-    pub(super) fn suspect(&self, key: &[u8]) {
-        self.with(|keys| keys.suspect(crate::now(), key));
+    pub(super) fn suspect(&self, key: &[u8], reads: usize) {
+        self.with(|keys| keys.suspect(crate::now(), key, reads));
     }
 
     fn with<T>(&self, change: impl FnOnce(&mut HotKeys<Answer, Waiter>) -> T) -> T {

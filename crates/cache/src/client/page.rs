@@ -79,8 +79,8 @@ impl Drafter for PageReader {
 
     fn survey(&self, mut reads: Vec<(usize, &[u8])>) {
         reads.iter_mut().for_each(|(_, draft)| *draft = key_of(draft));
-        for (shard, key) in repeated(&reads, self.routes.cache.shard_count()) {
-            self.routes.hot(shard).suspect(key);
+        for ((shard, key), count) in repeated(&reads, self.routes.cache.shard_count()) {
+            self.routes.hot(shard).suspect(key, count);
         }
     }
 

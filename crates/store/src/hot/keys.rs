@@ -102,13 +102,13 @@ impl<Answer: Clone, Waiter> HotKeys<Answer, Waiter> {
     pub fn note_hot(&mut self, now: Time, key: &[u8]) {
         match self.keys.iter_mut().find(|it| *it.key == *key) {
             Some(known) => (known.called_hot_at, known.is_hot) = (now, true),
-            None => self.suspect(now, key),
+            None => self.suspect(now, key, 1),
         }
     }
 
-    /// Has the reads of a key that a page [repeats](super::repeated) wait for one fetch, unless more
-    /// is known of it. They get its answer only if its server then calls the key hot.
-    pub fn suspect(&mut self, now: Time, key: &[u8]) {
+    /// Has a page's `reads` of a key that it [repeats](super::repeated) wait for one fetch, unless
+    /// more is known of the key. They get its answer only if its server then calls the key hot.
+    pub fn suspect(&mut self, now: Time, key: &[u8], reads: usize) {
         if self.has(key) {
             return;
         }
@@ -116,12 +116,14 @@ impl<Answer: Clone, Waiter> HotKeys<Answer, Waiter> {
             let oldest = (0..KEYS_MAX).min_by_key(|&place| self.keys[place].called_hot_at);
             self.keys.swap_remove(oldest.expect("there are keys"));
         }
+        // The first of them starts the fetch, which has to stand for the others already.
+        let reads = u8::try_from(reads.saturating_sub(1)).unwrap_or(u8::MAX);
         let (key, called_hot_at) = (key.into(), now);
         self.keys.push(HotKey {
             key,
             called_hot_at,
             is_hot: true,
-            reads: 0,
+            reads,
             last_fetch: 0,
             copy: None,
         });

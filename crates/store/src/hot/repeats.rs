@@ -11,8 +11,9 @@ const SHARES_MIN: usize = 4;
 
 const COUNTS: usize = 1024;
 
-/// Each key, with its shard, that is among a page's `reads` of so many `shards` too often for chance.
-pub fn repeated<'a>(reads: &[(usize, &'a [u8])], shards: usize) -> Vec<(usize, &'a [u8])> {
+/// Each key that is among a page's `reads` of so many `shards` too often for chance, with its shard
+/// and how often.
+pub fn repeated<'a>(reads: &[(usize, &'a [u8])], shards: usize) -> Vec<((usize, &'a [u8]), usize)> {
     let repeats_min = REPEATS_MIN + SHARES_MIN * reads.len() / shards;
     if reads.len() < repeats_min {
         return Vec::new();
@@ -26,5 +27,5 @@ pub fn repeated<'a>(reads: &[(usize, &'a [u8])], shards: usize) -> Vec<(usize, &
     let mut crowded = Vec::from_iter(reads.iter().copied().filter(|it| is_crowded(it.0)));
     crowded.sort_unstable();
     let runs = crowded.chunk_by(|one, next| one == next);
-    runs.filter(|run| run.len() >= repeats_min).map(|run| run[0]).collect()
+    runs.filter(|run| run.len() >= repeats_min).map(|run| (run[0], run.len())).collect()
 }

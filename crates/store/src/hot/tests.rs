@@ -147,10 +147,11 @@ fn keys_and_the_reads_of_one_fetch_are_bounded() {
 fn a_repeated_key_is_shared_only_if_its_server_calls_it_hot() {
     for (keep_ms, shared) in [(0, 1), (10, 3)] {
         let mut keys = Keys::default();
-        keys.suspect(us(0), KEY);
-        assert_eq!((0..3).filter(|_| is_fetch(read(&mut keys, 0, at(5)))).count(), 1);
+        keys.suspect(us(0), KEY, 3);
+        let reads = [(); 3].map(|()| read(&mut keys, 0, at(5)));
+        assert_eq!(reads, [Shared::Fetch { id: 1, stands_for: 3 }, Shared::Joined, Shared::Joined]);
         assert_eq!(keys.settle(1, fetched(5, keep_ms)).ended.len(), shared);
-        keys.suspect(us(1), KEY);
+        keys.suspect(us(1), KEY, 3);
         assert_eq!(is_fetch(read(&mut keys, 1, at(5))), keep_ms == 0);
     }
 }
@@ -161,7 +162,7 @@ fn a_key_is_repeated_only_beyond_what_chance_brings_to_one_shard() {
     let page = |shards: usize, repeats| {
         let others = names.iter().map(|name| (usize::from(name[0]) % shards, &name[..]));
         let reads = Vec::from_iter(others.chain(std::iter::repeat_n((5, KEY), repeats)));
-        repeated(&reads, shards) == [(5, KEY)]
+        repeated(&reads, shards) == [((5, KEY), repeats)]
     };
     assert_eq!([page(1000, 2), page(1000, 3), page(1000, 300)], [false, true, true]);
     assert_eq!([page(8, 14), page(8, 300)], [false, true]);

@@ -29,14 +29,14 @@ impl Builder {
                 _ => None,
             }));
             let reads = Vec::from_iter(names.iter().map(|(shard, name)| (*shard, &name[..])));
-            for (_, name) in repeated(&reads, context.world.plan.size.servers) {
+            for ((_, name), count) in repeated(&reads, context.world.plan.size.servers) {
                 let key = Key::from_name(name).expect("it was made from a key");
                 let (shard_id, now) = (context.world.shard_id(key), context.store_now());
                 self.client(client, context)
                     .hot_keys
                     .entry(shard_id)
                     .or_default()
-                    .suspect(now, name);
+                    .suspect(now, name, count);
             }
         }
     }
