@@ -35,6 +35,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 ## The store and the fleet
 
 - [reads-and-dead-leaders](reads-and-dead-leaders.md): a read that starts at the leader, but is not tied to it.
+- [hot-keys](hot-keys.md): sharing the reads of a key that everybody reads, and the first millisecond of that.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.

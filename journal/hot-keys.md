@@ -1,0 +1,46 @@
+# A key that everybody reads
+
+## The problem
+
+A key has three replicas. In `celebrity-5` one key takes 5% of a fleet's cache calls: 27 million reads a second from 2,000 builders, and 54,000 writes. In `celebrity-1` it takes 1%, and that left 31% of pages whole.
+No control can serve such a load, so the reads have to end at their callers. [The manual](../docs/hot-keys.md) says what was built.
+
+## What may be shared
+
+A read must be no older than anything that its session has heard of in the same shard, by any key. So a kept answer is used only while the session's position is the very one that it was read at, with the same epoch and no token to check.
+It is then what a replica at that position would have said, and no promise needs a word changed. Linearizable reads need no special case either: their barrier raises the position first.
+
+That rule, and not the 10 ms, ends most copies. A builder of `peak` reads some other key of the shard 86 times a second, and writes the hot one 27 times. So the replicas still get 130,000 to 300,000 calls a second between them.
+
+Not built:
+
+- *Asking whether the value has changed.* This key changes 54,000 times a second. The hottest key of a slice of `peak` changes four times between two reads by one builder.
+- *One table for a process, shared by its sessions.* Their positions differ, and on a slice 2,000 builders are in one process, so it would have flattered that rig.
+- *Answering a hot read with its value and its key.* The first reads of a flood would fill the link with copies of one value. A server sends back 106 bytes instead, and the caller asks once.
+
+## The first millisecond
+
+The steady state was easy. The onset decides whether the SLO holds, since the measured time is 30 ms and each builder must send a page before it can hear anything.
+All rows are `celebrity-5` on 1,000 simulated servers, for 0.03 s with seed 1. Each adds to the one above.
+
+| | `profiles` within 2 ms | pages whole | unanswered | dropped at ports |
+|---|---|---|---|---|
+| servers send readers back, and sessions share and keep | 94.65% | 66.6% | 24,819 | 57,258 |
+| a page asks once for a key that it repeats; also brief reads and the lean wire | 98.21% | 91.5% | 0 | 230 |
+| that call says how many reads it stands for | **99.92%** | **99.998%** | 0 | 247 |
+
+The second row has other changes in it, so it does not show that step by itself. By count it takes the first pages from 13.5 calls for the key to one.
+
+We had not expected the third. A core needs 17 reads to call a key hot, so the first 800 pages were told that it was not, and each then sent its 12 other reads. On a model of 100 servers with the same load on each,
+that was 5,577 calls in the first millisecond. With the count it is 1,447 on the whole fleet.
+
+A page's repeated reads could simply share one answer, hot or not, and would then never wait for a second round trip. They do not, because a workload's repeats are an accident of drawing keys one by one, and sharing them would flatter every benchmark.
+
+## What is left
+
+The margin is thin: 450 of the first fetches are late, which is four fifths of what the SLO allows. The first value has 1.7 KB, so 2,000 copies take 2.3 ms of what three links have to spare.
+A seed whose first value is larger misses, and so does a run in which a value of 10 KB lasts for some milliseconds. Only more replicas, or callers that pass values on to each other, would change that.
+
+On a slice of `peak` each builder reads the hottest key 20 times a second, so there is little to share.
+
+The memcached gateway reads through `get_batch`, whose calls hold many keys and take their memory from a quota. It does not share yet.
