@@ -52,7 +52,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
-- [bulk-loads](bulk-loads.md): one window for all loaders, and writes that outlast a slow flush.
+- [bulk-loads](bulk-loads.md): one window for all loaders, and why their writes keep their timeout.
 - [gateways-in-production](gateways-in-production.md): the binary protocol, TLS, readiness and stopping as process 1.
 - [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.

@@ -1,4 +1,4 @@
-//! The writes that are tried for up to a minute: those with `noreply`, and those of a bulk load.
+//! The writes that no client waits for, which are tried for up to a minute.
 //!
 //! They may outlive their connection, so the gateway as a whole accounts for their memory. When
 //! they have taken their part of the pool, the connections that have sent the most are read no
@@ -37,8 +37,6 @@ pub(crate) struct Background {
     account: Arc<Account>,
     bytes_max: usize,
     bytes: AtomicUsize,
-    /// Both count only the writes with `noreply`.
-    writes: AtomicUsize,
     dropped: AtomicUsize,
     shards: Box<[Mutex<ShardRecord>]>,
 }
@@ -57,15 +55,13 @@ impl Background {
             account: Account::new(Arc::clone(pool)),
             bytes_max: (pool.bytes_max() / POOL_PARTS).min(BYTES_MAX),
             bytes: 0.into(),
-            writes: 0.into(),
             dropped: 0.into(),
             shards: (0..shards).map(|_| Mutex::default()).collect(),
         })
     }
 
-    /// How many `noreply` writes are under way.
     pub(crate) fn writes(&self) -> usize {
-        self.writes.load(Relaxed)
+        self.shards.iter().map(|record| record.lock().writes).sum()
     }
 
     /// How many `noreply` writes have been given up.
@@ -79,13 +75,8 @@ impl Background {
 
     /// Whether it is of no use to wait for the shard's background writes.
     pub(crate) fn is_stalled(&self, shard: usize, now: Time) -> bool {
-        self.stall(shard, now) > STALL_TIME
-    }
-
-    /// For how long the shard has had some to save, and has saved none.
-    pub(crate) fn stall(&self, shard: usize, now: Time) -> Duration {
         let record = self.shards[shard].lock();
-        if record.writes > 0 { now - record.moved_at } else { Duration::ZERO }
+        record.writes > 0 && now - record.moved_at > STALL_TIME
     }
 }
 
@@ -112,24 +103,17 @@ impl Share {
 
     /// Counts a write whose key and value take these `bytes`. It has been read, so there is no
     /// refusing it.
-    pub(crate) fn admit(
-        self: &Arc<Self>,
-        shard: usize,
-        bytes: usize,
-        noreply: bool,
-        now: Time,
-    ) -> Permit {
+    pub(crate) fn admit(self: &Arc<Self>, shard: usize, bytes: usize, now: Time) -> Permit {
         let (bytes, mut charge) = (bytes + WRITE_COST_BYTES, Charge::new(&self.all.account));
         charge.set(bytes);
         self.bytes.fetch_add(bytes, Relaxed);
         self.all.bytes.fetch_add(bytes, Relaxed);
-        self.all.writes.fetch_add(noreply.into(), Relaxed);
         let mut record = self.all.shards[shard].lock();
         if record.writes == 0 {
             record.moved_at = now;
         }
         record.writes += 1;
-        Permit { share: Arc::clone(self), shard, bytes, noreply, _charge: charge }
+        Permit { share: Arc::clone(self), shard, bytes, _charge: charge }
     }
 }
 
@@ -138,22 +122,16 @@ pub(crate) struct Permit {
     share: Arc<Share>,
     shard: usize,
     bytes: usize,
-    /// No reply will tell its client of a failure.
-    pub(crate) noreply: bool,
     _charge: Charge,
 }
 
 impl Permit {
-    /// Counts the outcome. That of a `noreply` write is an error only if the write was dropped.
+    /// Counts the outcome of a `noreply` write. It is an error only if the write was dropped.
     pub(crate) fn settle(&self, result: Result<Reply, Failure>) -> Result<Reply, Failure> {
         let all = &self.share.all;
         match &result {
             Ok(_) => all.shards[self.shard].lock().moved_at = oncue::now(),
-            Err(failure) if self.noreply => all.stats.count_failure(failure),
-            Err(_) => {}
-        }
-        if !self.noreply {
-            return result;
+            Err(failure) => all.stats.count_failure(failure),
         }
         let result = result.and_then(|reply| match reply {
             Reply::TooLarge => Err(Failure::Error("object too large for cache".into())),
@@ -171,7 +149,6 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let Share { all, bytes } = &*self.share;
-        all.writes.fetch_sub(self.noreply.into(), Relaxed);
         bytes.fetch_sub(self.bytes, Relaxed);
         all.bytes.fetch_sub(self.bytes, Relaxed);
         all.shards[self.shard].lock().writes -= 1;

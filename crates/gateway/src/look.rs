@@ -125,7 +125,7 @@ impl<Session: Store> Visit<Session> {
     fn release_if_won(&self, call: Call<Outcome<Reply>>, cas: u64, claim: Claim) {
         // A copy, since the key may lie in a long line.
         let (session, shard, key) = (self.session.clone(), self.shard, self.key.to_vec());
-        let permit = self.background.admit(shard, 2 * key.len(), true, oncue::now());
+        let permit = self.background.admit(shard, 2 * key.len(), oncue::now());
         tokio::spawn(async move {
             let release = match result_of(call.await) {
                 Ok(Reply::Stored { cas }) => Change::edit(Some(cas), Edit::Delete),

@@ -8,8 +8,6 @@
 //!
 //! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it
 //! goes on in the [background](crate::background). If it is dropped after all, the connection ends.
-//! No stock client sends a `set` again either, so a *bulk load*'s writes outlast a slow flush or an
-//! election in the same way, though their replies wait for them.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -49,10 +47,6 @@ const WRITE_BYTES_MAX: usize = 1 << 20;
 /// The same for the values that reads are expected to bring: a few milliseconds of a 10 Gbit link.
 const READ_BYTES_MAX: usize = 4 << 20;
 
-/// How long a bulk load waits for a write. It is many elections, and under the time after which
-/// most clients give up on a reply.
-const LOAD_PATIENCE: Duration = Duration::from_secs(2);
-
 /// A step with less time than this would turn a `busy` into a `timeout`.
 const STEP_TIME_MIN: Duration = Duration::from_millis(2);
 
@@ -86,10 +80,8 @@ pub(crate) struct Pipeline<'a, Session> {
     bytes_read: usize,
     /// With what is still in the socket, the pipeline is over [`SHORT_PIPELINE_BYTES_MAX`].
     is_large: bool,
-    /// A write of its bulk load has had no outcome in time.
-    has_given_up: bool,
-    /// How many writes have come since the connection's last read, if it has had one.
-    writes_since_read: Option<usize>,
+    /// Whether its latest request to the store was a write, and if so whether with `noreply`.
+    last_write: Option<bool>,
     /// A call has failed slowly since the client last paused. What was behind it in the socket has
     /// had its timeout, so it is refused at once if its shard is silent.
     has_waited: bool,
@@ -120,8 +112,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             requests_read,
             bytes_read,
             is_large: false,
-            has_given_up: false,
-            writes_since_read: None,
+            last_write: None,
             has_waited,
             empty_since: None,
             survey_timer: None,
@@ -146,6 +137,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     fn is_short(&self) -> bool {
         self.requests_read < SHORT_PIPELINE_REQUESTS_MAX
             && self.bytes_read < SHORT_PIPELINE_BYTES_MAX
+            && !self.is_large
     }
 
     /// Whether the pipeline is known not to be.
@@ -155,19 +147,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             || self.is_large
     }
 
-    fn only_writes(&self) -> bool {
-        self.writes_since_read.is_none_or(|writes| writes >= SHORT_PIPELINE_REQUESTS_MAX)
-    }
-
-    /// A client that also reads has somebody waiting for it, who is better served by an error.
-    fn is_bulk(&self, command: &Command) -> bool {
-        self.is_large && self.only_writes() && command.is_write()
-    }
-
     /// The request that is about to be added has more behind it. A load must be known by its first
     /// write, so `unread` says how much. That takes a system call, and is asked ever more rarely.
     pub(crate) fn note_more(&mut self, unread: impl FnOnce() -> usize) {
-        let asks = !self.is_large && self.only_writes() && self.requests_read.count_ones() <= 1;
+        let asks = !self.is_large && self.requests_read.count_ones() <= 1;
         self.is_large |= asks && self.bytes_read + unread() > SHORT_PIPELINE_BYTES_MAX;
     }
 
@@ -234,17 +217,21 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let is_writing = match so_far {
             // Only a read can show that the pipeline has ended, and the next may be a short one.
             Begun::Nothing if self.is_empty() => false,
-            Begun::Nothing | Begun::Line => self.writes_since_read != Some(0),
+            Begun::Nothing | Begun::Line => self.last_write.is_some(),
             Begun::Value => true,
         };
-        !self.is_long() || is_lone || !is_writing || self.pacer.poll_room(context, now)
+        // A `noreply` write is not lost by waiting, and a small pipeline must be read promptly
+        // enough that a dead shard fails all of it in one timeout.
+        let is_careful = self.is_large && self.last_write != Some(true);
+        !self.is_long() || is_lone || !is_writing || self.pacer.poll_room(context, is_careful, now)
     }
 
     /// While a request that has used half of its time holds up the reading, has the gateway find
     /// out which shards are silent.
     pub(crate) fn poll_held_up(&mut self, context: &mut Context) {
         let (now, timeout) = (oncue::now(), self.shared.timeout);
-        let oldest = self.queue.oldest_deadline().filter(|&it| it > now && !self.has_room(now));
+        let is_held_up = || self.pacer.is_waiting() || !self.has_room(now);
+        let oldest = self.queue.oldest_deadline().filter(|&it| it > now && is_held_up());
         let Some(deadline) = oldest else { return };
         let wait = match (deadline - now).checked_sub(timeout / 2) {
             Some(wait) if !wait.is_zero() => wait.min(timeout / 2),
@@ -282,7 +269,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.is_turned_away = false;
         if self.is_empty() {
             (self.requests_read, self.bytes_read) = (0, 0);
-            (self.is_large, self.has_given_up) = (false, false);
+            self.is_large = false;
             self.queue.shrink();
             if self.calls.background.is_empty() {
                 self.order = Order::default();
@@ -305,16 +292,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             command => command,
         };
         self.is_large |= self.requests_read > 1 && self.bytes_read > SHORT_PIPELINE_BYTES_MAX;
-        if command.is_write() {
-            self.writes_since_read = self.writes_since_read.map(|writes| writes + 1);
-        } else if command.is_read() {
-            if self.is_large && self.only_writes() {
-                self.queue.await_none_beyond(self.shared.timeout);
-            }
-            self.writes_since_read = Some(0);
+        if self.steps_in(&command) > 0 {
+            self.last_write = command.is_write().then_some(noreply);
         }
         let is_first = self.waiting.is_empty();
-        if is_first && (noreply || self.is_bulk(&command)) {
+        if is_first && noreply {
             self.start(Request { command, noreply, frame }, self.deadline, now);
         } else if is_first && self.is_refusing(now) {
             self.refuse(Request { command, noreply, frame }, self.deadline, now);
@@ -354,8 +336,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Says `busy`, unless the request needs nothing of the store, or nobody would hear it.
     fn refuse(&mut self, request: Request, deadline: Time, now: Time) {
-        if request.noreply || self.is_bulk(&request.command) || self.steps_in(&request.command) == 0
-        {
+        if request.noreply || self.steps_in(&request.command) == 0 {
             return self.start(request, deadline, now);
         }
         self.count(&request.command);
@@ -375,7 +356,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             _ => None,
         };
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
-        let is_bulk = self.is_bulk(&command);
         let paced_bytes = (command.is_write() && self.is_long()).then_some(write_bytes as u32);
         let (form, work) = Form::split(command);
         let count_if = |is_wanted: fn(&Action) -> bool| {
@@ -399,14 +379,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
             let shard = if is_flush { index } else { shard_of(&key, shards) };
-            let is_patient = noreply || is_bulk && !self.is_away(shard, now);
-            if noreply {
+            let permit = noreply.then(|| {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
-            } else if is_patient {
-                self.queue.await_last_until(deadline.max(now + LOAD_PATIENCE));
-            }
-            let (background, bytes) = (&self.calls.background, 2 * key.len() + write_bytes);
-            let permit = is_patient.then(|| Box::new(background.admit(shard, bytes, noreply, now)));
+                Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
+            });
             let place = Place { request, index };
             let step = Step { place, shard, key, action, deadline, permit, paced_bytes };
             let blocked = match self.order.has_waiting_for(shard) {
@@ -422,12 +398,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
             self.queue.await_last_until(until);
         }
-    }
-
-    /// Whether a bulk load has waited for the shard in vain, or would.
-    fn is_away(&self, shard: usize, now: Time) -> bool {
-        self.shared.background.stall(shard, now) >= LOAD_PATIENCE
-            || self.has_given_up && self.shared.silence.is_silent(shard, now)
     }
 
     /// Writes to a shard that is away take no room, or they would hold up those to the others.
@@ -540,9 +510,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
             self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
         }
-        if let (Some(permit), Err(failure)) = (&step.permit, &result)
-            && permit.noreply
-        {
+        if let (Some(_), Err(failure)) = (&step.permit, &result) {
             self.drop_write(step.place.request, &reply::failure(failure));
         }
         self.queue.record(step.place, result);
@@ -561,10 +529,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// Adds the replies that are ready to `output`, until that holds `bytes_max`. Returns whether
     /// there were any, though they may all have been silent ones.
     pub(crate) fn put_replies(&mut self, output: &mut Vec<u8>, bytes_max: usize) -> bool {
-        let has_put = self.queue.put_replies(output, bytes_max, self.shared);
-        if std::mem::take(&mut self.queue.has_given_up) {
-            (self.has_waited, self.has_given_up) = (true, true);
-        }
-        has_put
+        self.queue.put_replies(output, bytes_max, self.shared)
     }
 }

@@ -1,11 +1,9 @@
 //! A connection's requests in the order asked, each gathering the answers to its steps.
 //!
 //! A `noreply` write has no reply, but holds up the later ones for a moment, so that a client which
-//! has those has usually had it saved. If it takes longer it leaves the queue, and goes on. So does
-//! a write of a bulk load, much later, and its reply is then a timeout.
+//! has those has usually had it saved. If it takes longer it leaves the queue, and goes on.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use oncue::Time;
 
@@ -23,8 +21,6 @@ pub(crate) struct Queue {
     first_request: usize,
     /// This request and all later ones get no reply.
     cut_at: Option<usize>,
-    /// A write of a bulk load has left with no outcome.
-    pub(crate) has_given_up: bool,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -116,18 +112,9 @@ impl Queue {
         }
     }
 
-    /// Has the newest request, a write that may go on for long, hold up no reply after this time.
+    /// Has the newest request, a `noreply` write, hold up no reply after this time.
     pub(crate) fn await_last_until(&mut self, time: Time) {
-        let slot = self.slots.back_mut().expect("it has just been pushed");
-        (slot.leaves_at, slot.deadline) = (time, slot.deadline.max(time));
-    }
-
-    /// Has no request wait for longer than `timeout` from its start.
-    pub(crate) fn await_none_beyond(&mut self, timeout: Duration) {
-        for slot in self.slots.iter_mut().filter(|slot| slot.leaves_at != Time::NEVER) {
-            let end = slot.started_at + timeout;
-            (slot.leaves_at, slot.deadline) = (slot.leaves_at.min(end), slot.deadline.min(end));
-        }
+        self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
     }
 
     /// Gives no reply to this request or any later one.
@@ -158,15 +145,12 @@ impl Queue {
     ) -> bool {
         let mut has_put = false;
         let is_done = |slot: &&mut Slot| {
-            slot.open_steps == 0 || slot.leaves_at != Time::NEVER && slot.leaves_at <= oncue::now()
+            slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= oncue::now()
         };
         while output.len() < bytes_max
             && let Some(slot) = self.slots.front_mut().filter(is_done)
         {
             has_put = true;
-            if slot.open_steps > 0 && !slot.noreply {
-                (slot.failure, self.has_given_up) = (Some(Failure::Timeout), true);
-            }
             let is_cut = self.cut_at.is_some_and(|first| first <= self.first_request);
             if is_cut || slot.is_in_background() || slot.put(output, bytes_max, shared) {
                 if slot.load.steps > 0 && !slot.noreply {
@@ -189,7 +173,7 @@ impl Queue {
 impl Slot {
     /// If so, its steps' [permits](crate::background::Permit) count its outcome.
     fn is_in_background(&self) -> bool {
-        self.noreply && self.leaves_at != Time::NEVER
+        self.leaves_at != Time::NEVER
     }
 
     /// Returns whether the whole reply is in the output.

@@ -19,7 +19,7 @@ pub(crate) struct Step {
     pub(crate) key: Bytes,
     pub(crate) action: Action,
     pub(crate) deadline: Time,
-    /// A write that has one goes on after its deadline.
+    /// Only a `noreply` write has one. It goes on after its deadline.
     pub(crate) permit: Option<Box<Permit>>,
     /// The size of its value, if it is a write beyond the short part of its pipeline.
     pub(crate) paced_bytes: Option<u32>,

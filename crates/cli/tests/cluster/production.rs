@@ -141,3 +141,18 @@ fn with_time_enough_a_get_of_a_hundred_thousand_keys_is_answered() {
     let refusal = "CLIENT_ERROR line too long; the limit is 33554432 bytes\r\nMN\r\n";
     client.expect(&format!("get{}\r\nmn\r\n", absent.repeat(8)), refusal);
 }
+
+#[test]
+#[ignore = "known bug, at times: a-bulk-load-loses-writes-to-stalls"]
+fn eight_loaders_have_every_write_saved_with_the_default_timeout() {
+    let gateway = Gateway::with_timeout_ms(40, &[]);
+    let (address, value) = (gateway.address, &"v".repeat(4096));
+    std::thread::scope(|scope| {
+        for loader in 0..8 {
+            let set = move |key| format!("set k{loader}:{key} 0 0 4096\r\n{value}\r\n");
+            let (sets, replies) =
+                (String::from_iter((0..4000).map(set)), "STORED\r\n".repeat(4000));
+            scope.spawn(move || Memcached::connect(address).expect(&sets, &replies));
+        }
+    });
+}

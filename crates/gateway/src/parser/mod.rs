@@ -98,10 +98,6 @@ impl Command {
         matches!(self, Self::Write(_) | Self::MetaWrite { .. })
     }
 
-    pub(crate) fn is_read(&self) -> bool {
-        matches!(self, Self::Get { .. } | Self::MetaGet { .. })
-    }
-
     /// The size of the value that it carries, if any.
     pub fn value_bytes(&self) -> usize {
         match self {

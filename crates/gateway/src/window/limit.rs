@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use oncue::Time;
 
-/// Even this little takes a whole flush, so less would make no write quicker.
-pub(super) const BYTES_MIN: usize = 256 << 10;
+/// One write. With any more, one can wait for another's flush and then for its own, so a flush of
+/// over half of a timeout would fail it.
+pub(super) const BYTES_MIN: usize = 1 << 10;
 const BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Limit {
@@ -14,7 +15,7 @@ pub(super) struct Limit {
     good_time: Duration,
     /// What writes take when the window is at its least. A disk that is slow whatever its load is
     /// not helped by a small window, so only the time beyond this is held against it, up to
-    /// half of a timeout in all.
+    /// three eighths of a timeout in all.
     base_time: Duration,
     round: Round,
 }
@@ -25,6 +26,7 @@ struct Round {
     began_at: Time,
     writes: u32,
     total_time: Duration,
+    worst_time: Duration,
     has_failed: bool,
     is_in_use: bool,
 }
@@ -43,6 +45,7 @@ impl Limit {
     pub(super) fn note(&mut self, (began_at, now): (Time, Time), is_saved: bool, is_in_use: bool) {
         let round = &mut self.round;
         (round.writes, round.total_time) = (round.writes + 1, round.total_time + (now - began_at));
+        round.worst_time = round.worst_time.max(now - began_at);
         round.has_failed |= !is_saved;
         round.is_in_use |= is_in_use;
         if began_at < round.began_at {
@@ -50,17 +53,20 @@ impl Limit {
         }
         let round = std::mem::replace(round, Round { began_at: now, ..Round::default() });
         let mean_time = round.total_time / round.writes;
-        let is_slow =
-            mean_time > (self.base_time * 5 / 4).clamp(self.good_time, 2 * self.good_time);
+        let target = (self.base_time * 3 / 2).clamp(self.good_time, self.good_time * 3 / 2);
+        let is_near_timeout = round.has_failed || round.worst_time > self.good_time * 5 / 2;
         // It fades, so that a disk which has become quicker is not given a queue in its place.
         self.base_time = match self.bytes {
             BYTES_MIN => mean_time,
             _ => self.base_time * 255 / 256,
         };
-        if round.has_failed || is_slow {
-            self.bytes = (self.bytes - self.bytes / 8).max(BYTES_MIN);
-        } else if round.is_in_use {
-            self.bytes = (self.bytes + self.bytes / 8).min(BYTES_MAX);
-        }
+        let bytes = match self.bytes {
+            bytes if is_near_timeout => bytes / 2,
+            bytes if mean_time > target => bytes - bytes / 8,
+            bytes if !round.is_in_use => bytes,
+            bytes if mean_time < self.good_time / 2 => bytes + bytes / 4,
+            bytes => bytes + bytes / 8,
+        };
+        self.bytes = bytes.clamp(BYTES_MIN, BYTES_MAX);
     }
 }

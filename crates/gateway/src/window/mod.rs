@@ -24,6 +24,9 @@ use crate::background::STALL_TIME;
 /// Beside its value, a write costs the store about as much as this many bytes more would.
 const WRITE_COST_BYTES: usize = 1024;
 
+/// What may be under way, however small the limit, for a connection that need not be careful.
+const BOLD_BYTES: usize = 256 << 10;
+
 pub(crate) struct Window {
     state: Mutex<State>,
     /// Its holder is the first of the connections that wait.
@@ -33,6 +36,9 @@ pub(crate) struct Window {
 
 struct State {
     limit: Limit,
+    /// A write that has a reply has stopped its own connection by then, so what is read in its
+    /// place does not make that wait for a second timeout.
+    ticket_time: Duration,
     used_bytes: usize,
     /// When each ticket was taken and what it still holds, from the oldest that holds anything.
     tickets: VecDeque<(Time, usize)>,
@@ -41,20 +47,22 @@ struct State {
 
 impl State {
     /// A write to a shard that is away gives its room back, or it would hold up all the others.
-    fn has_room(&mut self, now: Time) -> bool {
-        let is_over = |&mut (at, bytes): &mut (Time, usize)| bytes == 0 || now - at >= STALL_TIME;
+    fn has_room(&mut self, is_careful: bool, now: Time) -> bool {
+        let is_over =
+            |&mut (at, bytes): &mut (Time, usize)| bytes == 0 || now - at >= self.ticket_time;
         while let Some((_, bytes)) = self.tickets.pop_front_if(is_over) {
             self.used_bytes -= bytes;
             self.first_number += 1;
         }
-        self.used_bytes < self.limit.bytes()
+        self.used_bytes < self.limit.bytes().max(if is_careful { 0 } else { BOLD_BYTES })
     }
 }
 
 impl Window {
     pub(crate) fn new(timeout: Duration) -> Arc<Self> {
         let (used_bytes, tickets, first_number, line, freed) = Default::default();
-        let state = State { limit: Limit::new(timeout), used_bytes, tickets, first_number };
+        let (limit, ticket_time) = (Limit::new(timeout), STALL_TIME.max(timeout / 2));
+        let state = State { limit, ticket_time, used_bytes, tickets, first_number };
         Arc::new(Self { state: Mutex::new(state), line, freed })
     }
 
@@ -72,9 +80,9 @@ impl Window {
         Ticket { window: Arc::clone(self), number, taken_at: now, is_in_use }
     }
 
-    async fn wait(&self) -> MutexGuard<'_, ()> {
+    async fn wait(&self, is_careful: bool) -> MutexGuard<'_, ()> {
         let first_place = self.line.lock().await;
-        while !self.state.lock().has_room(oncue::now()) {
+        while !self.state.lock().has_room(is_careful, oncue::now()) {
             let _ = tokio::time::timeout(STALL_TIME / 4, self.freed.notified()).await;
         }
         first_place
@@ -98,7 +106,7 @@ impl Ticket {
         let bytes = index.map_or(0, |index| std::mem::take(&mut state.tickets[index].1));
         state.used_bytes -= bytes;
         state.limit.note((self.taken_at, now), is_saved, self.is_in_use);
-        if state.has_room(now) {
+        if state.has_room(false, now) {
             drop(guard);
             self.window.freed.notify_one();
         }
@@ -119,18 +127,19 @@ impl<'a> Pacer<'a> {
         Self { window, wait: None, first_place: None, has_asked: false }
     }
 
-    /// Whether it may read on now. If not, it is woken when it may.
-    pub(crate) fn poll_room(&mut self, context: &mut Context, now: Time) -> bool {
+    /// Whether it may read on now. If not, it is woken when it may. It `is_careful` if a slow write
+    /// would be a lost one.
+    pub(crate) fn poll_room(&mut self, context: &mut Context, is_careful: bool, now: Time) -> bool {
         let window = self.window;
         self.has_asked = true;
         if self.wait.is_none()
             && (self.first_place.is_some() || window.line.try_lock().is_ok())
-            && window.state.lock().has_room(now)
+            && window.state.lock().has_room(is_careful, now)
         {
             return true;
         }
         self.first_place = None;
-        let wait = self.wait.get_or_insert_with(|| Box::pin(window.wait()));
+        let wait = self.wait.get_or_insert_with(|| Box::pin(window.wait(is_careful)));
         let Poll::Ready(first_place) = wait.as_mut().poll(context) else { return false };
         (self.wait, self.first_place) = (None, Some(first_place));
         true

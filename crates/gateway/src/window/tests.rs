@@ -38,8 +38,13 @@ fn the_window_holds_what_the_store_saves_in_a_quarter_of_a_timeout() {
 
 #[test]
 fn a_flush_that_is_slow_whatever_the_load_does_not_keep_the_window_at_its_least() {
-    let (mean, most) = settled_sizes(|bytes| MS * (16 + bytes / 500_000) as u32);
-    assert!(mean > 2 * BYTES_MIN && most < 4_000_000, "{mean} and {most}");
+    let (mean, most) = settled_sizes(|bytes| MS * (11 + bytes / 50_000) as u32);
+    assert!(mean > 20 * BYTES_MIN && most < 400_000, "{mean} and {most}");
+}
+
+#[test]
+fn a_flush_of_over_half_of_a_timeout_is_given_one_write_at_a_time() {
+    assert_eq!(settled_sizes(|_| 25 * MS), (BYTES_MIN, BYTES_MIN));
 }
 
 #[tokio::test]
@@ -47,7 +52,7 @@ async fn connections_take_turns_and_one_that_is_held_up_otherwise_leaves_the_lin
     let (window, now) = (Window::new(TIMEOUT), oncue::now() + Duration::from_secs(60));
     let [mut first, mut deaf, mut last] = [(); 3].map(|()| Pacer::new(&window));
     let poll = |pacer: &mut Pacer| {
-        let has_room = pacer.poll_room(&mut Context::from_waker(Waker::noop()), now);
+        let has_room = pacer.poll_room(&mut Context::from_waker(Waker::noop()), true, now);
         pacer.suspend();
         has_room
     };
@@ -153,7 +158,9 @@ async fn loaders_share_one_window_however_many_they_are() {
         };
         let (replies, ()) = tokio::join!(loads, release);
         assert_eq!(replies.concat(), vec!["STORED"; if ending.is_empty() { 2000 } else { 0 }]);
-        assert!(disk.most_bytes_under_way() <= shared.window.limit_bytes() + 21 * 4000);
+        assert!(
+            disk.most_bytes_under_way() <= shared.window.limit_bytes().max(BOLD_BYTES) + 21 * 4000
+        );
     }
 }
 
@@ -169,27 +176,12 @@ async fn a_short_pipeline_and_a_lone_large_value_do_not_wait_for_the_window() {
 }
 
 #[tokio::test]
-async fn a_bulk_load_outlasts_a_stall_from_its_first_write_and_other_pipelines_do_not() {
-    let (shared, disk) = gateway(TIMEOUT);
-    disk.set_away(true);
-    let others = async {
-        let [short, mixed] = [sets(32, 10, ""), "get x\r\n".to_string() + &sets(20, 4000, "")];
-        for requests in [short, mixed] {
-            assert!(ask(&shared, &disk, requests).await.contains(&"SERVER_ERROR busy".into()));
-        }
-        disk.set_away(false);
-    };
-    let (replies, ()) = tokio::join!(ask(&shared, &disk, sets(500, 4000, "")), others);
-    assert_eq!(replies, ["STORED"; 500]);
-}
-
-#[tokio::test]
 async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
-    let (shared, disk) = gateway(TIMEOUT);
+    let (shared, disk) = gateway(Duration::from_secs(2));
     disk.set_away(true);
     let began = Instant::now();
     let replies = ask(&shared, &disk, sets(5000, 1000, "")).await;
-    assert!(began.elapsed() < Duration::from_secs(20), "it waits again and again");
+    assert!(began.elapsed() < Duration::from_secs(30), "it waits again and again");
     assert_eq!(replies.len(), 5000);
     for (key, reply) in replies.iter().enumerate() {
         let is_dead = shard_of(format!("k{key}").as_bytes(), 2) == 0;
@@ -198,7 +190,6 @@ async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
             "{key}: {reply}"
         );
     }
-    assert_eq!(shared.background.writes(), 0, "they were counted as noreply writes");
 }
 
 #[tokio::test]
