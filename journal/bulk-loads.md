@@ -64,5 +64,5 @@ Alone, the window has to be far more careful. A writer has one request in flight
 It aims at a mean of 10 to 15 ms, and is halved by one write of over 25. `noreply` writes and pipelines of under 32 KiB keep the former least size of 256 KiB: the first cannot be lost by waiting, and a dead shard must fail all of the second in one timeout.
 No window helps with a flush that stalls for a whole timeout.
 
-At a load of about 90, the eight pipelines then had 2,202 of 32,000 fail and took about a minute. With the data in tmpfs 1,372 and 1,011 failed. So [it is still open](bugs/a-bulk-load-loses-writes-to-stalls.md). The audit found no late request.
+At a load of about 90, the eight pipelines then had 2,202 of 32,000 fail and took about a minute. With the data in tmpfs 1,372, 1,011 and 494 failed. So [it is still open](bugs/a-bulk-load-loses-writes-to-stalls.md). The audit found no late request.
 With the first small window a pipeline to frozen servers took four timeouts, since its first 32 requests were still read whatever was in flight, but now one at a time. A pipeline that is known to be large is no longer read so.

@@ -45,3 +45,5 @@ Those that are the gateway's own now do. `object too large for cache`, `out of m
 
 `cmd_set` counted every write. A tool that takes memcached's meaning would show deletes as sets, so it now counts only stores, and the hits and misses of the other writes are counted beside it. A figure that a gateway cannot know, such as `curr_items`, is left out and not made up.
 Prometheus's `memcached_exporter` could not be installed here, so it has not been tried.
+
+The binary protocol's fuzzer has run 16,503 inputs in 46 s, and found nothing. Its corpus is only its first input.

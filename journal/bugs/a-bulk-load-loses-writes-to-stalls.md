@@ -2,7 +2,7 @@
 
 This is open.
 
-**How it showed.** On 32 cores at a load of about 90, eight pipelines of 4,000 values of 4 KB had 2,202 `set`s end as `busy` or `timeout`, and 1,372 and 1,011 with the data in tmpfs. The load on the disk took about a minute.
+**How it showed.** On 32 cores at a load of about 90, eight pipelines of 4,000 values of 4 KB had 2,202 `set`s end as `busy` or `timeout`, and 1,372, 1,011 and 494 with the data in tmpfs. The load on the disk took about a minute.
 Before [the window](../bulk-loads.md), 10,000 to 29,000 failed.
 
 **Who found it.** A model that tried oncue as an operator of memcached would.
