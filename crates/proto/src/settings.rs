@@ -91,9 +91,16 @@ impl Settings {
 
     /// The same for `bytes` of a message, with the headers of the packets that they fill.
     pub(crate) fn wire_time(&self, bytes: u32) -> Duration {
-        self.transfer_time(
-            bytes + bytes.div_ceil(self.mtu as u32 - DATA_OVERHEAD_BYTES) * DATA_OVERHEAD_BYTES,
-        )
+        self.transfer_time(self.wire_bytes(bytes))
+    }
+
+    pub(crate) fn wire_bytes(&self, bytes: u32) -> u32 {
+        bytes + bytes.div_ceil(self.mtu as u32 - DATA_OVERHEAD_BYTES) * DATA_OVERHEAD_BYTES
+    }
+
+    /// The most that one grant may add, so that a silent sender cannot idle the link.
+    pub(crate) fn window_bytes(&self) -> u32 {
+        self.granted_burst_bytes() / 2
     }
 
     /// The part of the port's buffer for granted bytes: how far grants may run ahead of the link.

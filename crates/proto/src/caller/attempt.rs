@@ -1,31 +1,70 @@
 //! One try at a call, on one session.
 
+use std::ops::Deref;
 use std::time::Duration;
 
+use super::origin::Estimate;
 use super::session::Session;
 use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
+use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::wire::{Announce, Kind, short_micros};
 use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
 
-/// `call` and `session` are slab keys, and `number` is its name on the wire.
-pub(super) struct Attempt {
-    pub(super) call: usize,
+/// What is settled when an attempt is opened.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
     pub(super) replica: usize,
+    /// A slab key.
     pub(super) session: usize,
+    /// Its name on the wire.
     pub(super) number: u64,
-    /// An earlier attempt may yet answer, so this one asks only for spare capacity.
-    pub(super) is_hedge: bool,
-    /// The wait at which its server should send it on to another replica, if it has one.
-    pub(super) moves_after: Option<Duration>,
-
+    /// The wait at which its server should send it on to another replica. The maximum if none.
+    moves_after_us: u16,
     pub(super) prefix_bytes: u32,
-    pub(super) request: Outbound,
-    pub(super) clearance: Clearance,
     pub(super) first_grant_bytes: u32,
     /// What it has set aside in the port, until its response begins.
     pub(super) reserved_bytes: u32,
+    /// Whether its server has said that it keeps no record of it.
+    pub(super) is_final: bool,
+    /// How long it may make no progress before it is overdue.
+    pub(super) timeout: Duration,
+    /// The part of that which is the round trip.
+    pub(super) path: Duration,
+}
+
+impl Terms {
+    pub(super) fn announce(&self, (now, round_trip_us): (Time, u16), call: &Call) -> Announce {
+        Announce {
+            attempt: self.number,
+            method: call.method,
+            kind: if call.is_write { Kind::Write } else { Kind::Read },
+            is_traced: call.is_traced,
+            priority: call.priority,
+            size: call.payload.len() as u32,
+            prefix: self.prefix_bytes,
+            response_grant: self.first_grant_bytes,
+            timeout: call.deadline - now,
+            sent_at: now.stamp(),
+            round_trip_us,
+            siblings: call.siblings,
+            moves_after_us: self.moves_after_us,
+        }
+    }
+}
+
+/// The record of one that is not in a batch.
+pub(super) struct Attempt {
+    /// A slab key.
+    pub(super) call: usize,
+    pub(super) terms: Terms,
+    /// An earlier attempt may yet answer, so this one asks only for spare capacity.
+    pub(super) is_hedge: bool,
+
+    pub(super) request: Outbound,
+    pub(super) clearance: Clearance,
     pub(super) response: Option<(Status, Inbound)>,
     /// When that began to come.
     pub(super) replied_at: Time,
@@ -47,10 +86,6 @@ pub(super) struct Attempt {
     /// Whether the bytes that it sends next are meant to pass that.
     pub(super) owes_unbar: bool,
 
-    /// How long it may make no progress before it is overdue.
-    pub(super) timeout: Duration,
-    /// The part of that which is the round trip.
-    pub(super) path: Duration,
     pub(super) progress_at: Time,
     pub(super) probe_at: Time,
     /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
@@ -58,6 +93,14 @@ pub(super) struct Attempt {
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     first_gap: Option<u32>,
+}
+
+impl Deref for Attempt {
+    type Target = Terms;
+
+    fn deref(&self) -> &Terms {
+        &self.terms
+    }
 }
 
 impl Attempt {
@@ -80,29 +123,39 @@ impl Attempt {
         self.progress_at = now;
         // A server may keep an announcement waiting for about as long again without a word.
         let may_be_held =
-            (self.prefix_bytes as usize) < call.payload.len() && self.moves_after.is_none();
+            (self.prefix_bytes as usize) < call.payload.len() && self.moves_after_us == u16::MAX;
         self.probe_at = self.probe_at.max(now + self.timeout * (1 + u32::from(may_be_held)));
     }
 }
 
 impl<T> Caller<T> {
     pub(super) fn open_attempt(&mut self, now: Time, call_key: usize, replica: usize) {
+        let terms = self.settle_terms(now, call_key, replica);
+        if !self.join_batch(now, call_key, &terms) {
+            let key = self.record_attempt(now, call_key, terms);
+            self.send_or_throttle(now, key);
+            self.set_timer(call_key);
+        }
+    }
+
+    fn settle_terms(&mut self, now: Time, call_key: usize, replica: usize) -> Terms {
         let open = &mut self.calls[call_key];
         let (call, origin) = (&open.call, &open.call.replicas.origin);
-        let from = (origin.source, self.lane);
+        let from = (origin, self.lane);
         let route = &call.replicas.routes[replica];
         let session_key =
             self.sessions.find_or_open(now, route, from, &self.settings, &mut self.random);
         let (round_trip, time_left) = (self.sessions.round_trip(session_key), call.deadline - now);
         // Until a first answer has come, the path may be any length.
-        let unknown = PING_EVERY.min(time_left / REFUSAL_MARGIN_PARTS);
-        let path = if self.sessions.has_measured() { round_trip } else { unknown };
+        let unknown = || PING_EVERY.min(time_left / REFUSAL_MARGIN_PARTS);
+        let path = if self.sessions.has_measured() { round_trip } else { unknown() };
         self.sessions.keep_alive(now, session_key, time_left);
         let session = &mut self.sessions[session_key];
 
         let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
-        let (first_grant_bytes, expected_bytes) = first_grant(&self.settings, call, session);
         let estimate = origin.estimate(call.method);
+        let (first_grant_bytes, expected_bytes) =
+            first_grant(&self.settings, (call, estimate), session);
         let packet_bytes = self.settings.packet_prefix_bytes();
         let (first_grant_bytes, reserved_bytes) = match expected_bytes {
             bytes if bytes <= packet_bytes => (first_grant_bytes, 0),
@@ -111,10 +164,6 @@ impl<T> Caller<T> {
             }
             _ => (packet_bytes, 0),
         };
-        // A call gets one response, however many replicas send it on.
-        if open.attempts_made == 0 {
-            open.booking = origin.expect_response(now, expected_bytes);
-        }
         let timeout = path + estimate.quiet_max(time_left);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
@@ -122,21 +171,32 @@ impl<T> Caller<T> {
         let may_move = !call.is_write
             && call.may_retry
             && call.replicas.has_untried(now, call.rank(), open.tried);
-        let key = self.attempts.insert(Attempt {
-            call: call_key,
+        let moves_after = may_move.then(|| estimate.moves_after(round_trip)).flatten();
+        session.next_attempt += 1;
+        Terms {
             replica,
             session: session_key,
-            number: session.next_attempt,
-            is_hedge: !open.attempts.is_empty(),
-            moves_after: estimate
-                .moves_after(round_trip)
-                .filter(|_| may_move)
-                .map(|it| it * open.attempts_made),
+            number: session.next_attempt - 1,
+            moves_after_us: moves_after
+                .map_or(u16::MAX, |it| short_micros(it * open.attempts_made)),
             prefix_bytes,
-            request: Outbound::new(call.payload.len() as u32, prefix_bytes),
-            clearance: Clearance::Unasked,
             first_grant_bytes,
             reserved_bytes,
+            is_final: false,
+            timeout,
+            path,
+        }
+    }
+
+    /// Makes the record of an attempt that was opened `at` that time, and has yet to be sent.
+    pub(super) fn record_attempt(&mut self, at: Time, call_key: usize, terms: Terms) -> usize {
+        let open = &mut self.calls[call_key];
+        let key = self.attempts.insert(Attempt {
+            call: call_key,
+            terms,
+            is_hedge: !open.attempts.is_empty(),
+            request: Outbound::new(open.call.payload.len() as u32, terms.prefix_bytes),
+            clearance: Clearance::Unasked,
             response: None,
             replied_at: Time::NEVER,
             lease_ends_at: Time::NEVER,
@@ -149,19 +209,15 @@ impl<T> Caller<T> {
             delayed_until: None,
             bar: Bar::default(),
             owes_unbar: false,
-            timeout,
-            path,
-            progress_at: now,
-            probe_at: now + timeout,
+            progress_at: at,
+            probe_at: at + terms.timeout,
             may_be_repaired: false,
             rounds: 0,
             first_gap: None,
         });
-        session.attempts.insert(session.next_attempt, key);
-        session.next_attempt += 1;
+        self.sessions[terms.session].attempts.insert(terms.number, key);
         open.attempts.push(key);
-        self.send_or_throttle(now, key);
-        self.set_timer(call_key);
+        key
     }
 
     /// Removes an attempt and gives back its credit.
@@ -169,7 +225,8 @@ impl<T> Caller<T> {
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);
-        open.call.replicas.origin.estimate(open.call.method).release(&mut attempt.reserved_bytes);
+        let estimate = open.call.replicas.origin.estimate(open.call.method);
+        estimate.release(&mut attempt.terms.reserved_bytes);
         self.sessions[attempt.session].attempts.remove(attempt.number);
         if let Some((_, inbound)) = &mut attempt.response {
             inbound.release(&open.call.replicas.origin.link);
@@ -306,7 +363,7 @@ impl<T> Caller<T> {
 /// How much of a request goes without a grant.
 fn prefix_bytes(settings: &Settings, now: Time, call: &Call, session: &Session) -> u32 {
     let size = call.payload.len() as u32;
-    if !settings.grants.is_scheduled() {
+    if size as usize <= ANNOUNCEMENT_WIRE_BYTES || !settings.grants.is_scheduled() {
         return size;
     }
     let own_budget = prefix_budget(settings, Duration::ZERO);
@@ -314,11 +371,15 @@ fn prefix_bytes(settings: &Settings, now: Time, call: &Call, session: &Session) 
 }
 
 /// How much of a response comes without a grant of its own, and how much of that is expected.
-fn first_grant(settings: &Settings, call: &Call, session: &Session) -> (u32, u32) {
+fn first_grant(
+    settings: &Settings,
+    (call, estimate): (&Call, &Estimate),
+    session: &Session,
+) -> (u32, u32) {
     if !settings.grants.is_scheduled() {
         return (MESSAGE_BYTES_MAX as u32, 0);
     }
-    let (bytes, expected) = call.replicas.origin.first_grant(call.method);
+    let (bytes, expected) = estimate.first_grant(settings);
     if session.is_bound() || call.is_write {
         return (bytes, expected);
     }

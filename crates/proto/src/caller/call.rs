@@ -9,7 +9,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use rand::Rng;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Terms};
 use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Overload};
@@ -24,6 +24,8 @@ const ATTEMPTS_MAX: u32 = 6;
 pub(super) struct OpenCall<T> {
     pub(super) call: Call,
     pub(super) token: T,
+    /// Its batch and the terms of its first attempt, until that has a record of its own.
+    pub(super) batched: Option<(usize, Terms)>,
     /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
     pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
@@ -89,7 +91,7 @@ impl<T> OpenCall<T> {
     }
 
     /// When it ends, unless it is answered. One that has not been sent is refused a little early.
-    fn ends_at(&self) -> Time {
+    pub(super) fn ends_at(&self) -> Time {
         if self.was_sent { self.call.deadline } else { self.call.deadline - self.call.margin() }
     }
 }
@@ -115,6 +117,7 @@ impl<T> Caller<T> {
         let key = self.calls.insert(OpenCall {
             call,
             token,
+            batched: None,
             attempts: ArrayVec::new(),
             attempts_made: 0,
             declines: 0,
@@ -127,7 +130,7 @@ impl<T> Caller<T> {
             booking: Booking::default(),
             retry_at: Time::NEVER,
         });
-        self.open_or_hold(now, key);
+        self.line.fresh.push(key);
     }
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
@@ -145,7 +148,7 @@ impl<T> Caller<T> {
     /// Leaves out the replica that is being `asked` anyway.
     fn ping_silent_replicas(&mut self, now: Time, key: usize, asked: usize) {
         let call = &self.calls[key].call;
-        let from = (call.replicas.origin.source, self.lane);
+        let from = (&call.replicas.origin, self.lane);
         let routes = call.replicas.routes.iter().enumerate();
         for (_, route) in routes.filter(|(it, route)| *it != asked && route.take_ping(now)) {
             let session =
@@ -156,6 +159,7 @@ impl<T> Caller<T> {
     }
 
     pub(super) fn end(&mut self, key: usize, ending: Ending) {
+        self.promote(key);
         while let Some(&attempt) = self.calls[key].attempts.last() {
             self.abandon_attempt(attempt, false);
         }
@@ -375,8 +379,8 @@ impl<T> Caller<T> {
 
     pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, report: Report) {
         let may_have_run = self.attempts[attempt].may_have_run();
-        let Attempt { call: key, replica, timeout, session, number, .. } =
-            self.close_attempt(attempt);
+        let Attempt { call: key, terms, .. } = self.close_attempt(attempt);
+        let Terms { replica, timeout, session, number, .. } = terms;
         self.sessions[session].acknowledge(number);
         let open = &mut self.calls[key];
         if open.call.is_write && why == Reason::Forgotten && may_have_run {
@@ -444,6 +448,7 @@ impl<T> Caller<T> {
     /// answered. A write that may have run in the last one must not be sent again.
     pub(super) fn on_reset(&mut self, now: Time, session: usize) {
         self.counters.resets += 1;
+        self.promote_session(session);
         let keys: Vec<_> = self.sessions[session].attempts.keys().collect();
         let closed: Vec<_> = keys.into_iter().map(|key| self.close_attempt(key)).collect();
         self.sessions.close(session);

@@ -11,14 +11,17 @@ use crate::tuning::{RECONSIDER_AFTER, RESPONSE_LEASE};
 pub(super) struct Line {
     /// Attempts whose responses want a grant.
     pub(super) keys: Vec<usize>,
-    /// Calls that have not been sent.
+    /// Calls that have been started since the last look for room.
+    pub(super) fresh: Vec<usize>,
+    /// Calls that have found none.
     pub(super) held: VecDeque<usize>,
     pub(super) reconsider_at: Time,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        Self { keys: Vec::new(), held: VecDeque::new(), reconsider_at: Time::NEVER }
+        let (keys, fresh, held) = Default::default();
+        Self { keys, fresh, held, reconsider_at: Time::NEVER }
     }
 }
 
@@ -52,7 +55,7 @@ impl<T> Caller<T> {
     /// A slow method is probed only after long, so its response's credit has a time of its own.
     pub(super) fn renew_lease(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
-        let at = now + attempt.path + RESPONSE_LEASE;
+        let at = now + attempt.terms.path + RESPONSE_LEASE;
         let holds_credit = attempt.response.as_ref().is_some_and(|(_, it)| it.holds_credit());
         let at = if holds_credit { at } else { Time::NEVER };
         if at < std::mem::replace(&mut attempt.lease_ends_at, at) {
@@ -66,7 +69,9 @@ impl<T> Caller<T> {
         attempt.lease_ends_at = Time::NEVER;
         if let Some((_, inbound)) = attempt.response.as_mut().filter(|(_, it)| it.holds_credit()) {
             self.counters.leases_expired += 1;
-            self.sessions[attempt.session].probation.note_wasted_grant(now, inbound.credit_bytes());
+            self.sessions[attempt.terms.session]
+                .probation
+                .note_wasted_grant(now, inbound.credit_bytes());
             inbound.release(&self.calls[attempt.call].call.replicas.origin.link);
         }
     }
@@ -84,28 +89,28 @@ impl<T> Caller<T> {
     /// Returns whether the response leaves the line.
     fn try_grant(&mut self, now: Time, key: usize) -> bool {
         let attempt = &mut self.attempts[key];
-        let session = &mut self.sessions[attempt.session];
-        if now - session.unanswered_grant_at >= attempt.path + RESPONSE_LEASE {
+        let session = &mut self.sessions[attempt.terms.session];
+        if now - session.unanswered_grant_at >= attempt.terms.path + RESPONSE_LEASE {
             // A dead server's responses would take turns to hold the link. A ping takes none of it.
-            if session.parked.get(attempt.number).is_none() {
-                session.parked.insert(attempt.number, key);
+            if session.parked.get(attempt.terms.number).is_none() {
+                session.parked.insert(attempt.terms.number, key);
             }
             (attempt.is_in_line, session.owes_ping) = (false, true);
-            self.sessions.ready.join(attempt.session);
+            self.sessions.ready.join(attempt.terms.session);
             return true;
         }
         let link = &self.calls[attempt.call].call.replicas.origin.link;
         let (_, inbound) = attempt.response.as_mut().expect("only responses are in line");
         if !inbound.holds_credit() {
             // The wait is ours, so it is no reason to probe or hedge.
-            attempt.probe_at = attempt.probe_at.max(now + attempt.timeout);
+            attempt.probe_at = attempt.probe_at.max(now + attempt.terms.timeout);
         }
         if !link.has_room(now, inbound.credit_wanted(link)) {
             return false;
         }
         if !inbound.holds_credit() {
             // A server on probation gets one grant at a time: the last has had its lease.
-            let lease = attempt.timeout.min(attempt.path + RESPONSE_LEASE);
+            let lease = attempt.terms.timeout.min(attempt.terms.path + RESPONSE_LEASE);
             if session.probation.is_on(now) && now < session.granted_at + lease {
                 return false;
             }
@@ -113,7 +118,7 @@ impl<T> Caller<T> {
         }
         session.unanswered_grant_at = session.unanswered_grant_at.min(now);
         inbound.grant(now, link);
-        link.note_round_trip(self.sessions.round_trip(attempt.session));
+        link.note_round_trip(self.sessions.round_trip(attempt.terms.session));
         attempt.is_in_line = inbound.wants_grant(link);
         let is_done = !attempt.is_in_line;
         self.counters.grants += 1;

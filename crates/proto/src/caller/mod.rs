@@ -5,6 +5,7 @@
 //!
 //! | modules | their job |
 //! |---|---|
+//! | `batch` | the calls that leave together, for as long as all goes well |
 //! | `call`, `attempt` | when to make another attempt; opening and closing one |
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
@@ -18,6 +19,7 @@
 //! | `unasked` | limiting what is sent unasked by what comes back |
 
 mod attempt;
+mod batch;
 mod call;
 mod cancel;
 mod cover;
@@ -43,6 +45,7 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 use self::attempt::Attempt;
+use self::batch::Batches;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
 pub use self::cover::plan_page;
@@ -147,13 +150,17 @@ pub struct Caller<T> {
     random: StdRng,
     sessions: Sessions,
     calls: Slab<OpenCall<T>>,
+    batches: Batches,
     attempts: Slab<Attempt>,
     backlog: Backlog,
-    /// One for each call, never later than the first thing that it has due.
+    /// One for each call that is not in a batch, never later than the first thing that it has due.
     timers: Timers,
     line: Line,
     send_queue: SendQueue,
     unbooked_sent: Unbooked,
+    unbooked_received: Unbooked,
+    /// Draws the responses that it learns from.
+    lessons: u64,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -170,12 +177,15 @@ impl<T> Caller<T> {
             random: StdRng::from_seed(seed),
             sessions: Sessions::default(),
             calls: Slab::new(),
+            batches: Batches::default(),
             attempts: Slab::new(),
             backlog: Backlog::default(),
             timers: Timers::default(),
             line: Line::default(),
             send_queue: SendQueue::default(),
             unbooked_sent: Unbooked::default(),
+            unbooked_received: Unbooked::default(),
+            lessons: 0,
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,
@@ -203,6 +213,10 @@ impl<T> Machine for Caller<T> {
     }
 
     fn handle_timers(&mut self, now: Time) {
+        self.open_fresh(now);
+        while let Some(key) = self.batches.timers.pop_due(now) {
+            self.on_batch_timer(now, key);
+        }
         while let Some(key) = self.timers.pop_due(now) {
             self.on_call_timer(now, key);
         }
@@ -210,6 +224,7 @@ impl<T> Machine for Caller<T> {
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        self.open_fresh(now);
         self.grant(now);
         self.pack(now, transmit) || {
             self.release_requests(now);
@@ -218,12 +233,13 @@ impl<T> Machine for Caller<T> {
     }
 
     fn due_at(&self) -> Time {
-        if !self.endings.is_empty() {
+        if !self.endings.is_empty() || !self.line.fresh.is_empty() {
             // Any input can end a call, even a poll for datagrams, and its timer is gone by then.
             return Time::ZERO;
         }
         self.timers
             .next()
+            .min(self.batches.timers.next())
             .min(self.line.reconsider_at)
             .min(self.sessions.due_at())
             .min(self.send_queue.reconsider_at)

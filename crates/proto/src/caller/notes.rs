@@ -28,7 +28,7 @@ impl<T> Caller<T> {
         if !session.is_bound() || note.len() > NOTE_BYTES_MAX {
             return false;
         }
-        let (path, datagram_bytes) = ((route.address, session.source), session.mtu.bytes());
+        let (path, datagram_bytes) = (session.path, session.mtu.bytes());
         let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
         if session.heard_at + PING_AFTER <= now {
             packer.frame(Frame::Ping { sent_at: now.stamp() });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Call;
 use super::cutoffs::LaterRounds;
-use crate::credit::{Overload, book};
+use crate::credit::Overload;
 use crate::support::{Gauge, Table};
 use crate::tuning::{
     CREDIT_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX,
@@ -19,9 +19,15 @@ use crate::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings, Time};
 /// So a stall may draw a page's worth of hedges at once.
 const OWED_MAX: f32 = RESPONSES_A_LATE_ONE * CREDIT_MAX as f32;
 
+/// An estimate learns from each of this many responses, and then from one in that many.
+const SETTLED_RESPONSES: u32 = 1024;
+const RESPONSES_A_LESSON: u32 = 16;
+
 /// What an origin has learned of one method, from all its servers.
 #[derive(Default)]
 pub(super) struct Estimate {
+    /// How many responses it has had, until it has settled.
+    lessons: AtomicU32,
     /// The mean response. Zero until one has come.
     response_bytes: Gauge,
     /// The responses that may come at any moment without a grant of their own, by that mean.
@@ -41,8 +47,8 @@ pub(super) struct Estimate {
 /// Some of the link's time, kept for one response.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Booking {
-    time: Duration,
-    ends_at: Time,
+    pub(super) bytes: u32,
+    pub(super) ends_at: Time,
 }
 
 /// The identity that calls are made under. Lanes share it without a lock.
@@ -80,54 +86,76 @@ impl Origin {
         self.estimates.get(method.service ^ method.method.rotate_left(16))
     }
 
-    /// Whether the port has room for the response to one more call. Calls may run ahead of the link
-    /// as far as grants may; the rest of the buffer is for responses that are larger than the mean.
-    ///
-    /// A request that is as large as its response is paced enough by the outgoing link. It has a
-    /// grant to wait for too, so it must not wait behind the small calls of earlier pages.
-    pub(super) fn has_room_for(&self, now: Time, call: &Call) -> bool {
-        let ahead = Time::from_nanos(self.expected_until_ns.load(Relaxed)) - now;
-        self.first_grant(call.method).1 as usize
-            <= self.settings.tiny_bytes().max(call.payload.len())
-            || ahead <= self.settings.transfer_time(self.settings.granted_burst_bytes())
-            || !self.settings.grants.is_scheduled()
+    /// What the response to a call of `method` is expected to take on the link.
+    pub(super) fn expected_wire_bytes(&self, method: MethodId) -> u32 {
+        let (_, bytes) = self.estimate(method).first_grant(&self.settings);
+        if self.settings.grants.is_scheduled() { self.settings.wire_bytes(bytes) } else { 0 }
     }
 
-    /// Calls that are not held could run the link's time ahead without end, and those that are
+    /// Books the link for responses, if the port has room for more, and says when they would have
+    /// come. Calls may run ahead of the link as far as grants may; the rest of the buffer is for
+    /// responses that are larger than the mean.
+    pub(super) fn take_room(&self, now: Time, bytes: u32) -> Option<Time> {
+        self.book_within(now, bytes, self.settings.granted_burst_bytes())
+    }
+
+    /// Whether a call must wait for that room. A request that is as large as its response is paced
+    /// enough by the outgoing link. It has a grant to wait for too, so it must not wait behind the
+    /// small calls of earlier pages.
+    pub(super) fn is_paced(&self, call: &Call) -> bool {
+        let (_, bytes) = self.estimate(call.method).first_grant(&self.settings);
+        bytes as usize > self.settings.tiny_bytes().max(call.payload.len())
+    }
+
+    /// Calls that are not paced could run the link's time ahead without end, and those that are
     /// would wait for responses that may never come. So it is booked for one message beyond them.
-    pub(super) fn expect_response(&self, now: Time, bytes: u32) -> Booking {
-        let ahead = Time::from_nanos(self.expected_until_ns.load(Relaxed)) - now;
-        let bytes_max = self.settings.granted_burst_bytes() + MESSAGE_BYTES_MAX as u32;
-        if ahead > self.settings.transfer_time(bytes_max) {
-            return Booking::default();
-        }
-        let time = self.settings.wire_time(bytes);
-        Booking { time, ends_at: book(&self.expected_until_ns, now, time) }
+    pub(super) fn expect_response(&self, now: Time, bytes: u32) -> Time {
+        let ahead_max = self.settings.granted_burst_bytes() + MESSAGE_BYTES_MAX as u32;
+        self.book_within(now, bytes, ahead_max).unwrap_or_default()
+    }
+
+    fn book_within(&self, now: Time, bytes: u32, ahead_max: u32) -> Option<Time> {
+        let [time, ahead_max] = [bytes, ahead_max].map(|it| self.settings.transfer_time(it));
+        let end = |at| now.max(Time::from_nanos(at)) + time;
+        let book = |at| (Time::from_nanos(at) - now <= ahead_max).then(|| end(at).as_nanos());
+        self.expected_until_ns.fetch_update(Relaxed, Relaxed, book).ok().map(end)
     }
 
     /// Gives back what is left of a refused call's booking.
-    pub(super) fn expect_no_response(&self, now: Time, Booking { time, ends_at }: Booking) {
+    pub(super) fn expect_no_response(&self, now: Time, Booking { bytes, ends_at }: Booking) {
         if ends_at > now {
-            let shorten = |at| Some((Time::from_nanos(at) - time.min(ends_at - now)).as_nanos());
+            let time = self.settings.transfer_time(bytes).min(ends_at - now);
+            let shorten = |at| Some((Time::from_nanos(at) - time).as_nanos());
             let _ = self.expected_until_ns.fetch_update(Relaxed, Relaxed, shorten);
-        }
-    }
-
-    /// The first grant for a response, and the size that is expected. Most responses
-    /// are far smaller than their grant, which lets 300 calls each be granted several packets.
-    pub(super) fn first_grant(&self, method: MethodId) -> (u32, u32) {
-        let packet = self.settings.packet_prefix_bytes();
-        match self.estimate(method).response_bytes.get() as u32 {
-            0 => (packet, packet),
-            mean => (
-                FIRST_GRANT_MEANS.saturating_mul(mean).min(self.link.window_bytes()).max(packet),
-                mean,
-            ),
         }
     }
 }
 
 impl Estimate {
+    /// The first grant for a response, and the size that is expected. Most responses
+    /// are far smaller than their grant, which lets 300 calls each be granted several packets.
+    pub(super) fn first_grant(&self, settings: &Settings) -> (u32, u32) {
+        let packet = settings.packet_prefix_bytes();
+        match self.response_bytes.get() as u32 {
+            0 => (packet, packet),
+            mean => {
+                let grant = FIRST_GRANT_MEANS.saturating_mul(mean);
+                (grant.min(settings.window_bytes()).max(packet), mean)
+            }
+        }
+    }
+
+    /// How many responses this one should stand for, if it is on time. Lanes share what is learned,
+    /// and each lesson costs them all a cache miss. So once the means have settled, they learn from
+    /// a sample. `draw` is random.
+    pub(super) fn weight_of_response(&self, draw: u64) -> u32 {
+        if self.lessons.load(Relaxed) < SETTLED_RESPONSES {
+            self.lessons.fetch_add(1, Relaxed);
+            return 1;
+        }
+        if draw < u64::MAX / u64::from(RESPONSES_A_LESSON) { RESPONSES_A_LESSON } else { 0 }
+    }
+
     /// Sets room aside in the port for a response, if the method has any left. Pacing the calls is
     /// not enough, since slow handlers can send all their responses at once.
     pub(super) fn reserve(&self, bytes: u32, settings: &Settings) -> bool {
@@ -145,14 +173,14 @@ impl Estimate {
     /// How long an attempt may make no progress, beyond the round trip, before its caller probes or
     /// hedges. However slow the method is, a call with `time_left` has time to ask again.
     pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {
-        Duration::from_secs_f32(self.quiet.get()).min(time_left / 3).max(RETRANSMISSION_MARGIN)
+        self.quiet.seconds().min(time_left / 3).max(RETRANSMISSION_MARGIN)
     }
 
     /// The wait at which another replica is the better bet. That one's wait is unknown, and is
     /// taken to be the mean. `None` while too many moves have come back for each response.
     pub(super) fn moves_after(&self, round_trip: Duration) -> Option<Duration> {
         (self.moved.get() <= MOVED_SHARE_MAX)
-            .then(|| round_trip + MOVE_MARGIN + Duration::from_secs_f32(self.wait.get()))
+            .then(|| round_trip + MOVE_MARGIN + self.wait.seconds())
     }
 
     /// Whether hedges and late responses have been few enough for one more hedge.
@@ -169,8 +197,8 @@ impl Estimate {
         self.moved.blend(1.0, 1.0 / MEAN_RESPONSES);
     }
 
-    pub(super) fn learn_wait(&self, wait: Duration) {
-        self.moved.blend(0.0, 1.0 / MEAN_RESPONSES);
+    pub(super) fn learn_wait(&self, wait: Duration, weight: u32) {
+        self.moved.blend(0.0, 1.0 - (1.0 - 1.0 / MEAN_RESPONSES).powi(weight as i32));
         self.wait.blend(wait.as_secs_f32(), 1.0 / MEAN_RESPONSES);
     }
 
@@ -180,8 +208,8 @@ impl Estimate {
     }
 
     /// Learns from a response that came after a silence of `quiet`, where `allowed` was expected.
-    /// Neither includes the round trip.
-    pub(super) fn learn_quiet(&self, quiet: Duration, allowed: Duration) {
+    /// Neither includes the round trip. One that was on time stands for `weight` such responses.
+    pub(super) fn learn_quiet(&self, quiet: Duration, allowed: Duration, weight: u32) {
         let (current, owed) = (self.quiet.get(), self.owed.get());
         if quiet > allowed {
             // A whole page is often late together, and its 300 steps must not pass what was seen.
@@ -190,9 +218,9 @@ impl Estimate {
             self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
             self.owe();
         } else if owed > 0.0 {
-            self.owed.set(owed - 1.0);
+            self.owed.set((owed - weight as f32).max(0.0));
         } else if current > RETRANSMISSION_MARGIN.as_secs_f32() {
-            self.quiet.set(current - current / RESPONSES_A_LATE_ONE);
+            self.quiet.set(current - current * weight as f32 / RESPONSES_A_LATE_ONE);
         }
     }
 }
@@ -206,7 +234,7 @@ mod tests {
         let (estimate, stall) = (Estimate::default(), Duration::from_millis(6));
         let timeout = || estimate.quiet_max(Duration::from_secs(1));
         let respond =
-            |count, quiet| (0..count).for_each(|_| estimate.learn_quiet(quiet, timeout()));
+            |count, quiet| (0..count).for_each(|_| estimate.learn_quiet(quiet, timeout(), 1));
         respond(20, stall);
         assert!(timeout() > stall);
         respond(2000, Duration::ZERO);
@@ -219,7 +247,7 @@ mod tests {
     fn beyond_a_first_burst_hedges_are_paid_for_by_responses() {
         let estimate = Estimate::default();
         let hedge = |_: &u32| {
-            estimate.learn_quiet(Duration::ZERO, RETRANSMISSION_MARGIN);
+            estimate.learn_quiet(Duration::ZERO, RETRANSMISSION_MARGIN, 1);
             estimate.can_afford_a_hedge().then(|| estimate.owe()).is_some()
         };
         assert!((600..=700).contains(&(0..100_000).filter(hedge).count()));

@@ -3,17 +3,17 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Terms};
 use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
 use crate::tuning::TEND_EVERY;
 use crate::wire::{self, Direction, Frame, Reason, Report};
-use crate::{MESSAGE_BYTES_MAX, Status, Time};
+use crate::{MESSAGE_BYTES_MAX, MethodId, Status, Time};
 
 /// The server is told at once that it may free a response larger than this.
-const LARGE_RESPONSE_BYTES: usize = 64 << 10;
+pub(super) const LARGE_RESPONSE_BYTES: usize = 64 << 10;
 
 impl<T> Caller<T> {
     pub(super) fn receive(&mut self, now: Time, datagram: &[u8]) -> Option<()> {
@@ -46,6 +46,9 @@ impl<T> Caller<T> {
             self.bind(key, header.server);
         }
         for (frame, bytes) in frames {
+            if self.answer_in_batch(now, key, &frame, bytes) {
+                continue;
+            }
             if frame == (Frame::Reset {}) {
                 self.on_reset(now, key);
                 return Some(());
@@ -104,10 +107,8 @@ impl<T> Caller<T> {
             Frame::Refuse { .. } | Frame::Delayed { .. } => session.credit.earn(1),
             _ => {}
         }
-        if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame
-            && report != Report::NONE
-        {
-            self.sessions.measure(key, now.since_stamp(report.echo));
+        if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame {
+            self.sessions.measure(now, key, report);
         }
     }
 
@@ -119,7 +120,11 @@ impl<T> Caller<T> {
             Verdict::Lowered => {
                 // A slow method's attempts would not ask for what they have lost until much later.
                 let is_under_way = |it: &Attempt| it.was_announced && !it.bar.is_down();
-                let keys = session.attempts.keys().filter(|&it| is_under_way(&self.attempts[it]));
+                self.promote_session(key);
+                let keys = self.sessions[key]
+                    .attempts
+                    .keys()
+                    .filter(|&it| is_under_way(&self.attempts[it]));
                 Vec::from_iter(keys).into_iter().for_each(|attempt| self.probe(now, attempt));
             }
             Verdict::Settled => {
@@ -145,6 +150,7 @@ impl<T> Caller<T> {
 
     fn on_frame(&mut self, now: Time, key: usize, frame: Frame, bytes: &[u8]) {
         let attempt = &mut self.attempts[key];
+        let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
         match frame {
             _ if !attempt.was_announced => {}
@@ -180,8 +186,8 @@ impl<T> Caller<T> {
                 self.counters.oversized += 1;
             }
             Frame::Reply { status, size, report, .. } if attempt.response.is_none() => {
-                self.note_report(now, key, report);
-                let Attempt { call, replica, .. } = self.attempts[key];
+                self.note_report(now, session, method, report);
+                let (call, replica) = (self.attempts[key].call, self.attempts[key].replica);
                 if status == Status::UnknownMethod && self.calls[call].passes_over(replica) {
                     return self.on_refusal(now, key, Reason::Declined, report);
                 }
@@ -196,43 +202,67 @@ impl<T> Caller<T> {
                 }
             }
             Frame::Refuse { reason, report, .. } => {
-                self.note_report(now, key, report);
+                self.note_report(now, session, method, report);
                 self.on_refusal(now, key, reason, report);
             }
             _ => {}
         }
     }
 
-    fn note_report(&self, now: Time, key: usize, report: Report) {
-        let attempt = &self.attempts[key];
-        let call = &self.calls[attempt.call].call;
+    pub(super) fn note_report(&self, now: Time, session: usize, method: MethodId, report: Report) {
+        // Any wait takes a little off the budget, which is not worth remembering.
+        let is_cut = 8 * u32::from(report.prefix_bytes) < 7 * self.settings.standing_prefix_bytes();
+        let prefix_bytes = if is_cut { report.prefix_bytes } else { 0 };
         if report != Report::NONE {
-            self.sessions[attempt.session].route.note_report(now, call.method.service, report);
+            let report = Report { prefix_bytes, ..report };
+            self.sessions[session].route.note_report(now, method.service, report);
+        }
+    }
+
+    /// `silence` is the time since the attempt last made progress, if that says anything of its
+    /// server.
+    pub(super) fn learn_from_reply(
+        &mut self,
+        now: Time,
+        (terms, method): (&Terms, MethodId),
+        (size, report): (u32, Report),
+        silence: Option<Duration>,
+    ) {
+        let origin = &self.sessions[terms.session].origin;
+        let (estimate, window_bytes) = (origin.estimate(method), self.settings.window_bytes());
+        // Steps of the golden ratio fall evenly on every method, however a page orders them.
+        self.lessons = self.lessons.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let weight = estimate.weight_of_response(self.lessons);
+        if weight > 0 {
+            estimate.learn_wait(Duration::from_micros(report.wait_us.into()), weight);
+        }
+        // A larger size counts once it has all come, or a broken server could have calls held.
+        if weight > 0 && size <= window_bytes {
+            estimate.learn_size(size as usize);
+        }
+        // The path's jitter is part of the silence, since the timeout has only its mean. That is the
+        // mean from before this response, which would otherwise hide its own lateness.
+        if let Some(silence) = silence.filter(|&it| weight > 0 || it > terms.timeout) {
+            let quiet = silence.saturating_sub(terms.path);
+            estimate.learn_quiet(quiet, terms.timeout - terms.path, weight);
+        }
+        let first = unscheduled_bytes(size, terms.first_grant_bytes);
+        if first as usize > self.settings.mtu
+            && let Some(bytes) = self.unbooked_received.add(first.min(window_bytes) as usize)
+        {
+            origin.link.book(now, bytes);
         }
     }
 
     fn on_reply(&mut self, now: Time, key: usize, (status, size): (Status, u32), report: Report) {
-        let attempt = &mut self.attempts[key];
-        let call = &self.calls[attempt.call].call;
-        let (link, estimate) =
-            (&call.replicas.origin.link, call.replicas.origin.estimate(call.method));
-        let round_trip = self.sessions.round_trip(attempt.session);
-        estimate.learn_wait(Duration::from_micros(report.wait_us.into()));
-        // A larger size counts once it has all come, or a broken server could have calls held.
-        if size <= link.window_bytes() {
-            estimate.learn_size(size as usize);
-        }
-        if !attempt.may_be_repaired {
-            // The path's jitter is part of the silence, since the timeout has only its mean. That
-            // is the mean from before this response, which would otherwise hide its own lateness.
-            let quiet = (now - attempt.progress_at).saturating_sub(attempt.path);
-            estimate.learn_quiet(quiet, attempt.timeout - attempt.path);
-        }
-        estimate.release(&mut attempt.reserved_bytes);
-        let first = unscheduled_bytes(size, attempt.first_grant_bytes);
-        if first as usize > self.settings.mtu {
-            link.book(now, first.min(link.window_bytes()));
-        }
+        let Attempt { call, terms, progress_at, may_be_repaired, .. } = self.attempts[key];
+        let (method, silence) = (self.calls[call].call.method, now - progress_at);
+        let silence = (!may_be_repaired).then_some(silence);
+        self.learn_from_reply(now, (&terms, method), (size, report), silence);
+        let (attempt, origin) = (&mut self.attempts[key], &self.sessions[terms.session].origin);
+        origin.estimate(method).release(&mut attempt.terms.reserved_bytes);
+        let first = unscheduled_bytes(size, terms.first_grant_bytes);
+        let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));
         let window = link.window_bytes_at(round_trip);
         attempt.replied_at = now;
         attempt.response = Some((status, Inbound::new(size, (first, first), window)));

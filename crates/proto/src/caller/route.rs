@@ -30,7 +30,7 @@ pub struct Route {
     /// Zero while the server answers. Once it has gone silent, when to ping it next.
     ping_at_ns: AtomicU64,
     silent_since_ns: AtomicU64,
-    /// When the last load that any of its services reported will have faded.
+    /// By then all that its services have reported of loads and prefixes will have faded.
     loaded_until_ns: AtomicU64,
     /// Only for the services that have been overloaded.
     cutoffs: OnceLock<Box<Table<[Cutoff; 2], 64>>>,
@@ -137,9 +137,17 @@ impl Route {
         self.ping_at_ns.fetch_update(Relaxed, Relaxed, next).is_ok()
     }
 
+    /// A report of no load and no limit on the prefix is news only after one that had either.
     pub(super) fn note_report(&self, now: Time, service: u32, report: Report) {
-        if report.load > 0 {
-            self.loaded_until_ns.store((now + NEWS_MEMORY).as_nanos(), Relaxed);
+        let loaded_until = Time::from_nanos(self.loaded_until_ns.load(Relaxed));
+        if report.load > 0 || report.prefix_bytes > 0 {
+            // Pages read this line, so it is written only now and then.
+            if loaded_until < now + NEWS_MEMORY {
+                let until = now + NEWS_MEMORY + NEWS_MEMORY / 4;
+                self.loaded_until_ns.store(until.as_nanos(), Relaxed);
+            }
+        } else if now >= loaded_until {
+            return;
         }
         let last = self.services.get(service);
         // A caller that calls often would otherwise chase the bursts of its own last page.
@@ -178,6 +186,9 @@ impl Route {
 
     /// The prefix that the service last asked for, unless its queue has had time to change.
     pub(super) fn prefix_bytes(&self, now: Time, service: u32) -> Option<u32> {
+        if now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {
+            return None;
+        }
         let (bytes, age) = self.services.get(service).prefix_bytes.get(now);
         (bytes > 0.0 && age < LOAD_MEMORY / 4).then_some(bytes as u32)
     }

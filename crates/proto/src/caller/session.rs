@@ -1,7 +1,7 @@
 //! What a caller remembers of each server.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,15 +11,15 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::Route;
 use super::path_mtu::PathMtu;
 use super::unasked::Credit;
+use super::{Origin, Route};
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::{
     PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
 };
-use crate::wire::{Header, Incarnation, new_incarnation};
+use crate::wire::{Header, Incarnation, Report, new_incarnation};
 use crate::{Settings, Time};
 
 /// Shorter than a server keeps an idle session.
@@ -32,8 +32,15 @@ const CANCELS_MAX: usize = 1 << 15;
 pub(super) struct Session {
     /// The header of the next datagram. Its server is zero until the first answer names one.
     pub(super) header: Header,
+    /// Its server's address, and our own if that is not left to the kernel.
+    pub(super) path: (SocketAddr, Option<IpAddr>),
     pub(super) route: Arc<Route>,
-    pub(super) source: Option<IpAddr>,
+    pub(super) origin: Arc<Origin>,
+    /// By their first attempts.
+    pub(super) batches: Window,
+    /// The one that calls may still join.
+    pub(super) unsent_batch: Option<usize>,
+    /// Those that are in no batch.
     pub(super) attempts: Window,
     pub(super) next_attempt: u64,
     /// Attempts with something to send.
@@ -58,6 +65,8 @@ pub(super) struct Session {
     pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
+    /// The echo that it was last measured by.
+    last_echo: Option<u16>,
     pub(super) probation: Probation,
     /// When a response that held no credit was last granted.
     pub(super) granted_at: Time,
@@ -73,7 +82,21 @@ impl Session {
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
-        self.owes_ping || self.owes_word || !self.sending.is_empty() || !self.cancels.is_empty()
+        self.unsent_batch.is_some()
+            || self.owes_ping
+            || self.owes_word
+            || !self.sending.is_empty()
+            || !self.cancels.is_empty()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.attempts.len() + self.batches.len() == 0
+    }
+
+    /// It has finished with every attempt before this one.
+    pub(super) fn floor(&self) -> u64 {
+        let oldest = |window: &Window| window.oldest().map_or(self.next_attempt, |(it, _)| it);
+        oldest(&self.attempts).min(oldest(&self.batches))
     }
 
     /// Those go once it has nothing else to say.
@@ -103,7 +126,7 @@ impl Session {
     /// Lets the server free an attempt that is closed, with the next send. The floor does that for
     /// nothing, unless an older attempt holds it down.
     pub(super) fn acknowledge(&mut self, attempt: u64) {
-        if self.attempts.oldest().is_some_and(|(oldest, _)| oldest < attempt) {
+        if self.floor() <= attempt {
             self.cancel(attempt);
         }
     }
@@ -151,7 +174,12 @@ impl Sessions {
         self.round_trip.is_some()
     }
 
-    pub(super) fn measure(&mut self, key: usize, sample: Duration) {
+    /// The answers of a batch have one echo, which counts once.
+    pub(super) fn measure(&mut self, now: Time, key: usize, report: Report) {
+        if report == Report::NONE || self[key].last_echo.replace(report.echo) == Some(report.echo) {
+            return;
+        }
+        let sample = now.since_stamp(report.echo);
         // A stall at either end makes one long sample, and says nothing of the path. So the mean
         // falls faster than it rises, and a sample counts for no more than a doubling.
         let blend = |mean: Duration| match sample < mean {
@@ -166,7 +194,7 @@ impl Sessions {
         &mut self,
         now: Time,
         route: &Arc<Route>,
-        (source, reply_lane): (Option<IpAddr>, u8),
+        (origin, reply_lane): (&Arc<Origin>, u8),
         settings: &Settings,
         random: &mut impl Rng,
     ) -> usize {
@@ -179,7 +207,10 @@ impl Sessions {
             let key = self.slab.insert(Session {
                 header,
                 route: Arc::clone(route),
-                source,
+                path: (route.address, origin.source),
+                origin: Arc::clone(origin),
+                batches: Window::default(),
+                unsent_batch: None,
                 attempts: Window::default(),
                 next_attempt: 0,
                 sending: VecDeque::new(),
@@ -197,6 +228,7 @@ impl Sessions {
                 lost_on_the_way_out: 0,
                 mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
+                last_echo: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,
                 unanswered_grant_at: Time::NEVER,
@@ -211,7 +243,7 @@ impl Sessions {
     /// Ends a session that has no attempts. Nothing that is sent to it later is believed.
     pub(super) fn close(&mut self, key: usize) {
         let session = self.slab.remove(key);
-        assert_eq!(session.attempts.len(), 0);
+        assert!(session.is_idle());
         self.key_of_route.remove(&Arc::as_ptr(&session.route).addr());
         self.key_of_incarnation.remove(&session.header.caller);
         if session.header.is_short {
@@ -235,12 +267,12 @@ impl Sessions {
     pub(super) fn expire(&mut self, now: Time) {
         while let Some(key) = self.expiries.pop_due(now) {
             let session = &mut self.slab[key];
-            session.has_long_attempts &= session.attempts.len() > 0;
+            session.has_long_attempts &= !session.is_idle();
             if session.has_long_attempts {
                 session.owes_word = true;
                 self.ready.join(key);
                 self.expiries.set(key, now + SPEAK_EVERY);
-            } else if session.attempts.len() == 0 && session.heard_at + IDLE_MAX <= now {
+            } else if session.is_idle() && session.heard_at + IDLE_MAX <= now {
                 self.close(key);
             } else {
                 self.expiries.set(key, now + IDLE_MAX);

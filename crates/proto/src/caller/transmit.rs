@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use super::attempt::Attempt;
+use super::call::OpenCall;
 use super::{Call, Caller};
 use crate::credit::{Clearance, Message};
 use crate::wire::{
-    Announce, DATAGRAM_BYTES_DEFAULT, Frame, Header, Kind, LAST_SILENT_VERSION, Packer,
-    short_micros,
+    DATAGRAM_BYTES_DEFAULT, Frame, Header, Kind, LAST_SILENT_VERSION, Packer, short_micros,
 };
 use crate::{Time, Transmit};
 
@@ -37,7 +37,7 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[key];
         let version = LAST_SILENT_VERSION;
         let mut header = Header { version, is_short: false, server: 1, ..session.header };
-        let path = (session.route.address, session.source);
+        let path = session.path;
         let mut packer = Packer::new(transmit, &mut header, path, session.mtu.bytes());
         packer.begin();
         packer.finish();
@@ -50,7 +50,7 @@ impl<T> Caller<T> {
     fn pack_mtu_probe(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
         let session = &mut self.sessions[key];
         let (bytes, (round, padded_bytes)) = (session.mtu.bytes(), session.mtu.take_probe(now));
-        let path = (session.route.address, session.source);
+        let path = session.path;
         let mut packer =
             Packer::new(transmit, &mut session.header, path, padded_bytes.unwrap_or(bytes));
         packer.frame(Frame::MaxDatagram { bytes });
@@ -104,17 +104,15 @@ impl<T> Caller<T> {
     }
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
-        let round_trip = self.sessions.round_trip(key);
+        let round_trip_us = short_micros(self.sessions.round_trip(key));
         let own_wait = self.answers_wait(now).max(self.send_queue.longest_wait(now));
         let session = &mut self.sessions[key];
-        let (is_bound, remote) = (session.is_bound(), session.route.address);
+        let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
         let datagram_bytes = session.mtu.bytes();
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
-        let path = (remote, session.source);
         let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
 
-        let floor = session.attempts.oldest().map_or(session.next_attempt, |(number, _)| number);
         packer.frame(Frame::Floor { attempt: floor });
         if offers_newer {
             packer.frame(Frame::MaxVersion { version: newest });
@@ -129,6 +127,17 @@ impl<T> Caller<T> {
         {
             packer.frame(Frame::Cancel { attempt });
         }
+        let note_sent = |open: &mut OpenCall<T>| {
+            if !std::mem::replace(&mut open.was_sent, true) {
+                open.call.note_own_wait(now, own_wait, &self.settings).note_served();
+            }
+        };
+        session.unsent_batch.take_if(|&mut batch| {
+            self.batches.pack((now, batch), &mut self.calls, &mut packer, |open, terms| {
+                note_sent(open);
+                Frame::Announce { announce: terms.announce((now, round_trip_us), &open.call) }
+            })
+        });
         let mut owes_ping = std::mem::take(&mut session.owes_ping);
         while packer.has_room()
             && let Some(number) = session.sending.pop_front()
@@ -148,11 +157,9 @@ impl<T> Caller<T> {
             if !attempt.was_announced {
                 attempt.note_first_send(now, &open.call);
             }
-            if !std::mem::replace(&mut open.was_sent, true) {
-                open.call.note_own_wait(now, own_wait, &self.settings).note_served();
-            }
+            note_sent(open);
             let resends = &mut self.counters.resends;
-            if !pack_attempt((now, round_trip), attempt, &open.call, &mut packer, resends) {
+            if !pack_attempt((now, round_trip_us), attempt, &open.call, &mut packer, resends) {
                 attempt.is_sending = true;
                 session.sending.push_back(number);
             }
@@ -165,11 +172,8 @@ impl<T> Caller<T> {
             transmit.is_mtu_lowered = true;
             self.counters.mtu_reductions += 1;
         }
-        if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes())
-            && let Some(attempt) = session.attempts.keys().next()
-        {
-            let link = &self.calls[self.attempts[attempt].call].call.replicas.origin.link;
-            link.uplink.note_sent(now, self.settings.transfer_time(bytes));
+        if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes()) {
+            session.origin.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
         }
         if session.has_something_to_say() || session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(key);
@@ -179,14 +183,14 @@ impl<T> Caller<T> {
 
 /// Returns whether all that the attempt had to say fitted.
 fn pack_attempt(
-    (now, round_trip): (Time, Duration),
+    clock: (Time, u16),
     attempt: &mut Attempt,
     call: &Call,
     packer: &mut Packer<'_>,
     resends: &mut u64,
 ) -> bool {
     if let Some((_, inbound)) = &mut attempt.response {
-        *resends += inbound.pack(packer, attempt.number);
+        *resends += inbound.pack(packer, attempt.terms.number);
         return true;
     }
     if std::mem::take(&mut attempt.owes_unbar) {
@@ -194,25 +198,10 @@ fn pack_attempt(
     }
     if std::mem::take(&mut attempt.owes_announce) {
         attempt.was_announced = true;
-        let announce = Announce {
-            attempt: attempt.number,
-            method: call.method,
-            kind: match (call.is_write, attempt.is_hedge) {
-                (true, _) => Kind::Write,
-                (false, true) => Kind::Hedge,
-                (false, false) => Kind::Read,
-            },
-            is_traced: call.is_traced,
-            priority: call.priority,
-            size: call.payload.len() as u32,
-            prefix: attempt.prefix_bytes,
-            response_grant: attempt.first_grant_bytes,
-            timeout: call.deadline - now,
-            sent_at: now.stamp(),
-            round_trip_us: short_micros(round_trip),
-            siblings: call.siblings,
-            moves_after_us: attempt.moves_after.map_or(u16::MAX, short_micros),
-        };
+        let mut announce = attempt.announce(clock, call);
+        if attempt.is_hedge && !call.is_write {
+            announce.kind = Kind::Hedge;
+        }
         let frame = Frame::Announce { announce };
         // A probe repeats one packet of the prefix. If the announcement was lost then so was the
         // rest, and it takes a second announcement to make the server ask for that.

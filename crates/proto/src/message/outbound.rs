@@ -29,6 +29,10 @@ impl Outbound {
         self.granted - self.sent + self.resends.iter().map(|it| it.end - it.start).sum::<u32>()
     }
 
+    pub(crate) fn note_all_sent(&mut self) {
+        self.sent = self.size;
+    }
+
     pub(crate) fn is_all_sent(&self) -> bool {
         self.sent == self.size
     }

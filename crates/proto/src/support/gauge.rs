@@ -15,6 +15,11 @@ impl Gauge {
         f32::from_bits(self.0.load(Relaxed))
     }
 
+    /// The number as a time. `Duration`'s own conversion rounds exactly, and takes far longer.
+    pub(crate) fn seconds(&self) -> Duration {
+        Duration::from_nanos((self.get() * 1e9) as u64)
+    }
+
     /// Writes only a change, so that a steady value stays in every core's cache.
     pub(crate) fn set(&self, value: f32) {
         if self.get() != value {

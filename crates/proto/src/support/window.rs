@@ -37,6 +37,12 @@ impl Window {
         self.position(number).ok().map(|position| self.0[position].1)
     }
 
+    /// The key of the highest number that is not above `number`.
+    pub(crate) fn last_up_to(&self, number: u64) -> Option<usize> {
+        let after = self.0.partition_point(|&(other, _)| other <= number);
+        Some(self.0[after.checked_sub(1)?].1)
+    }
+
     pub(crate) fn insert(&mut self, number: u64, key: usize) {
         let position = self.position(number).expect_err("an attempt is opened once");
         self.0.insert(position, (number, key));

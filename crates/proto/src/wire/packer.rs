@@ -99,6 +99,12 @@ impl<'a> Packer<'a> {
         self.datagrams_left > 0
     }
 
+    /// Whether a head and all these `bytes` are sure to fit, and leave that room.
+    pub(crate) fn has_room_for(&self, bytes: usize) -> bool {
+        // Half of the smallest datagram is more than its header, frames and padding can take.
+        (self.datagrams_left.saturating_sub(2)) * self.transmit.datagram_bytes > 2 * bytes
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.transmit.len == 0
     }
