@@ -97,6 +97,7 @@ impl HostCaller {
     fn start(&mut self, now: Time, calls: SmallVec<[Call; 1]>, duty: Duty, cancel_id: Option<u64>) {
         // `now` may be from before a stall, so it does not show what has been refused since.
         let (refused_until, piece) = (self.duties.start(duty), self.pieces.vacant_key());
+        self.calls.prefetch(&calls);
         let start = |(position, call): (usize, Call)| {
             if call.deadline > refused_until {
                 return Some(self.calls.start_cancellable(

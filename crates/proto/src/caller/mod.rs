@@ -60,6 +60,9 @@ use crate::credit::{SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
 use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time, Transmit};
 
+/// Of a request. The processor follows a longer copy by itself.
+const PREFETCHED_BYTES: usize = 128;
+
 /// A call to make.
 pub struct Call {
     /// Who can answer.
@@ -190,6 +193,22 @@ impl<T> Caller<T> {
             unheard: None,
             proxy: None,
             counters: Counters::default(),
+        }
+    }
+
+    /// Starts to fetch all that [starting](Self::start) these calls will read. They were made on
+    /// another core, and a lane meets each server only now and then, so each is many cache misses.
+    pub fn prefetch(&self, calls: &[Call]) {
+        oncue_sync::prefetch(calls);
+        for call in calls {
+            call.replicas.prefetch();
+            oncue_sync::prefetch(&call.payload[..call.payload.len().min(PREFETCHED_BYTES)]);
+        }
+        for Call { replicas, first_replica, .. } in calls {
+            replicas.routes.iter().for_each(|route| oncue_sync::prefetch(&route.lane));
+            if let Some(session) = self.sessions.of_route(&replicas.routes[*first_replica]) {
+                oncue_sync::prefetch(&self.sessions[session]);
+            }
         }
     }
 
