@@ -130,7 +130,7 @@ impl<T> Caller<T> {
             booking: Booking::default(),
             retry_at: Time::NEVER,
         });
-        self.line.fresh.push(key);
+        self.hold.fresh.push(key);
     }
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
@@ -164,7 +164,7 @@ impl<T> Caller<T> {
             self.abandon_attempt(attempt, false);
         }
         if self.calls[key].attempts_made == 0 {
-            self.stop_holding(key);
+            self.hold.remove(key);
         }
         self.timers.cancel(key);
         let open = self.calls.remove(key);

@@ -1,6 +1,5 @@
 //! Grants for responses. A page's responses are an incast too, so they share the link's budget.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Caller;
@@ -11,17 +10,12 @@ use crate::tuning::{RECONSIDER_AFTER, RESPONSE_LEASE};
 pub(super) struct Line {
     /// Attempts whose responses want a grant.
     pub(super) keys: Vec<usize>,
-    /// Calls that have been started since the last look for room.
-    pub(super) fresh: Vec<usize>,
-    /// Calls that have found none.
-    pub(super) held: VecDeque<usize>,
     pub(super) reconsider_at: Time,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        let (keys, fresh, held) = Default::default();
-        Self { keys, fresh, held, reconsider_at: Time::NEVER }
+        Self { keys: Vec::new(), reconsider_at: Time::NEVER }
     }
 }
 
@@ -47,8 +41,7 @@ impl<T> Caller<T> {
         let mut keys = std::mem::take(&mut self.line.keys);
         keys.retain(|&key| !self.try_grant(now, key));
         self.line.keys = keys;
-        self.open_held(now);
-        let is_empty = self.line.keys.is_empty() && self.line.held.is_empty();
+        let is_empty = self.line.keys.is_empty();
         self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
     }
 

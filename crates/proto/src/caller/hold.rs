@@ -1,47 +1,85 @@
 //! Calls that wait at their own host until its port has room for their responses.
 //!
 //! A response's first grant leaves with the request, so this is the last moment to pace it. Calls
-//! that start together take their room together. That is one write to what all lanes share, and
-//! those for one server stay in one batch.
+//! that start together book the link together, and learn from that when they may leave. That is one
+//! write to what all lanes share, it serves the lanes in order, and the calls for one server stay in
+//! one batch.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::Caller;
-use super::origin::Booking;
 use crate::Time;
 use crate::tuning::RECONSIDER_AFTER;
 
-/// Calls take their room in lumps of up to this part of what grants may run ahead of the link.
+/// Calls book in lumps of up to this part of what grants may run ahead of the link.
 const LUMP_PARTS: u32 = 4;
 
+/// The calls that have made no attempt yet, by their keys.
+#[derive(Default)]
+pub(super) struct Hold {
+    /// Started since the last look.
+    pub(super) fresh: Vec<usize>,
+    /// Each with the time at which it may leave.
+    booked: VecDeque<(Time, usize)>,
+    /// The link is booked too far ahead to say when.
+    unbooked: VecDeque<usize>,
+    retry_at: Time,
+}
+
+impl Hold {
+    pub(super) fn due_at(&self) -> Time {
+        if !self.fresh.is_empty() {
+            return Time::ZERO;
+        }
+        let retry_at = if self.unbooked.is_empty() { Time::NEVER } else { self.retry_at };
+        self.booked.front().map_or(Time::NEVER, |&(at, _)| at).min(retry_at)
+    }
+
+    /// Calls mostly end in the order that they were held in, so the search is short.
+    pub(super) fn remove(&mut self, key: usize) {
+        if let Some(position) = self.fresh.iter().rposition(|&other| other == key) {
+            self.fresh.remove(position);
+        } else if let Some(position) = self.booked.iter().position(|&(_, other)| other == key) {
+            self.booked.remove(position);
+        } else {
+            let position = self.unbooked.iter().position(|&other| other == key);
+            self.unbooked.remove(position.expect("a call with no attempt yet is held"));
+        }
+    }
+}
+
 impl<T> Caller<T> {
-    /// Makes the first attempts of the calls that have been started, or holds them.
-    pub(super) fn open_fresh(&mut self, now: Time) {
-        let mut fresh = std::mem::take(&mut self.line.fresh);
-        let mut rest = &fresh[..];
-        while !rest.is_empty() {
-            let (count, has_opened) = self.open_lump(now, rest);
-            let lump = rest.split_off(..count).expect("it is a part of them");
-            if !has_opened {
-                lump.iter().for_each(|&key| self.hold_if_paced(now, key));
-            }
-        }
-        fresh.clear();
-        self.line.fresh = fresh;
-    }
-
+    /// Makes the first attempts of the calls that may leave.
     pub(super) fn open_held(&mut self, now: Time) {
-        let mut held = std::mem::take(&mut self.line.held);
-        while !held.is_empty()
-            && let (count, true) = self.open_lump(now, held.as_slices().0)
-        {
-            held.drain(..count);
+        if now < self.hold.due_at() {
+            return;
         }
-        self.line.held = held;
+        while let Some((_, key)) = self.hold.booked.pop_front_if(|&mut (at, _)| at <= now) {
+            self.open_first_attempt(now, key);
+        }
+        let mut unbooked = std::mem::take(&mut self.hold.unbooked);
+        while !unbooked.is_empty()
+            && let (count, true) = self.book_lump(now, unbooked.as_slices().0)
+        {
+            unbooked.drain(..count);
+        }
+        (self.hold.unbooked, self.hold.retry_at) = (unbooked, now + RECONSIDER_AFTER);
+
+        let mut fresh = std::mem::take(&mut self.hold.fresh);
+        let (mut rest, held) = (&fresh[..], self.hold.booked.len() + self.hold.unbooked.len());
+        while !rest.is_empty() {
+            let (count, is_booked) = self.book_lump(now, rest);
+            let lump = rest.split_off(..count).expect("it is a part of them");
+            lump.iter().filter(|_| !is_booked).for_each(|&key| self.hold_unbooked(now, key));
+        }
+        self.counters.held += (self.hold.booked.len() + self.hold.unbooked.len() - held) as u64;
+        fresh.clear();
+        self.hold.fresh = fresh;
     }
 
-    /// Says how many of these calls make the next lump, and whether there was room to open them.
-    fn open_lump(&mut self, now: Time, keys: &[usize]) -> (usize, bool) {
+    /// Says how many of these calls make the next lump, and whether the link was booked for them.
+    fn book_lump(&mut self, now: Time, keys: &[usize]) -> (usize, bool) {
         let bytes_max = self.settings.granted_burst_bytes() / LUMP_PARTS;
         let (mut count, mut bytes) = (0, 0);
         let origin = Arc::as_ptr(&self.calls[keys[0]].call.replicas.origin);
@@ -55,35 +93,43 @@ impl<T> Caller<T> {
             (open.booking.bytes, count, bytes) = (expected, count + 1, bytes + expected);
         }
         let origin = &self.calls[keys[0]].call.replicas.origin;
-        let Some(ends_at) = origin.take_room(now, bytes) else { return (count, false) };
+        let Some((leaves_at, ends_at)) = origin.book_responses(now, bytes) else {
+            return (count, false);
+        };
+        // One that need not wait still saves a send if it does.
+        let is_soon = leaves_at <= now + self.settings.queue_target();
         for &key in &keys[..count] {
-            self.calls[key].booking.ends_at = ends_at;
-            self.open_first_attempt(now, key);
+            let open = &mut self.calls[key];
+            open.booking.ends_at = ends_at;
+            let call = &open.call;
+            let is_plain = !call.is_write && call.payload.len() <= self.settings.tiny_bytes();
+            if leaves_at > now && (is_soon && is_plain || call.replicas.origin.is_paced(call)) {
+                self.hold_until(leaves_at, key);
+            } else {
+                self.open_first_attempt(now, key);
+            }
         }
         (count, true)
     }
 
-    fn hold_if_paced(&mut self, now: Time, key: usize) {
-        let open = &mut self.calls[key];
-        let (origin, bytes) = (&open.call.replicas.origin, open.booking.bytes);
-        if !origin.is_paced(&open.call) {
-            open.booking = Booking { bytes, ends_at: origin.expect_response(now, bytes) };
-            return self.open_first_attempt(now, key);
+    fn hold_until(&mut self, leaves_at: Time, key: usize) {
+        // Only calls of several origins, or a booking that is given back, can upset the order.
+        let later = self.hold.booked.iter().rev().take_while(|&&(at, _)| at > leaves_at).count();
+        self.hold.booked.insert(self.hold.booked.len() - later, (leaves_at, key));
+        if self.calls[key].ends_at() <= leaves_at {
+            self.set_timer(key);
         }
-        self.counters.held += 1;
-        self.line.held.push_back(key);
-        self.line.reconsider_at = self.line.reconsider_at.min(now + RECONSIDER_AFTER);
-        self.set_timer(key);
     }
 
-    /// Calls mostly end in the order that they were held in, so the search is short.
-    pub(super) fn stop_holding(&mut self, key: usize) {
-        match self.line.fresh.iter().rposition(|&other| other == key) {
-            Some(position) => _ = self.line.fresh.remove(position),
-            None => {
-                let position = self.line.held.iter().position(|&other| other == key);
-                self.line.held.remove(position.expect("a call with no attempt yet is held"));
-            }
+    fn hold_unbooked(&mut self, now: Time, key: usize) {
+        let open = &mut self.calls[key];
+        let origin = &open.call.replicas.origin;
+        if origin.is_paced(&open.call) {
+            self.hold.unbooked.push_back(key);
+            self.set_timer(key);
+        } else {
+            open.booking.ends_at = origin.expect_response(now, open.booking.bytes);
+            self.open_first_attempt(now, key);
         }
     }
 }

@@ -51,6 +51,7 @@ pub use self::cancel::CallKey;
 pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::Line;
+use self::hold::Hold;
 pub use self::origin::Origin;
 pub use self::proxy::Proxy;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
@@ -158,6 +159,7 @@ pub struct Caller<T> {
     backlog: Backlog,
     /// One for each call that is not in a batch, never later than the first thing that it has due.
     timers: Timers,
+    hold: Hold,
     line: Line,
     send_queue: SendQueue,
     unbooked_sent: Unbooked,
@@ -184,6 +186,7 @@ impl<T> Caller<T> {
             attempts: Slab::new(),
             backlog: Backlog::default(),
             timers: Timers::default(),
+            hold: Hold::default(),
             line: Line::default(),
             send_queue: SendQueue::default(),
             unbooked_sent: Unbooked::default(),
@@ -232,7 +235,7 @@ impl<T> Machine for Caller<T> {
     }
 
     fn handle_timers(&mut self, now: Time) {
-        self.open_fresh(now);
+        self.open_held(now);
         while let Some(key) = self.batches.timers.pop_due(now) {
             self.on_batch_timer(now, key);
         }
@@ -243,7 +246,7 @@ impl<T> Machine for Caller<T> {
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        self.open_fresh(now);
+        self.open_held(now);
         self.grant(now);
         self.pack(now, transmit) || {
             self.release_requests(now);
@@ -252,13 +255,14 @@ impl<T> Machine for Caller<T> {
     }
 
     fn due_at(&self) -> Time {
-        if !self.endings.is_empty() || !self.line.fresh.is_empty() {
+        if !self.endings.is_empty() {
             // Any input can end a call, even a poll for datagrams, and its timer is gone by then.
             return Time::ZERO;
         }
         self.timers
             .next()
             .min(self.batches.timers.next())
+            .min(self.hold.due_at())
             .min(self.line.reconsider_at)
             .min(self.sessions.due_at())
             .min(self.send_queue.reconsider_at)

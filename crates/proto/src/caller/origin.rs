@@ -19,6 +19,9 @@ use crate::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings, Time};
 /// So a stall may draw a page's worth of hedges at once.
 const OWED_MAX: f32 = RESPONSES_A_LATE_ONE * CREDIT_MAX as f32;
 
+/// Several pages' responses.
+const BOOKED_AHEAD_MAX: Duration = Duration::from_millis(2);
+
 /// An estimate learns from each of this many responses, and then from one in that many.
 const SETTLED_RESPONSES: u32 = 1024;
 const RESPONSES_A_LESSON: u32 = 16;
@@ -92,11 +95,15 @@ impl Origin {
         if self.settings.grants.is_scheduled() { self.settings.wire_bytes(bytes) } else { 0 }
     }
 
-    /// Books the link for responses, if the port has room for more, and says when they would have
-    /// come. Calls may run ahead of the link as far as grants may; the rest of the buffer is for
-    /// responses that are larger than the mean.
-    pub(super) fn take_room(&self, now: Time, bytes: u32) -> Option<Time> {
-        self.book_within(now, bytes, self.settings.granted_burst_bytes())
+    /// Books the link for responses. Says when their calls may leave, and when they would have come.
+    ///
+    /// Calls may run ahead of the link as far as grants may; the rest of the buffer is for responses
+    /// that are larger than the mean. A booking rests on that mean, so none is made far ahead.
+    pub(super) fn book_responses(&self, now: Time, bytes: u32) -> Option<(Time, Time)> {
+        let burst_bytes = self.settings.granted_burst_bytes();
+        let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
+        let ends_at = self.book_within(now, bytes, ahead_max)?;
+        Some((ends_at - self.settings.transfer_time(bytes + burst_bytes), ends_at))
     }
 
     /// Whether a call must wait for that room. A request that is as large as its response is paced
