@@ -11,7 +11,7 @@
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
-//! | `origin` | what all lanes have learned of each method |
+//! | `origin`, `lessons` | what all lanes have learned of each method, and what one has yet to pass on |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
@@ -26,6 +26,7 @@ mod cover;
 mod cutoffs;
 mod grant;
 mod hold;
+mod lessons;
 mod notes;
 mod origin;
 mod path_mtu;
@@ -52,6 +53,7 @@ pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::Line;
 use self::hold::Hold;
+use self::lessons::Lessons;
 pub use self::origin::Origin;
 pub use self::proxy::Proxy;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
@@ -164,8 +166,7 @@ pub struct Caller<T> {
     send_queue: SendQueue,
     unbooked_sent: Unbooked,
     unbooked_received: Unbooked,
-    /// Draws the responses that it learns from.
-    lessons: u64,
+    lessons: Lessons,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -191,7 +192,7 @@ impl<T> Caller<T> {
             send_queue: SendQueue::default(),
             unbooked_sent: Unbooked::default(),
             unbooked_received: Unbooked::default(),
-            lessons: 0,
+            lessons: Lessons::default(),
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,

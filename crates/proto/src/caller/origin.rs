@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::Call;
 use super::cutoffs::LaterRounds;
+use super::lessons::Lesson;
 use crate::credit::Overload;
 use crate::support::{Gauge, Table};
 use crate::tuning::{
@@ -22,15 +23,13 @@ const OWED_MAX: f32 = RESPONSES_A_LATE_ONE * CREDIT_MAX as f32;
 /// Several pages' responses.
 const BOOKED_AHEAD_MAX: Duration = Duration::from_millis(2);
 
-/// An estimate learns from each of this many responses, and then from one in that many.
 const SETTLED_RESPONSES: u32 = 1024;
-const RESPONSES_A_LESSON: u32 = 16;
 
 /// What an origin has learned of one method, from all its servers.
 #[derive(Default)]
 pub(super) struct Estimate {
     /// How many responses it has had, until it has settled.
-    lessons: AtomicU32,
+    responses: AtomicU32,
     /// The mean response. Zero until one has come.
     response_bytes: Gauge,
     /// The responses that may come at any moment without a grant of their own, by that mean.
@@ -152,15 +151,12 @@ impl Estimate {
         }
     }
 
-    /// How many responses this one should stand for, if it is on time. Lanes share what is learned,
-    /// and each lesson costs them all a cache miss. So once the means have settled, they learn from
-    /// a sample. `draw` is random.
-    pub(super) fn weight_of_response(&self, draw: u64) -> u32 {
-        if self.lessons.load(Relaxed) < SETTLED_RESPONSES {
-            self.lessons.fetch_add(1, Relaxed);
-            return 1;
+    /// Counts a response, until there have been enough that no one of them matters.
+    pub(super) fn is_settled(&self) -> bool {
+        self.responses.load(Relaxed) >= SETTLED_RESPONSES || {
+            self.responses.fetch_add(1, Relaxed);
+            false
         }
-        if draw < u64::MAX / u64::from(RESPONSES_A_LESSON) { RESPONSES_A_LESSON } else { 0 }
     }
 
     /// Sets room aside in the port for a response, if the method has any left. Pacing the calls is
@@ -204,44 +200,62 @@ impl Estimate {
         self.moved.blend(1.0, 1.0 / MEAN_RESPONSES);
     }
 
-    pub(super) fn learn_wait(&self, wait: Duration, weight: u32) {
-        self.moved.blend(0.0, 1.0 - (1.0 - 1.0 / MEAN_RESPONSES).powi(weight as i32));
-        self.wait.blend(wait.as_secs_f32(), 1.0 / MEAN_RESPONSES);
-    }
-
-    pub(super) fn learn_size(&self, bytes: usize) {
-        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { 1.0 / MEAN_RESPONSES };
-        self.response_bytes.blend(bytes.max(1) as f32, weight);
-    }
-
-    /// Learns from a response that came after a silence of `quiet`, where `allowed` was expected.
-    /// Neither includes the round trip. One that was on time stands for `weight` such responses.
-    pub(super) fn learn_quiet(&self, quiet: Duration, allowed: Duration, weight: u32) {
-        let (current, owed) = (self.quiet.get(), self.owed.get());
-        if quiet > allowed {
-            // A whole page is often late together, and its 300 steps must not pass what was seen.
-            let step = allowed.as_secs_f32() / 4.0;
-            let raised = current.max(allowed.as_secs_f32()) + step;
-            self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
-            self.owe();
-        } else if owed > 0.0 {
-            self.owed.set((owed - weight as f32).max(0.0));
-        } else if current > RETRANSMISSION_MARGIN.as_secs_f32() {
-            self.quiet.set(current - current * weight as f32 / RESPONSES_A_LATE_ONE);
+    pub(super) fn learn(&self, Lesson { responses, waits, on_time, sized, bytes }: Lesson) {
+        self.moved.blend(0.0, weight_of(responses));
+        self.wait.blend(waits.as_secs_f32() / responses as f32, weight_of(responses));
+        if sized > 0 {
+            self.learn_size(bytes as usize, sized);
+        }
+        let (quiet, owed) = (self.quiet.get(), self.owed.get());
+        if owed > 0.0 {
+            self.owed.set((owed - on_time as f32).max(0.0));
+        } else if quiet > RETRANSMISSION_MARGIN.as_secs_f32() {
+            self.quiet.set(quiet - quiet * on_time as f32 / RESPONSES_A_LATE_ONE);
         }
     }
+
+    /// Takes the `bytes` of this many responses.
+    pub(super) fn learn_size(&self, bytes: usize, responses: u32) {
+        let weight = if self.response_bytes.get() == 0.0 { 1.0 } else { weight_of(responses) };
+        self.response_bytes.blend((bytes as f32 / responses as f32).max(1.0), weight);
+    }
+
+    /// Learns from a response that came after a silence of `quiet`, where less was `allowed`.
+    /// Neither includes the round trip.
+    pub(super) fn learn_lateness(&self, quiet: Duration, allowed: Duration) {
+        // A whole page is often late together, and its 300 steps must not pass what was seen.
+        let (current, step) = (self.quiet.get(), allowed.as_secs_f32() / 4.0);
+        let raised = current.max(allowed.as_secs_f32()) + step;
+        self.quiet.set(raised.min(quiet.as_secs_f32() + step).max(current));
+        self.owe();
+    }
+}
+
+/// How far the mean of this many responses moves a running mean.
+fn weight_of(responses: u32) -> f32 {
+    1.0 - (1.0 - 1.0 / MEAN_RESPONSES).powi(responses as i32)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn respond_on_time(estimate: &Estimate) {
+        estimate.learn(Lesson { responses: 1, on_time: 1, ..Lesson::default() });
+    }
+
     #[test]
     fn a_stall_lengthens_the_timeout_only_until_enough_responses_have_been_on_time() {
         let (estimate, stall) = (Estimate::default(), Duration::from_millis(6));
         let timeout = || estimate.quiet_max(Duration::from_secs(1));
-        let respond =
-            |count, quiet| (0..count).for_each(|_| estimate.learn_quiet(quiet, timeout(), 1));
+        let respond = |count, quiet| {
+            for _ in 0..count {
+                match quiet > timeout() {
+                    true => estimate.learn_lateness(quiet, timeout()),
+                    false => respond_on_time(&estimate),
+                }
+            }
+        };
         respond(20, stall);
         assert!(timeout() > stall);
         respond(2000, Duration::ZERO);
@@ -254,7 +268,7 @@ mod tests {
     fn beyond_a_first_burst_hedges_are_paid_for_by_responses() {
         let estimate = Estimate::default();
         let hedge = |_: &u32| {
-            estimate.learn_quiet(Duration::ZERO, RETRANSMISSION_MARGIN, 1);
+            respond_on_time(&estimate);
             estimate.can_afford_a_hedge().then(|| estimate.owe()).is_some()
         };
         assert!((600..=700).contains(&(0..100_000).filter(hedge).count()));

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Terms};
+use super::lessons::Lesson;
 use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
@@ -230,22 +231,21 @@ impl<T> Caller<T> {
     ) {
         let origin = &self.sessions[terms.session].origin;
         let (estimate, window_bytes) = (origin.estimate(method), self.settings.window_bytes());
-        // Steps of the golden ratio fall evenly on every method, however a page orders them.
-        self.lessons = self.lessons.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let weight = estimate.weight_of_response(self.lessons);
-        if weight > 0 {
-            estimate.learn_wait(Duration::from_micros(report.wait_us.into()), weight);
-        }
-        // A larger size counts once it has all come, or a broken server could have calls held.
-        if weight > 0 && size <= window_bytes {
-            estimate.learn_size(size as usize);
-        }
         // The path's jitter is part of the silence, since the timeout has only its mean. That is the
         // mean from before this response, which would otherwise hide its own lateness.
-        if let Some(silence) = silence.filter(|&it| weight > 0 || it > terms.timeout) {
-            let quiet = silence.saturating_sub(terms.path);
-            estimate.learn_quiet(quiet, terms.timeout - terms.path, weight);
+        if let Some(silence) = silence.filter(|&it| it > terms.timeout) {
+            estimate.learn_lateness(silence - terms.path, terms.timeout - terms.path);
         }
+        // A larger size counts once it has all come, or a broken server could have calls held.
+        let is_sized = size <= window_bytes;
+        let lesson = Lesson {
+            responses: 1,
+            waits: Duration::from_micros(report.wait_us.into()),
+            on_time: silence.is_some_and(|it| it <= terms.timeout).into(),
+            sized: is_sized.into(),
+            bytes: if is_sized { size } else { 0 },
+        };
+        self.lessons.add(estimate, lesson);
         let first = unscheduled_bytes(size, terms.first_grant_bytes);
         if first as usize > self.settings.mtu
             && let Some(bytes) = self.unbooked_received.add(first.min(window_bytes) as usize)
@@ -278,7 +278,7 @@ impl<T> Caller<T> {
             let attempt = self.close_attempt(key);
             let call = &self.calls[attempt.call].call;
             if body.len() > call.replicas.origin.link.window_bytes() as usize {
-                call.replicas.origin.estimate(call.method).learn_size(body.len());
+                call.replicas.origin.estimate(call.method).learn_size(body.len(), 1);
             }
             if body.len() > attempt.first_grant_bytes as usize {
                 self.sessions[attempt.session].probation.note_delivery();

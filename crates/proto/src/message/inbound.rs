@@ -10,6 +10,9 @@ use crate::{Buffer, Time};
 /// Pieces that would leave more gaps than this are dropped, and asked for again later.
 const ISLANDS_MAX: usize = 128;
 
+/// A piece this long has filled its datagram, so the next is likely to be just behind it.
+const RUN_PIECE_BYTES: usize = 1024;
+
 /// What became of a piece of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Piece {
@@ -31,6 +34,8 @@ pub(crate) struct Inbound {
     islands: Vec<Range<u32>>,
     /// Granted bytes that the link's budget still counts as on their way.
     credit: u32,
+    /// What it counts besides, since a run of pieces gives its credit back together.
+    unreturned: u32,
     owes_grant: bool,
     /// Gaps before this are to be asked for again.
     repair_before: u32,
@@ -53,6 +58,7 @@ impl Inbound {
             contiguous: 0,
             islands: Vec::new(),
             credit: 0,
+            unreturned: 0,
             owes_grant: false,
             repair_before: 0,
             dropped_before: if sent > unscheduled { sent } else { 0 },
@@ -114,7 +120,13 @@ impl Inbound {
             self.bytes.resize(end.max(self.bytes.len()), 0);
             self.bytes[start..end].copy_from_slice(piece);
         }
-        self.hold(self.credit.min(self.outstanding_bytes()), link);
+        let credit = self.credit.min(self.outstanding_bytes());
+        let unreturned = self.unreturned + self.credit - credit;
+        if credit > 0 && piece.len() >= RUN_PIECE_BYTES && unreturned < link.window_bytes() / 4 {
+            (self.credit, self.unreturned) = (credit, unreturned);
+        } else {
+            self.hold(credit, link);
+        }
         if self.missing_bytes() < missing_before { Piece::New } else { Piece::Repeated }
     }
 
@@ -172,7 +184,8 @@ impl Inbound {
     }
 
     fn hold(&mut self, credit: u32, link: &Downlink) {
-        link.exchange(std::mem::replace(&mut self.credit, credit), credit);
+        let counted = std::mem::replace(&mut self.credit, credit);
+        link.exchange(counted + std::mem::take(&mut self.unreturned), credit);
     }
 
     fn gaps_before(&self, limit: u32) -> impl Iterator<Item = Range<u32>> {
