@@ -36,6 +36,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 ## The store and the fleet
 
 - [reads-and-dead-leaders](reads-and-dead-leaders.md): a read that starts at the leader, but is not tied to it.
+- [hot-keys](hot-keys.md): sharing the reads of a key that everybody reads, and the first millisecond of that.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
@@ -53,7 +54,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
-- [bulk-loads](bulk-loads.md): one window for all loaders, and writes that outlast a slow flush.
+- [bulk-loads](bulk-loads.md): one window for all loaders, and why their writes keep their timeout.
 - [gateways-in-production](gateways-in-production.md): the binary protocol, TLS, readiness and stopping as process 1.
 - [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.

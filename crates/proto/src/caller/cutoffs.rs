@@ -4,11 +4,10 @@
 //! Servers therefore publish the lowest priority that they take, and all callers drop the same
 //! pages.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::{Call, Caller, Refusal};
+use super::{Call, Caller, Origin, Refusal};
 use crate::credit::{Cutoffs, Event, Overload, Reading};
 use crate::support::Dated;
 use crate::tuning::NEWS_MEMORY;
@@ -31,10 +30,12 @@ impl Cutoff {
     }
 }
 
-/// Says that a cutoff has been heard or set. It writes seldom, since every call reads this.
-pub(super) fn note_cutoff(now: Time, cutoffs_until_ns: &AtomicU64) {
-    if cutoffs_until_ns.load(Relaxed) < (now + NEWS_MEMORY).as_nanos() {
-        cutoffs_until_ns.store((now + 2 * NEWS_MEMORY).as_nanos(), Relaxed);
+impl Origin {
+    /// Says that a cutoff has been heard or set. It writes seldom, since every call reads this.
+    pub(super) fn note_cutoff(&self, now: Time) {
+        if self.cutoffs_until_ns.load(Relaxed) < (now + NEWS_MEMORY).as_nanos() {
+            self.cutoffs_until_ns.store((now + 2 * NEWS_MEMORY).as_nanos(), Relaxed);
+        }
     }
 }
 
@@ -94,7 +95,7 @@ impl Call {
             cores: Some(origin.link.busy_cores.get()),
         };
         if overload.sample(now, &origin.link, read).is_some() && overload.is_present() {
-            note_cutoff(now, &origin.cutoffs_until_ns);
+            origin.note_cutoff(now);
         }
     }
 }
