@@ -303,8 +303,11 @@ impl Workers for Scheduler {
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
-        let is_full =
-            self.backlog(target).is_some_and(|it| !it.start_in(Commitment::Deferred).is_zero());
+        // Idle cores are of no use to a method that may not have them, or waits for something else.
+        let is_confined = self.backlog(target).is_some()
+            || self.lending == Lending::Fixed
+            || !self.long_turns.has_room(target.service);
+        let is_full = is_confined && !self.start_in(target, Commitment::Deferred).is_zero();
         let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
         (!self.is_stalling.load(Relaxed)).then_some(fullness)
     }

@@ -270,7 +270,7 @@ impl<T> Caller<T> {
             // The call is not stuck after all, so its hedge is not pressed.
             return;
         }
-        if (!self.hedge(now, key, attempt, rounds) || rounds > 1) && self.may_probe(now, attempt) {
+        if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
             self.probe(now, attempt);
         }
         if rounds > 1 {

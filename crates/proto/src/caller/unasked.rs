@@ -16,18 +16,11 @@ pub(super) struct Credit {
     /// When a ping last asked for more, unless that has been answered.
     asked_at: Time,
     halved_at: Time,
-    /// Until when its probes wait for an answer to the last, while its server is silent.
-    probed_until: Time,
 }
 
 impl Default for Credit {
     fn default() -> Self {
-        Self {
-            balance: CREDIT_MAX,
-            asked_at: Time::ZERO,
-            halved_at: Time::ZERO,
-            probed_until: Time::ZERO,
-        }
+        Self { balance: CREDIT_MAX, asked_at: Time::ZERO, halved_at: Time::ZERO }
     }
 }
 
@@ -82,19 +75,6 @@ impl<T> Caller<T> {
             self.note_progress(now, key);
             self.send(key);
         }
-    }
-
-    /// A server that has stalled must read all that it was sent meanwhile, and one probe shows as
-    /// well as many whether it is back.
-    pub(super) fn may_probe(&mut self, now: Time, key: usize) -> bool {
-        let attempt = &self.attempts[key];
-        let session = &mut self.sessions[attempt.session];
-        let probed_until = &mut session.credit.probed_until;
-        let may_probe = !session.route.is_silent() || attempt.was_heard || now >= *probed_until;
-        if may_probe {
-            *probed_until = attempt.probe_at.min(now + PING_EVERY);
-        }
-        may_probe
     }
 
     /// A silent server has pings of its own, at gaps that grow.

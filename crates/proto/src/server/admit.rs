@@ -115,6 +115,7 @@ impl Server {
     pub(super) fn watch(&self, now: Time, target: Target, announce: &Announce) {
         self.link.watch(now, (target, announce.method), || Reading {
             wait: self.queue_wait(now, target, announce),
+            is_held_up: self.uplink_wait(now, target) > self.settings.queue_target(),
             cores: self.workers.fullness(target),
         });
     }

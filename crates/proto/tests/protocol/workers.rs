@@ -91,6 +91,9 @@ impl Workers for FakeWorkers {
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
+        if self.start_in_us[target.service].load(Relaxed) > 0 {
+            return Some(1.0);
+        }
         Some((self.used_us.lock().unwrap()[target.service] / USE_MEMORY_US).min(1.0))
     }
 
