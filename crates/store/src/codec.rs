@@ -30,6 +30,19 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
         .expect("the store's types have known lengths, so they always encode")
 }
 
+/// The same, at the end of `bytes`.
+pub(crate) fn encode_onto(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    *bytes = postcard::to_extend(value, std::mem::take(bytes))
+        .expect("the store's types have known lengths, so they always encode");
+}
+
+/// Decodes a value from the start of `bytes`, and leaves the rest there.
+pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+    Ok(value)
+}
+
 /// Decodes what [`encode`] made. It never panics, whatever the bytes.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes).map_err(|_| Malformed)

@@ -103,20 +103,23 @@ impl<Waiter> Resident<Waiter> {
             replica.into_iter().flat_map(Replica::snapshot_recipients).collect();
     }
 
-    fn carry_out(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>) {
-        self.pass_on(slot, server);
+    fn carry_out(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
+        self.pass_on(slot, server, now);
         server.answer(self.answers.drain(..));
         let garbage = self.replica.iter_mut().flat_map(Replica::take_garbage);
         garbage.for_each(|table| server.retire(table));
     }
 
     /// Acts on the replica's outputs, but keeps its answers until it has been published.
-    fn pass_on(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>) {
+    fn pass_on(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
         let Some(replica) = &mut self.replica else { return };
         while let Some(output) = replica.poll_output() {
             match output {
                 Output::Send(to, envelope) => {
                     if let Some(link) = server.link_to(to.server) {
+                        if !self.waiting.is_empty() {
+                            link.note_clients(now);
+                        }
                         link.push((self.shard_id, self.rank), &envelope);
                     }
                 }
@@ -221,7 +224,12 @@ impl<Waiter> Engine<Waiter> {
         resident.run(|replica| replica.handle_snapshot_saved(is_saved, now));
     }
 
-    /// Takes a frame from another server's link, which reached this machine at `arrived_at`.
+    /// Takes the news that a server has just been [found silent](crate::link::Finding::Silent).
+    pub fn handle_silence(&mut self, server: u32, now: Time) {
+        self.with_replicas(|replica| replica.handle_silence(server, now));
+    }
+
+    /// Takes a message from another server's link, which reached this machine at `arrived_at`.
     pub fn handle_frame(
         &mut self,
         frame: &[u8],
@@ -244,7 +252,7 @@ impl<Waiter> Engine<Waiter> {
     pub fn replicate(&mut self, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
         for (&slot, resident) in self.residents.iter_mut().filter(|(_, it)| it.is_stirred) {
             resident.run(|replica| replica.replicate(now));
-            resident.pass_on(slot, server);
+            resident.pass_on(slot, server, now);
             server.answer(
                 resident.answers.extract_if(.., |(_, it)| matches!(it, Answer::Refused(_))),
             );
@@ -302,7 +310,7 @@ impl<Waiter> Engine<Waiter> {
                 recipients.extend(&resident.snapshot_recipients);
                 // Before any answer, so that a client finds its own write on the leader.
                 server.publish(slot, resident.replica.as_ref(), now);
-                resident.carry_out(slot, server);
+                resident.carry_out(slot, server, now);
                 rest = should_stop().then_some(slot + 1);
             }
             wake_at = wake_at.min(resident.wake_at);

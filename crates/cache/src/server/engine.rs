@@ -56,8 +56,9 @@ impl Driven for Engine {
     fn turn(&mut self) -> Time {
         self.take_inputs(crate::now());
         self.replicas.replicate(&mut self.outlets, crate::now());
-        self.outlets.send_saves();
+        // The followers first, since their flushes are a round trip further away.
         self.outlets.links.pump(crate::now());
+        self.outlets.send_saves();
         let wake_at = self.advance(crate::now()).min(self.outlets.links.pump(crate::now()));
         self.outlets.free_outgrown_views();
         wake_at
@@ -155,6 +156,7 @@ impl Engine {
             Input::Frame { payload, arrived_at } => {
                 self.replicas.handle_frame(&payload, arrived_at, &mut self.outlets, now)
             }
+            Input::Silence(server) => self.replicas.handle_silence(server, now),
             Input::Stage(payload) => {
                 self.staged.truncate(STAGED_MAX - 1);
                 self.staged.push_front(payload);

@@ -20,7 +20,7 @@
 //! | `driver` | which thread takes the engine's next turn |
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
 //! | `answers` | waking the handlers that wait for the engine |
-//! | `links` | replication, as calls to other servers |
+//! | `links`, `pulses` | replication, as notes and calls to other servers; noticing that one has died |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
 //! | `housekeeper` | keeping the data folder within its budget |
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
@@ -49,6 +49,7 @@ mod links;
 mod map_saver;
 mod outlets;
 mod pruner;
+mod pulses;
 mod recorder;
 mod records;
 mod reservation;
@@ -138,7 +139,7 @@ impl Server {
         let (snapshots, snapshot_queue) = mpsc::channel();
         let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
         let (finisher, finished) = mpsc::channel();
-        let links = Links::new(own_server, &client, &shared);
+        let links = Links::new(own_server, &client, &shared)?;
         let ends = (links, Queues { saves, snapshots, retired, finished, orders });
         let engine = Engine::new(Arc::clone(&shared), ends, &config, client.core_wait_max());
         let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk), order.clone());

@@ -36,6 +36,8 @@ pub(super) enum Input {
         payload: Buffer,
         arrived_at: Time,
     },
+    /// This server has just been found silent.
+    Silence(u32),
     Stage(Buffer),
     Write {
         slot: usize,
@@ -165,6 +167,11 @@ impl Shared {
 
     /// Hands an input to the engine, or refuses it for good.
     pub(super) fn submit(&self, input: Input) -> Result<(), Failure> {
+        self.leave(input).map(|()| self.wake_engine())
+    }
+
+    /// The same, but the engine has yet to be woken.
+    pub(super) fn leave(&self, input: Input) -> Result<(), Failure> {
         let bytes = input.bytes();
         let fits = self.inbox_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= INBOX_BYTES_MAX;
         if !fits || self.is_stopping() || self.inbox.push(input).is_err() {
@@ -172,7 +179,6 @@ impl Shared {
             self.turned_away.add(Bound::Inbox, 1);
             return Err(Failure::Busy);
         }
-        self.wake_engine();
         Ok(())
     }
 

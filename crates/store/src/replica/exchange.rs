@@ -105,7 +105,7 @@ impl Replica {
             self.peers[from].sent_before = self.envelopes_sent;
         }
         let peer = &mut self.peers[from];
-        (peer.heard_at, peer.echo) = (self.now, peer.echo.max(echo));
+        (peer.heard_at, peer.is_silent, peer.echo) = (self.now, false, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
             peer.standing = Some(standing);
         }
@@ -139,7 +139,7 @@ impl Replica {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
-            Kind::PreVote => self.may_vote() && !self.is_led_within(LOYALTY),
+            Kind::PreVote => self.may_vote() && !self.is_loyal(),
             // The library would take a newcomer for its leaver, and repeat a vote for that one.
             Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
             Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
@@ -147,6 +147,9 @@ impl Replica {
         };
         // To the library, term 0 marks a message from itself.
         if !believed || term == 0 || !self.may_support(sender.log_end.max(self.log_end())) {
+            return;
+        }
+        if kind == Kind::PreVote && self.overtakes_rival(term, sender.log_end) {
             return;
         }
         let committed_before = self.node.raft.raft_log.committed;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 
+use super::failover::LostLeader;
 use super::learner::LEARNER;
 use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FRESHNESS, IDLE_ANSWER_INTERVAL, LOYALTY,
@@ -26,6 +27,10 @@ const IN_STEP_LAG_MAX: u64 = 16;
 #[derive(Default)]
 pub(super) struct Leading {
     leader_heard_at: Option<Time>,
+    /// Its server has been found silent since.
+    pub(super) lost_leader: Option<LostLeader>,
+    /// The next election is due as soon as it can be held.
+    pub(super) is_hurried: bool,
     /// When the wait for the next election began.
     quiet_since: Time,
     idle_answer_at: Time,
@@ -63,12 +68,17 @@ impl Replica {
     /// The rank of the leader, if it was heard from just now.
     pub fn leader(&self) -> Option<usize> {
         let index = (self.node.raft.leader_id as usize).checked_sub(1);
-        index.filter(|&index| index != LEARNER && self.is_led_within(LOYALTY))
+        index.filter(|&index| index != LEARNER && self.is_loyal())
+    }
+
+    /// Whether it has a leader that it would help nobody to replace.
+    pub(super) fn is_loyal(&self) -> bool {
+        self.is_led_within(LOYALTY) && self.leading.lost_leader.is_none()
     }
 
     pub(super) fn hear_leader(&mut self, commit: u64, date: Time) {
         self.leading.leader_heard_at = Some(self.now);
-        self.leading.elections_lost = 0;
+        (self.leading.elections_lost, self.leading.lost_leader) = (0, None);
         self.recovery_election.forced_quorum = None;
         self.postpone_election();
         if self.leading.target.is_none_or(|(_, heard_at)| heard_at + FRESHNESS < self.now) {
@@ -85,7 +95,7 @@ impl Replica {
     }
 
     pub(super) fn postpone_election(&mut self) {
-        self.leading.quiet_since = self.now;
+        (self.leading.quiet_since, self.leading.is_hurried) = (self.now, false);
     }
 
     pub(super) fn may_campaign(&self) -> bool {
@@ -106,6 +116,7 @@ impl Replica {
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
         let able = self.may_campaign() && self.is_flushed();
+        let wait = if self.leading.is_hurried { Duration::ZERO } else { wait };
         able.then(|| self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
     }
 

@@ -59,6 +59,11 @@ impl Envelope {
             _ => Urgency::Control,
         }
     }
+
+    /// Whether it brings no more than the news of a commit, for which no write waits.
+    pub(crate) fn can_wait(&self) -> bool {
+        matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append && it.entries.is_empty())
+    }
 }
 
 /// How the sender is doing; on every envelope.

@@ -20,6 +20,7 @@
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
+//! | `failover` | replacing a leader at once when its server falls silent |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
 //! | `clock` | log time, through changes of leader and outages |
@@ -43,6 +44,7 @@ mod echoes;
 mod epoch;
 mod exchange;
 mod export;
+mod failover;
 mod forks;
 mod headroom;
 mod incoming;

@@ -15,6 +15,8 @@ use crate::Time;
 pub(super) struct Peer {
     pub(super) standing: Option<Standing>,
     pub(super) heard_at: Time,
+    /// Its server has been found silent since.
+    pub(super) is_silent: bool,
     /// The number of our last envelope that it is known to have had, or 0.
     pub(super) echo: u64,
     /// How many envelopes we had sent when it appeared, or when we last won or lost the lead.

@@ -70,7 +70,7 @@ impl Replica {
         } else if holds == [Holds::Yes; 2] {
             return false;
         } else if !self.leads() {
-            Refusal::NotLeader(self.leader())
+            Refusal::NotLeader(self.next_leader())
         } else if holds.contains(&Holds::Never) || holds.contains(&Holds::Forgotten) {
             Refusal::OtherHistory
         } else if seen.iter().all(|it| it.position <= epoch.position(self.log_end().index)) {
@@ -136,7 +136,7 @@ impl Replica {
 
     fn check_leading(&self) -> Result<(), Refusal> {
         if !self.leads() {
-            Err(Refusal::NotLeader(self.leader()))
+            Err(Refusal::NotLeader(self.next_leader()))
         } else if !self.is_followed_within(PRESENCE) {
             Err(Refusal::NotLeader(None))
         } else if !self.life.trusted
@@ -264,7 +264,7 @@ impl Replica {
     /// ended.
     pub(super) fn abandon_waiting(&mut self) {
         for id in std::mem::take(&mut self.rounds).into_line() {
-            self.end_request(id, Err(Refusal::NotLeader(self.leader())));
+            self.end_request(id, Err(Refusal::NotLeader(self.next_leader())));
         }
         let serving = &mut self.serving;
         let writes =

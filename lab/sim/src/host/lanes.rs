@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use oncue_proto::{
-    Arrival, Call, Caller, Direction, Downlink, Ending, Machine, Server, Settings, Time, address_of,
+    Arrival, Buffer, Call, Caller, Direction, Downlink, Ending, Machine, Replicas, Server, Settings,
+    Time, Transmit, address_of,
 };
 use oncue_sched::tuning::BUSY_TAKE_OVER_AFTER;
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Scheduler, Visit};
@@ -27,6 +28,7 @@ pub(super) struct Lane {
     pub(super) server_due_ns: u64,
     caller_due_ns: u64,
     mail: Vec<(Call, Token)>,
+    notes: VecDeque<(Arc<Replicas>, Buffer)>,
     pub(super) server: Server,
     pub(super) caller: Caller<(Token, Time)>,
     /// With debug assertions: how many calls of each deadline have not had their endings taken.
@@ -48,6 +50,7 @@ impl Lane {
             server_due_ns: NEVER,
             caller_due_ns: NEVER,
             mail: Vec::new(),
+            notes: VecDeque::new(),
             server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
             caller: Caller::new(settings, lane as u8, random.random()),
             awaited: BTreeMap::new(),
@@ -62,6 +65,12 @@ impl Lane {
             }
             self.caller.start(now, call, (token, deadline));
         }
+    }
+
+    /// One that cannot be sent is lost.
+    fn pack_note(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        let mut notes = std::iter::from_fn(|| self.notes.pop_front());
+        notes.any(|(server, note)| self.caller.pack_note(now, &server, &note, transmit))
     }
 
     fn take_ending(&mut self) -> Option<(Token, Ending)> {
@@ -120,6 +129,13 @@ impl Host {
     }
 
     pub(super) fn post_calls(&mut self) {
+        for (server, note) in self.notes.drain(..) {
+            let index = server.lane(0) % self.process.lanes.len();
+            let lane = &mut self.process.lanes[index];
+            lane.notes.push_back((server, note));
+            lane.caller_due_ns = lane.caller_due_ns.min(self.now_ns);
+            self.process.refresh(index);
+        }
         for (call, token) in self.calls.drain(..) {
             let index = call.lane() % self.process.lanes.len();
             let lane = &mut self.process.lanes[index];
@@ -207,12 +223,19 @@ impl Host {
         if half == Direction::ToCaller {
             lane.start_mailed_calls(now);
         }
+        let has_note = half == Direction::ToCaller && lane.pack_note(now, surroundings.transmit);
+        let has_more_notes = has_note && !lane.notes.is_empty();
         let (machine, due_ns) = lane.half(half);
         machine.handle_timers(now);
-        let is_sending = machine.poll_transmit(now, surroundings.transmit);
-        *due_ns = NEVER;
+        let is_sending = has_note || machine.poll_transmit(now, surroundings.transmit);
+        *due_ns = if has_more_notes { self.now_ns } else { NEVER };
         match half {
-            Direction::ToServer => self.take_jobs(core, index),
+            Direction::ToServer => {
+                self.take_jobs(core, index);
+                while let Some(note) = self.process.lanes[index].server.poll_note() {
+                    self.with_server(surroundings, |it, context| it.hear_note(note, context));
+                }
+            }
             Direction::ToCaller => self.take_endings(index, surroundings),
         }
         let (machine, due_ns) = self.process.lanes[index].half(half);

@@ -91,6 +91,7 @@ impl Host {
             random,
             figures: Figures::default(),
             calls: Vec::new(),
+            notes: Vec::new(),
             builder: None,
             server: (index < world.placement.servers).then(|| Server::new(index, world)),
         }

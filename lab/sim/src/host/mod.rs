@@ -13,7 +13,7 @@ mod work;
 use std::sync::Arc;
 use std::time::Duration;
 
-use oncue_proto::{Call, Commitment, Downlink, MethodId, Time, Transmit, Workers};
+use oncue_proto::{Buffer, Call, Commitment, Downlink, MethodId, Replicas, Time, Transmit, Workers};
 use oncue_sched::{Queue, Reviewer, Scheduler};
 use rand::rngs::SmallRng;
 
@@ -49,6 +49,8 @@ pub(crate) struct Context<'a> {
     pub(crate) link: &'a Arc<Downlink>,
     /// The calls to start.
     pub(crate) calls: &'a mut Vec<(Call, Token)>,
+    /// The notes to send.
+    pub(crate) notes: &'a mut Vec<(Arc<Replicas>, Buffer)>,
 }
 
 impl Context<'_> {
@@ -89,6 +91,7 @@ pub(crate) struct Host {
     figures: Figures,
     /// Calls that have been made and not yet given to their lanes.
     calls: Vec<(Call, Token)>,
+    notes: Vec<(Arc<Replicas>, Buffer)>,
     pub(crate) builder: Option<Builder>,
     pub(crate) server: Option<Server>,
 }
@@ -207,6 +210,7 @@ impl Host {
             random: &mut self.random,
             link: &self.process.link,
             calls: &mut self.calls,
+            notes: &mut self.notes,
         };
         (context, self.builder.as_mut(), self.server.as_mut())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
-use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
+use oncue_store::link::{CALL_TIMEOUT, Carrier, Due, Finding, Link, Pulse, SnapshotPace, TICK, Watch};
 use oncue_store::wire::Addressed;
 use oncue_store::{
     Conditions, Replica, Save, Settings, Snapshot, Surroundings, Table, View, decode, encode,
@@ -27,7 +27,7 @@ const CONDITIONS: Conditions = Conditions {
 pub(super) enum Input {
     Frame(Buffer),
     Write(Ticket, Buffer),
-    Receipt { link: usize, token: u64, is_delivered: bool },
+    CallEnd { link: usize, token: u64, is_delivered: bool },
 }
 
 /// What the cores may know of one replica.
@@ -48,6 +48,7 @@ struct Peer {
     server: usize,
     route: Arc<Replicas>,
     link: Link,
+    watch: Watch,
 }
 
 pub(super) struct Engine {
@@ -57,6 +58,7 @@ pub(super) struct Engine {
     shard_ids: Vec<u32>,
     peers: Vec<Peer>,
     snapshot_pace: SnapshotPace,
+    tick_at: oncue_store::Time,
     inbox: Vec<Input>,
     replicas: oncue_store::Engine<Ticket>,
 }
@@ -87,6 +89,7 @@ impl Engine {
                             server,
                             route,
                             link: Link::new(own_server, context.random.random()),
+                            watch: Watch::default(),
                         });
                     }
                 }
@@ -109,8 +112,11 @@ impl Engine {
                 shard_ids.push(shard_id);
             }
         }
-        let (snapshot_pace, inbox) = Default::default();
-        Self { due_ns: 0, members, shard_ids, peers, snapshot_pace, inbox, replicas: engine }
+        // One of the links is to itself.
+        let links = peers.len().max(2) - 1;
+        peers.iter_mut().for_each(|peer| peer.link.share_with(links));
+        let (snapshot_pace, tick_at, inbox) = Default::default();
+        Self { due_ns: 0, members, shard_ids, peers, snapshot_pace, tick_at, inbox, replicas: engine }
     }
 
     pub(super) fn member(&self, shard_id: u32) -> &Member {
@@ -130,6 +136,9 @@ impl Engine {
         while let Some(slot) = disk.take_snapshot(context.now_ns) {
             self.replicas.handle_snapshot_saved(slot, true, now);
         }
+        if self.tick_at <= now {
+            self.tick(context);
+        }
         let Self { members, shard_ids, peers, .. } = self;
         let mut outlets = Outlets { members, shard_ids, peers, disk, context, answers: Vec::new() };
         for input in self.inbox.drain(..) {
@@ -137,7 +146,7 @@ impl Engine {
         }
         let wake_at = self.replicas.advance(CONDITIONS, &mut outlets, now);
         let answers = outlets.answers;
-        let wake_at = wake_at.min(self.send_frames(context));
+        let wake_at = wake_at.min(self.pump(context));
         let hardware = &context.world.options.hardware;
         disk.flush(context.now_ns, hardware, context.random);
         let due_ns = context.clock.reaches(host_time(wake_at)).min(disk.due_ns());
@@ -145,29 +154,71 @@ impl Engine {
         answers
     }
 
+    /// Takes a note on the core that read it.
+    pub(super) fn hear_note(&mut self, note: Buffer, context: &Context) {
+        let (pulse, rest) = Pulse::split(&note).expect("the transport delivers what was sent");
+        let peer = self.peers.iter().find(|peer| peer.server == pulse.server() as usize);
+        peer.expect("it shares a shard").link.health().hear(pulse, context.store_now());
+        if !rest.is_empty() {
+            self.submit(Input::Frame(note), context);
+        }
+    }
+
+    /// Sends pulses and looks for silences, as a real server's cores do.
+    fn tick(&mut self, context: &mut Context) {
+        let now = context.store_now();
+        self.tick_at = oncue_store::Time::MAX;
+        for Peer { server, route, link, watch } in &mut self.peers {
+            link.health().pulse_if_due(now, |pulse| send_note(route, pulse, context));
+            match watch.look(link.health(), now) {
+                Finding::Silent => self.replicas.handle_silence(*server as u32, now),
+                Finding::SilentAt(at) => self.tick_at = self.tick_at.min(at).min(now + TICK),
+                Finding::Nothing => {}
+            }
+        }
+    }
+
     /// Sends whatever may go now, and says when more may.
-    fn send_frames(&mut self, context: &mut Context) -> oncue_store::Time {
-        let method = context.world.method(context.world.store_service(), true);
-        let mut wake_at = oncue_store::Time::MAX;
+    fn pump(&mut self, context: &mut Context) -> oncue_store::Time {
+        let (now, mut due) = (context.store_now(), Due::NEVER);
         // From a random start, so that snapshots to several servers share their pace.
         let first = context.random.random_range(0..self.peers.len().max(1));
         for number in (first..self.peers.len()).chain(0..first) {
-            let peer = &mut self.peers[number];
-            loop {
-                let frame = match peer.link.poll_frame(&mut self.snapshot_pace, context.store_now())
-                {
-                    Ok(frame) => frame,
-                    Err(at) => break wake_at = wake_at.min(at),
-                };
-                let (route, deadline) = (Arc::clone(&peer.route), context.now() + CALL_TIMEOUT);
-                let call = plain_call(route, method, frame.bytes.into(), (context.now(), deadline));
-                context
-                    .calls
-                    .push((Call { is_write: true, ..call }, Token::Link(number, frame.token)));
+            let Peer { route, link, .. } = &mut self.peers[number];
+            let mut way = Way { number, route, context };
+            due = due.min(link.pump(&mut way, &mut self.snapshot_pace, now));
+            if due.by_tick != Due::NEVER.by_tick || link.health().is_pulsing(now) {
+                self.tick_at = self.tick_at.min(now + TICK);
             }
         }
-        wake_at
+        due.at.min(self.tick_at)
     }
+}
+
+/// The transport, as the link of this number sees it.
+struct Way<'a, 'b> {
+    number: usize,
+    route: &'a Arc<Replicas>,
+    context: &'a mut Context<'b>,
+}
+
+impl Carrier for Way<'_, '_> {
+    fn send_note(&mut self, message: &[u8]) -> bool {
+        send_note(self.route, message, self.context)
+    }
+
+    fn call(&mut self, message: &[u8], token: u64) {
+        let Self { number, route, context } = self;
+        let method = context.world.method(context.world.store_service(), true);
+        let times = (context.now(), context.now() + CALL_TIMEOUT);
+        let call = plain_call(Arc::clone(route), method, message.into(), times);
+        context.calls.push((Call { is_write: true, ..call }, Token::Link(*number, token)));
+    }
+}
+
+fn send_note(route: &Arc<Replicas>, note: &[u8], context: &mut Context) -> bool {
+    context.notes.push((Arc::clone(route), note.into()));
+    true
 }
 
 /// Where the replicas' outputs go, during one turn.
@@ -188,8 +239,8 @@ impl Outlets<'_> {
         now: oncue_store::Time,
     ) {
         match input {
-            Input::Receipt { link, token, is_delivered } => {
-                self.peers[link].link.handle_receipt(token, is_delivered, now)
+            Input::CallEnd { link, token, is_delivered } => {
+                self.peers[link].link.handle_call_end(token, is_delivered, now)
             }
             Input::Frame(frame) => replicas.handle_frame(&frame, now, self, now),
             Input::Write(ticket, payload) => {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use oncue_bench::payload::ComputeRequest;
 use oncue_bench::plan::{Key, PRELOADED, Window};
 use oncue_bench::workload::{self, ServiceKind};
-use oncue_proto::{Answer, Buffer, Ending, Status, Time};
+use oncue_proto::{Answer, Buffer, Ending, Note, Status, Time};
 use oncue_store::wire::{Addressed, Get, NO_RANK};
 use oncue_store::{FIRST_CAS, ItemRef, View};
 use rand::Rng;
@@ -65,7 +65,11 @@ impl Server {
         context: &mut Context,
     ) {
         let is_delivered = matches!(ending, Ending::Response(..));
-        self.engine().submit(Input::Receipt { link, token, is_delivered }, context);
+        self.engine().submit(Input::CallEnd { link, token, is_delivered }, context);
+    }
+
+    pub(crate) fn hear_note(&mut self, note: Note, context: &mut Context) {
+        self.engine().hear_note(note.bytes, context);
     }
 
     /// Returns the core time that it takes, and the answer unless that has to wait for the store.

@@ -1,3 +1,6 @@
+mod health;
+mod notes;
+
 use std::collections::VecDeque;
 
 use rand::rngs::SmallRng;
@@ -18,6 +21,24 @@ struct Pair {
 
 type Call = (u64, Vec<u8>);
 
+#[derive(Default)]
+struct Messages {
+    notes: Vec<Vec<u8>>,
+    calls: Vec<Call>,
+}
+
+impl Carrier for Messages {
+    fn send_note(&mut self, message: &[u8]) -> bool {
+        assert!(message.len() <= NOTE_BYTES_MAX);
+        self.notes.push(message.to_vec());
+        true
+    }
+
+    fn call(&mut self, message: &[u8], token: u64) {
+        self.calls.push((token, message.to_vec()));
+    }
+}
+
 impl Pair {
     fn new() -> Self {
         Self {
@@ -30,15 +51,14 @@ impl Pair {
     }
 
     fn poll(&mut self) -> Vec<Call> {
-        let next = || {
-            let frame = self.sender.poll_frame(&mut SnapshotPace::default(), self.now).ok()?;
-            Some((frame.token, frame.bytes.to_vec()))
-        };
-        std::iter::from_fn(next).collect()
+        let mut sent = Messages::default();
+        self.sender.pump(&mut sent, &mut SnapshotPace::default(), self.now);
+        assert!(sent.notes.is_empty(), "no client writes");
+        sent.calls
     }
 
     fn send(&mut self, urgency: Urgency, envelope: &[u8]) -> Vec<Call> {
-        self.sender.push_bytes(urgency, (1, 0), envelope.to_vec());
+        self.sender.push_with((urgency, true), (1, 0), |frame| frame.extend(envelope));
         self.poll()
     }
 
@@ -51,7 +71,7 @@ impl Pair {
     }
 
     fn end(&mut self, (token, _): &Call, is_delivered: bool) {
-        self.sender.handle_receipt(*token, is_delivered, self.now);
+        self.sender.handle_call_end(*token, is_delivered, self.now);
     }
 
     /// Fails this call and every repeat of it, and returns how many calls that was.
