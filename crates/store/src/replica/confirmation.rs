@@ -12,49 +12,42 @@
 //! - A recovery election, or the operator, who begins an epoch with it.
 //!
 //! It is not enough for a peer to have heard the previous life end. Both may have, and one could
-//! then vouch for the next start, and the other for the restored image. So a peer vouches if:
+//! then vouch for the next start, and the other for the restored image. So a peer vouches only if
+//! the disk [lists](super::starts) the last start that it has heard, and:
 //!
-//! - The disk names it as the [`OnlyPeer`], and remembers the last start that it has heard. The
-//!   other peer then never vouches. A replica names one if it hears no other, or is stopping.
-//! - Or the disk names none, as after a crash, and it heard the same disk, or a third replica with
-//!   current marks, within [`RESTORE_TIME_MIN`].
+//! - The disk names it as the *only peer*. The other then never vouches. A replica names one if it
+//!   hears no other, or is stopping.
+//! - Or the disk names none, as after a crash, and it holds a *lease*: within [`LEASE`] it heard
+//!   the same disk, or a third replica with current marks whose last start the disk lists too.
+//!   The other peer may hold one as well, so the replica stays out of Raft for that long, or
+//!   until the other has heard this start. Once it saves a write, nobody can vouch for an image.
 //!
 //! A start with no proof needs nobody to vouch, since its disk has to be admitted.
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::Replica;
 use super::admission::Incarnation;
 use super::forks::Verdict;
-use super::learner::LEARNER;
 use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
 use super::settings::PRESENCE;
+use super::starts::{HeardStart, LastStarts, Starts};
 use crate::{Member, REPLICAS_MAX, Time};
 
-/// In less, no machine is taken to start a replica, save a write, be restored and start it again.
-const RESTORE_TIME_MIN: Duration = Duration::from_secs(2);
+/// A replica that crashes as a peer dies must be back in this time, and then waits as long again.
+const LEASE: Duration = Duration::from_secs(2);
+/// The wait is this much longer, since the other machine's clock may run slow.
+const LEASE_MARGIN: Duration = Duration::from_millis(125);
 
-/// The one peer that may vouch for a replica's next start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct OnlyPeer {
-    member: Member,
-    /// The last confirmed start, and then the latest of any that have followed it.
-    start_ids: [u64; 4],
-}
-
-/// What a replica remembers of a peer's rank, through that peer's restarts.
+/// What a replica remembers of a peer's last confirmed life, through that peer's restarts.
 #[derive(Clone, Copy)]
 struct Contact {
-    /// Of the last confirmed life that it heard.
     disk_id: u64,
-    /// Of the last life that it heard, unless it would not vouch for that.
-    start_id: Option<u64>,
-    /// That confirmed life led or had a leader, so its marks were current.
+    /// It led or had a leader, so its marks were current.
     was_led: bool,
-    /// That confirmed life still ran at this time.
+    last_starts: LastStarts,
+    /// It still ran at this time.
     at: Time,
 }
 
@@ -63,9 +56,14 @@ struct Contact {
 pub(super) struct Confirmation {
     pub(super) is_given: bool,
     awaits_witnesses: bool,
-    has_new_disk: bool,
-    /// By rank, and then the learner.
+    pub(super) has_new_disk: bool,
+    /// How many envelopes it had sent when its disk listed this start.
+    pub(super) sent_before_listing: Option<u64>,
+    /// Once it is confirmed: no lease that was held before then lasts beyond this.
+    lease_ends_at: Time,
+    /// These two are by rank, and then the learner.
     contacts: [Option<Contact>; REPLICAS_MAX + 1],
+    pub(super) heard_starts: [Option<HeardStart>; REPLICAS_MAX + 1],
     /// When the last pause of this process ended. It was deaf until then.
     awake_since: Time,
     /// How many envelopes it had sent when it was told to stop.
@@ -94,28 +92,50 @@ impl Replica {
         if self.confirmation.is_given || !sender.confirmed || !self.shares_log_with(sender) {
             return;
         }
-        match addressee.is_vouched_for || self.confirmation.has_new_disk {
-            true => self.confirmation.is_given = true,
-            false => self.confirm_by_both(),
+        if addressee.is_vouched_for || self.confirmation.has_new_disk {
+            self.promises.outwaits_lease |= self.promises.only_peer.is_none();
+            self.confirm();
+        } else {
+            self.confirm_by_both();
         }
     }
 
-    pub(super) fn confirm_if_all_have_answered(&mut self) {
+    fn confirm(&mut self) {
+        self.confirmation.is_given = true;
+        self.confirmation.lease_ends_at = self.now + LEASE + LEASE_MARGIN;
+    }
+
+    /// All three have met, or the operator has spoken, so no lease matters.
+    pub(super) fn confirm_for_good(&mut self) {
+        (self.confirmation.is_given, self.promises.outwaits_lease) = (true, false);
+    }
+
+    /// Whether it may vote and acknowledge, as far as the lives that it may have forgotten go.
+    pub(super) fn is_past_leases(&self) -> bool {
+        self.confirmation.is_given && !self.promises.outwaits_lease
+    }
+
+    pub(super) fn confirm_if_due(&mut self) {
         let may_have_moved =
             self.confirmation.awaits_witnesses && self.settings.replicas == REPLICAS_MAX;
         if !self.confirmation.is_given && !may_have_moved {
             self.confirm_by_both();
+        }
+        if self.promises.outwaits_lease && self.confirmation.is_given {
+            let Confirmation { has_new_disk, lease_ends_at, .. } = self.confirmation;
+            let is_over = has_new_disk || lease_ends_at <= self.now || self.is_heard_by_all();
+            self.promises.outwaits_lease = !is_over;
         }
     }
 
     /// Marks lag behind the log, so a peer may hold a write that a forgotten life helped to save,
     /// and not know that. The replica therefore supports no log that is behind either peer's.
     fn confirm_by_both(&mut self) {
-        if self.unanswered_ranks().next().is_none() {
+        if self.is_heard_by_all() {
             let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].standing.as_ref());
             let best = peers.filter(|it| self.shares_log_with(it)).map(|it| it.log_end).max();
             self.promises.log_end_min = self.promises.log_end_min.max(best);
-            self.confirmation.is_given = true;
+            self.confirm_for_good();
             if !self.may_support(self.log_end()) {
                 self.save_promises();
             }
@@ -125,12 +145,14 @@ impl Replica {
     /// Whether it may vote for, follow, or itself lead with a log that ends here.
     pub(super) fn may_support(&self, log_end: LogEnd) -> bool {
         self.confirmation.has_new_disk
-            || self.confirmation.is_given && Some(log_end) >= self.promises.log_end_min
+            || self.is_past_leases() && Some(log_end) >= self.promises.log_end_min
     }
 
     pub(super) fn tend_confirmation(&mut self) {
         if self.confirmation.is_given {
             self.save_only_peer();
+        }
+        if self.is_past_leases() {
             self.tend_log_end_min();
         }
     }
@@ -159,7 +181,8 @@ impl Replica {
         if !sender.confirmed && self.is_member() && sender.member.since > self.roster().version {
             let (incarnation, echo, verdict) =
                 (sender.incarnation, sender.number, Verdict::Pending);
-            let addressee = Addressee { incarnation, echo, verdict, is_vouched_for: false };
+            let (is_vouched_for, last_start) = (false, None);
+            let addressee = Addressee { incarnation, echo, verdict, is_vouched_for, last_start };
             self.post_to(sender.member, Some(addressee), Body::Hello);
         }
     }
@@ -173,28 +196,27 @@ impl Replica {
 
     /// Takes the standing of a peer, which has had our envelope numbered `echo`.
     pub(super) fn note_contact(&mut self, rank: usize, sender: &Standing, echo: u64) {
-        self.peers[rank].needs_greeting |= !sender.confirmed;
+        self.peers[rank].needs_greeting |= !sender.confirmed || sender.starts.is_some();
         if self.is_stand_in_disk(rank, sender) {
             return;
         }
-        if !sender.confirmed {
-            self.peers[rank].is_vouched_for |= self.can_vouch_for(rank, sender);
-            // A start that is refused may be an image, so no later one may rest on it.
-            let is_known = self.peers[rank].is_vouched_for;
-            if let Some(contact) = &mut self.confirmation.contacts[rank] {
-                contact.start_id = is_known.then_some(sender.incarnation.start_id);
+        if let Some(starts) = sender.starts.filter(|it| it.has(sender.incarnation.start_id)) {
+            self.peers[rank].is_vouched_for |= self.can_vouch_for(rank, sender, starts);
+            self.hear_listed_start(rank, sender.incarnation, starts);
+        }
+        if let Some(at) = self.send_times.sent_at(echo).filter(|_| sender.confirmed) {
+            if self.hear_confirmed_start(rank, sender.incarnation, at) {
+                self.peers[rank].is_vouched_for = true;
             }
-        } else if let Some(at) = self.send_times.sent_at(echo)
-            && self.confirmation.contacts[rank].is_none_or(|last| last.at < at)
-        {
-            // Until both have an entry of a new leader's term, one may hold a saved write that the
-            // other lacks, and that no mark shows.
-            let are_in_step = [sender.log_end.term, self.log_end().term] == [sender.term; 2];
-            let was_led = sender.trusted && sender.led && are_in_step;
-            let Incarnation { disk_id, start_id } = sender.incarnation;
-            let contact = Contact { disk_id, start_id: Some(start_id), was_led, at };
-            self.confirmation.contacts[rank] = Some(contact);
-            self.peers[rank].is_vouched_for = true;
+            if self.confirmation.contacts[rank].is_none_or(|last| last.at < at) {
+                // Until both have an entry of a new leader's term, one may hold a saved write that
+                // the other lacks, and that no mark shows.
+                let are_in_step = [sender.log_end.term, self.log_end().term] == [sender.term; 2];
+                let was_led = sender.trusted && sender.led && are_in_step;
+                let (disk_id, last_starts) = (sender.incarnation.disk_id, sender.last_starts);
+                let contact = Contact { disk_id, was_led, last_starts, at };
+                self.confirmation.contacts[rank] = Some(contact);
+            }
         }
     }
 
@@ -208,23 +230,23 @@ impl Replica {
             && !self.is_seated(rank, logged)
     }
 
-    fn can_vouch_for(&self, rank: usize, start: &Standing) -> bool {
+    fn can_vouch_for(&self, rank: usize, start: &Standing, starts: Starts) -> bool {
         let Confirmation { contacts, awake_since, .. } = self.confirmation;
-        let is_recent = |other: usize| {
+        let last = self.last_heard_start(rank, start.incarnation.disk_id);
+        let gives_lease = |other: usize| {
             contacts[other].is_some_and(|it| {
-                let is_same_disk = it.disk_id == start.incarnation.disk_id;
-                let would_know =
-                    if other == rank { is_same_disk } else { it.was_led && rank != LEARNER };
-                would_know && awake_since <= it.at && self.now < it.at + RESTORE_TIME_MIN
+                let would_know = match other == rank {
+                    true => it.disk_id == start.incarnation.disk_id,
+                    false => it.was_led && starts.has_any(it.last_starts.get(rank)),
+                };
+                would_know && awake_since <= it.at && self.now < it.at + LEASE
             })
         };
-        match start.only_peer {
-            Some(OnlyPeer { member, start_ids }) => {
-                let last = contacts[rank].and_then(|it| it.start_id);
-                member == self.settings.member && last.is_some_and(|it| start_ids.contains(&it))
+        last.is_none_or(|it| it.is_in(starts))
+            && match start.only_peer {
+                Some(only) => only == self.settings.member && last.is_some_and(|it| it.is_sure),
+                None => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(gives_lease),
             }
-            None => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(is_recent),
-        }
     }
 
     fn has_just_woken(&self) -> bool {
@@ -241,8 +263,8 @@ impl Replica {
     /// Keeps on disk whether it hears only one peer. One that hears none keeps the last.
     fn save_only_peer(&mut self) {
         let here = |rank: usize| Some((rank, self.peers[rank].present(self.now)?));
-        let mut heard = self.peer_ranks().filter_map(here);
-        let named = self.promises.only_peer.map(|it| it.member);
+        let mut heard = self.peer_ranks().filter(|&it| !self.peers[it].is_silent).filter_map(here);
+        let named = self.promises.only_peer;
         let member = match (heard.next(), heard.next()) {
             _ if self.stopping && named.is_some() => named,
             (None, _) => named,
@@ -252,15 +274,6 @@ impl Replica {
             (Some(_), Some(_)) => None,
         };
         self.name_only_peer(member);
-    }
-
-    /// Adds this start to those that its disk remembers, before any peer hears of it.
-    pub(super) fn list_start(&mut self) {
-        if let Some(OnlyPeer { start_ids: [_, later @ ..], .. }) = &mut self.promises.only_peer {
-            later.rotate_right(1);
-            later[0] = self.life.incarnation.start_id;
-            self.save_identity();
-        }
     }
 
     /// Tells the replica that its host is about to stop, so that another should lead.
@@ -288,9 +301,7 @@ impl Replica {
         }
     }
 
-    fn name_only_peer(&mut self, member: Option<Member>) {
-        let start_ids = [self.life.incarnation.start_id, 0, 0, 0];
-        let only_peer = member.map(|member| OnlyPeer { member, start_ids });
+    fn name_only_peer(&mut self, only_peer: Option<Member>) {
         if std::mem::replace(&mut self.promises.only_peer, only_peer) != only_peer {
             self.save_promises();
         }

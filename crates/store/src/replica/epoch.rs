@@ -150,7 +150,7 @@ impl Replica {
         self.now = now;
         if epoch == self.promises.epoch && self.is_half_founded() {
             self.recovery_election.forced_quorum = Some(self.settings.replicas);
-            self.confirmation.is_given = true;
+            self.confirm_for_good();
             return Poll::Ready(Ok(()));
         }
         let is_new = epoch > self.promises.epoch && self.could_be_latest(epoch);
@@ -167,7 +167,7 @@ impl Replica {
         let quorum =
             if self.log_end().index > 0 { self.majority() } else { self.settings.replicas };
         self.recovery_election.forced_quorum = Some(quorum);
-        self.confirmation.is_given = true;
+        self.confirm_for_good();
         Poll::Ready(Ok(()))
     }
 

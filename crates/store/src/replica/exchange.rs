@@ -52,6 +52,7 @@ impl Replica {
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         if is_noted {
             self.note_contact(from, &sender, echo.unwrap_or(0));
+            addressee.into_iter().filter(|_| from != LEARNER).for_each(|it| self.list_start(&sender, it));
         }
         let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
         let verdicts = [verdict, addressee.map(|it| it.verdict).unwrap_or_default()];
@@ -261,6 +262,7 @@ impl Replica {
             echo: it.number,
             verdict,
             is_vouched_for,
+            last_start: self.last_start_of(to).filter(|&last| last != it.incarnation.start_id),
         };
         Letter { to, addressee: self.peers[to].standing.map(address), body }
     }
@@ -333,6 +335,8 @@ impl Replica {
             awaited_newcomer: self.awaited_newcomer(),
             confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
             only_peer: self.promises.only_peer,
+            starts: (!self.is_past_leases()).then_some(self.promises.starts),
+            last_starts: self.last_starts(),
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),
             lacks_admission: !self.is_following() && self.lacks_admission(),

@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
 use super::clock::ClockReading;
-use super::confirmation::OnlyPeer;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
+use super::starts::{LastStarts, Starts};
 use super::succession::Handing;
 use super::successors::Formers;
 use super::{Disk, Room};
@@ -36,6 +36,8 @@ pub(super) struct Addressee {
     pub(super) verdict: Verdict,
     /// The sender can have missed no earlier life of it; see `confirmation`.
     pub(super) is_vouched_for: bool,
+    /// The last of its starts that the sender has heard, if that is not this one.
+    pub(super) last_start: Option<u64>,
 }
 
 /// How soon an [`Envelope`] should go. Those of one urgency should stay in order.
@@ -89,7 +91,10 @@ pub(super) struct Standing {
     /// This start has heard from whoever would know if the shard had gone on without it.
     pub(super) confirmed: bool,
     /// Until it is confirmed, this is as the last confirmed life left it.
-    pub(super) only_peer: Option<OnlyPeer>,
+    pub(super) only_peer: Option<Member>,
+    /// Those that its disk lists, until it may act.
+    pub(super) starts: Option<Starts>,
+    pub(super) last_starts: LastStarts,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
     /// By rank, whether it would not count that peer, because its log names or brings in another.

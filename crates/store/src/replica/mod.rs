@@ -5,6 +5,7 @@
 //! | `exchange` | which messages are believed, and who is sent what |
 //! | `admission` | which disks may vote, and how a restarted replica gets back in |
 //! | `confirmation` | who must have answered a replica that has just started |
+//! | `starts` | telling a restored image by a start that it has forgotten |
 //! | `recovery_election` | the election by all three, when no two are trusted |
 //! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
 //! | `joining` | following the chosen replica into its epoch, with no copy given up early |
@@ -69,6 +70,7 @@ mod serving;
 mod settings;
 mod space;
 mod spans;
+mod starts;
 mod status;
 mod succession;
 mod successors;
@@ -184,7 +186,7 @@ impl Replica {
             && promises.roster.epoch <= promises.epoch;
         let admitted = promises.admitted(&state, settings.rank).filter(|_| is_member);
         assert!(settings.rank < settings.replicas && settings.replicas <= REPLICAS_MAX);
-        let mut replica = Self {
+        Self {
             node: start_library(&settings, log),
             serving: serving::Serving::default(),
             clock: clock::Clock::new(promises.date),
@@ -220,9 +222,7 @@ impl Replica {
             receiving: incoming::Receiving::default(),
             outputs,
             garbage: Vec::new(),
-        };
-        replica.list_start();
-        replica
+        }
     }
 
     /// Tells the replica whether its host can take more.
@@ -243,7 +243,7 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.drain_library();
-        self.confirm_if_all_have_answered();
+        self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();
         }

@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 use super::Settings;
 use super::admission::Incarnation;
 use super::catch_up::{ALLOWANCES_KEPT, allowance_bytes};
-use super::confirmation::OnlyPeer;
 use super::log::{Log, entry_bytes};
 use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
+use super::starts::Starts;
 use super::successors::Formers;
 use crate::date::Date;
 use crate::state::State;
-use crate::{Epoch, Roster, Snapshot};
+use crate::{Epoch, Member, Roster, Snapshot};
 
 /// What a disk is known to be. An old copy that its host cannot tell takes itself for `Whole`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,10 +71,15 @@ pub struct Promises {
     pub(super) date: Option<Date>,
     /// If set, no other peer may vouch for its next start.
     #[serde(default)]
-    pub(super) only_peer: Option<OnlyPeer>,
+    pub(super) only_peer: Option<Member>,
     /// It supports no log that ends before this; see `confirmation`.
     #[serde(default)]
     pub(super) log_end_min: Option<LogEnd>,
+    #[serde(default)]
+    pub(super) starts: Starts,
+    /// One peer has confirmed a start, and the other's lease may still run; see `confirmation`.
+    #[serde(default)]
+    pub(super) outwaits_lease: bool,
 }
 
 impl Promises {

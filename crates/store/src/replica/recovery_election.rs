@@ -130,7 +130,8 @@ impl Replica {
         self.become_suspect();
         self.promises.voted_out = formers;
         // The candidate has heard all three, or the operator.
-        (self.confirmation.is_given, self.promises.log_end_min) = (true, None);
+        self.confirm_for_good();
+        self.promises.log_end_min = None;
         // If the best log is empty, an empty disk lacks nothing. Otherwise a crash just after a
         // shard's first entry would look like the loss of two disks.
         if best.index == 0 && self.promises.disk == Disk::Empty {

@@ -221,7 +221,7 @@ impl Replica {
     fn save(&mut self, entries: Vec<Entry>) {
         let hard_state = self.node.raft.hard_state();
         self.promises.last_index = self.node.store().last();
-        self.promises.date = self.date();
+        (self.promises.date, self.promises.starts) = (self.date(), self.starts_to_save());
         let promises = &mut self.promises;
         (promises.term, promises.vote, promises.commit) =
             (hard_state.term, hard_state.vote, hard_state.commit);
@@ -253,7 +253,6 @@ impl Replica {
             AfterFlush::OwnVote(term) => self.handle_recovery_vote(self.settings.rank, term),
             AfterFlush::IdentitySaved => {
                 self.unsaved_identities -= 1;
-                // The disk lists only a few starts, so each should be heard before it can die.
                 if !self.confirmation.is_given {
                     self.greet_peers();
                 }

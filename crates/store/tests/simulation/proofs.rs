@@ -7,18 +7,22 @@ use rand::prelude::*;
 
 use crate::disk::Disk;
 use crate::scenarios::problem;
+use crate::stopped_image::LEASE;
 use crate::world::World;
 
+/// Until the death has been noticed, the dead one might only be cut off, and hold a lease.
 #[test]
-fn a_proved_restart_beside_a_dead_replica_goes_on_at_once() {
-    for seed in 0..30 {
+fn a_proved_restart_beside_a_dead_replica_goes_on_at_once_or_when_its_lease_is_over() {
+    for (seed, is_noticed) in (0..30).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = World::new(seed, 3);
         let [dead, restarted] = [seed, seed + 1 + seed / 3 % 2].map(|rank| rank as usize % 3);
         world.crash(dead);
         world.await_write();
+        world.run_ms(if is_noticed { 330 } else { 0 });
         world.kill(restarted);
         world.start(restarted);
-        assert!(world.await_write() < Duration::from_millis(400), "seed {seed}");
+        let limit = Duration::from_millis(400) + if is_noticed { Duration::ZERO } else { LEASE };
+        assert!(world.await_write() < limit, "seed {seed}");
         world.check();
     }
 }

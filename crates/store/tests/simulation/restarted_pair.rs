@@ -8,6 +8,7 @@ use crate::disk::Disk;
 use crate::moves::Mover;
 use crate::rollbacks::{PAIR, expect_standstill, go_on_from_copies, put_back};
 use crate::scenarios::problem;
+use crate::stopped_image::LEASE;
 use crate::world::World;
 
 fn expect_to_wait(world: &mut World, pair: [usize; 2], silent_rank: usize) {
@@ -91,14 +92,16 @@ fn a_waiting_pair_goes_on_once_the_third_answers_from_any_disk_or_an_operator_ch
 /// Each is confirmed by the other within three beats, whether or not they have a leader yet.
 #[test]
 fn restarts_one_after_the_other_beside_a_dead_replica_stop_no_shard() {
-    for seed in 0..20 {
+    for (seed, is_noticed) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut world = World::new(seed, 3);
         world.crash(2);
+        world.run_ms(if is_noticed { 330 } else { 0 });
         for rank in [0, 1, 0, 1] {
             restart(&mut world, &[rank]);
             world.run_ms(130);
         }
-        assert!(world.await_write() < Duration::from_millis(400), "seed {seed}");
+        let limit = Duration::from_millis(400) + if is_noticed { Duration::ZERO } else { LEASE };
+        assert!(world.await_write() < limit, "seed {seed}");
         world.check();
     }
 }

@@ -6,6 +6,9 @@ use rand::prelude::*;
 use crate::scenarios::{leader, problem};
 use crate::world::World;
 
+/// For this long a replica that is cut off may vouch for a start.
+pub(crate) const LEASE: Time = Time::from_secs(2);
+
 /// The imaged replica, the one that runs beside it, and the one that misses it all.
 const CASTS: [[usize; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
 
@@ -118,7 +121,6 @@ fn an_image_of_a_server_that_was_stopped_cleanly_waits_however_quick_the_restore
 }
 
 #[test]
-#[ignore = "known bug: a-stopped-servers-image-answers-wrongly"]
 fn an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is() {
     expect_a_quick_restore_to_wait(false);
 }
@@ -135,7 +137,10 @@ fn expect_a_quick_restore_to_wait(is_stop_clean: bool) {
         let (image, first) = (world.servers[imaged].disk.clone(), world.clients.sent.len());
         cut_off(&mut world, absent);
         world.start(imaged);
-        world.run_ms(600);
+        // The restore follows the first write at once, or else comes after 600 ms.
+        world.run_ms(if seed < 12 { 0 } else { 600 });
+        let give_up_at = world.now + 2 * LEASE;
+        world.run_until("it saves", |it| it.saved_since(first) > 0 || it.now > give_up_at);
         // Otherwise it has named the one that is cut off, and waits for that.
         if world.saved_since(first) > 0 {
             [imaged, partner].into_iter().for_each(|rank| world.kill(rank));
@@ -143,7 +148,7 @@ fn expect_a_quick_restore_to_wait(is_stop_clean: bool) {
             world.servers[imaged].disk = image;
             world.network.severed.clear();
             world.start(imaged);
-            world.run_ms(1_000);
+            world.run_ms(3_000);
             assert_eq!(problem(&world, imaged), Some(Problem::Unconfirmed(vec![partner])));
             restores += 1;
         }
@@ -179,7 +184,6 @@ fn starts_that_are_cut_short_or_lack_their_mount_stop_no_shard_beside_a_dead_rep
 }
 
 #[test]
-#[ignore = "known bug: a-crash-loop-beside-a-dead-server-stops-the-shard"]
 fn starts_that_nobody_hears_stop_no_shard_beside_a_dead_replica() {
     for (seed, [restarted, peer, dead]) in (0..60).zip(CASTS.into_iter().cycle()) {
         let mut world = settled(seed);
@@ -196,6 +200,21 @@ fn starts_that_nobody_hears_stop_no_shard_beside_a_dead_replica() {
             world.run_ms(20);
         }
         world.network.severed.clear();
+        world.check();
+    }
+}
+
+#[test]
+fn a_crash_loop_that_begins_as_a_peer_dies_stops_no_shard() {
+    for (seed, [restarted, _, dead]) in (0..60).zip(CASTS.into_iter().cycle()) {
+        let mut world = settled(seed);
+        world.crash(dead);
+        for life in 0..100 {
+            world.kill(restarted);
+            world.start(restarted);
+            let life_ms = if life == 5 { 200 } else { world.random.random_range(0..120) };
+            world.run_ms(life_ms);
+        }
         world.check();
     }
 }
@@ -223,7 +242,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
                 let image = images.iter().rev().take(2).choose(&mut world.random).unwrap();
                 world.swap_disk(imaged, image.clone());
                 world.servers[imaged].has_proof = true;
-                world.run_ms(2_000);
+                world.run_ms([2_000, 0][seed as usize / 12 % 2]);
                 world.start(imaged);
                 restores += 1;
             }
