@@ -26,6 +26,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 ## A host
 
 - [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
+- [brief-reads](brief-reads.md): running a read on the core that read it, with no record.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
 - [isolation](isolation.md): what it costs for a service to be its own process.
@@ -44,6 +45,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [confirming-a-start](confirming-a-start.md): when one peer may confirm a restart, and what no rule can have.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
+- [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
 - [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.

@@ -103,7 +103,12 @@ impl<Waiter> Resident<Waiter> {
             replica.into_iter().flat_map(Replica::snapshot_recipients).collect();
     }
 
-    fn carry_out(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
+    fn carry_out(
+        &mut self,
+        slot: usize,
+        server: &mut impl Surroundings<Waiter = Waiter>,
+        now: Time,
+    ) {
         self.pass_on(slot, server, now);
         server.answer(self.answers.drain(..));
         let garbage = self.replica.iter_mut().flat_map(Replica::take_garbage);

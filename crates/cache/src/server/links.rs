@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, fence};
 use crossbeam_queue::ArrayQueue;
 use oncue::{Buffer, Client, Messenger, Outcome, Shard, Sink};
 use oncue_store::Time;
-use oncue_store::link::{CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, SnapshotPace};
+use oncue_store::link::{
+    CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, SnapshotPace,
+};
 use parking_lot::Mutex;
 
 use super::pulses::{Pulses, Watched};
@@ -89,9 +91,14 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub(super) fn new(own_server: u32, client: &Client, shared: &Arc<Shared>) -> Result<Self, Error> {
+    pub(super) fn new(
+        own_server: u32,
+        client: &Client,
+        shared: &Arc<Shared>,
+    ) -> Result<Self, Error> {
         let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
-        let attached = || Error::Invalid("a store cannot be attached; link it into its host".into());
+        let attached =
+            || Error::Invalid("a store cannot be attached; link it into its host".into());
         let messenger = || client.messenger().ok_or_else(attached);
         Ok(Self {
             own_server,
@@ -113,7 +120,8 @@ impl Links {
 
     fn connect(&mut self, server: u32) -> Option<usize> {
         let (shared, address) = (Arc::clone(&self.shared), self.address_of(server)?);
-        let (route, link) = (self.client.shard(&[address]).ok()?, Link::new(self.own_server, unique()));
+        let (route, link) =
+            (self.client.shard(&[address]).ok()?, Link::new(self.own_server, unique()));
         let (health, watch) = (Arc::clone(link.health()), Mutex::default());
         self.peers.push(Peer {
             watched: Arc::new(Watched { server, route, health, watch }),

@@ -52,7 +52,10 @@ impl Replica {
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         if is_noted {
             self.note_contact(from, &sender, echo.unwrap_or(0));
-            addressee.into_iter().filter(|_| from != LEARNER).for_each(|it| self.list_start(&sender, it));
+            addressee
+                .into_iter()
+                .filter(|_| from != LEARNER)
+                .for_each(|it| self.list_start(&sender, it));
         }
         let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
         let verdicts = [verdict, addressee.map(|it| it.verdict).unwrap_or_default()];

@@ -18,6 +18,7 @@ pub(super) struct LostLeader {
     /// The rank after its own.
     successor: usize,
     found_at: Time,
+    pub(super) is_election_due: bool,
 }
 
 impl Replica {
@@ -29,9 +30,14 @@ impl Replica {
         self.peers[rank].is_silent = true;
         if self.follows(rank) {
             let (term, successor) = (self.term(), (rank + 1) % self.settings.replicas);
-            self.leading.lost_leader = Some(LostLeader { term, successor, found_at: now });
-            self.leading.is_hurried = true;
+            let lost = LostLeader { term, successor, found_at: now, is_election_due: true };
+            self.leading.lost_leader = Some(lost);
         }
+    }
+
+    /// Whether it should campaign as soon as it can. A later term has the usual timers.
+    pub(super) fn is_hurried(&self) -> bool {
+        self.leading.lost_leader.is_some_and(|it| it.is_election_due && it.term == self.term())
     }
 
     /// If the chosen one has not won within a beat, the usual timers take over.
@@ -48,14 +54,15 @@ impl Replica {
                 && (self.log_end(), is_successor) > (rivals_end, false)
                 && self.may_campaign()
         });
-        self.leading.is_hurried |= overtakes;
+        self.leading.lost_leader.iter_mut().for_each(|lost| lost.is_election_due |= overtakes);
         overtakes
     }
 
     /// The rank that a client should ask: the leader's, or that of the one which is about to be.
     pub(super) fn next_leader(&self) -> Option<usize> {
         let Some(lost) = self.just_lost_leader() else { return self.leader() };
-        let is_chosen = |&rank: &usize| self.term() > lost.term && self.node.raft.vote == raft_id(rank);
+        let is_chosen =
+            |&rank: &usize| self.term() > lost.term && self.node.raft.vote == raft_id(rank);
         (0..self.settings.replicas).find(is_chosen).or(Some(lost.successor))
     }
 }

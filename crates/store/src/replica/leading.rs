@@ -29,8 +29,6 @@ pub(super) struct Leading {
     leader_heard_at: Option<Time>,
     /// Its server has been found silent since.
     pub(super) lost_leader: Option<LostLeader>,
-    /// The next election is due as soon as it can be held.
-    pub(super) is_hurried: bool,
     /// When the wait for the next election began.
     quiet_since: Time,
     idle_answer_at: Time,
@@ -95,7 +93,8 @@ impl Replica {
     }
 
     pub(super) fn postpone_election(&mut self) {
-        (self.leading.quiet_since, self.leading.is_hurried) = (self.now, false);
+        self.leading.quiet_since = self.now;
+        self.leading.lost_leader.iter_mut().for_each(|lost| lost.is_election_due = false);
     }
 
     pub(super) fn may_campaign(&self) -> bool {
@@ -116,7 +115,7 @@ impl Replica {
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
         let able = self.may_campaign() && self.is_flushed();
-        let wait = if self.leading.is_hurried { Duration::ZERO } else { wait };
+        let wait = if self.is_hurried() { Duration::ZERO } else { wait };
         able.then(|| self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
     }
 

@@ -90,7 +90,12 @@ impl Replica {
 
     /// Takes a confirmed life, which still ran `at` that time. Returns false if a later one may
     /// have been heard.
-    pub(super) fn hear_confirmed_start(&mut self, rank: usize, life: Incarnation, at: Time) -> bool {
+    pub(super) fn hear_confirmed_start(
+        &mut self,
+        rank: usize,
+        life: Incarnation,
+        at: Time,
+    ) -> bool {
         let (disk_id, start_id) = (life.disk_id, Some(life.start_id));
         let last = &mut self.confirmation.heard_starts[rank];
         let is_latest = last.is_none_or(|it| it.start_id == start_id || it.since < at);
@@ -105,10 +110,12 @@ impl Replica {
     /// one's last start off the list.
     pub(super) fn list_start(&mut self, sender: &Standing, addressee: Addressee) {
         let is_peer = |member: &_| self.roster().members.contains(member);
-        let may_vouch = self.promises.only_peer.filter(is_peer).is_none_or(|it| it == sender.member);
+        let may_vouch =
+            self.promises.only_peer.filter(is_peer).is_none_or(|it| it == sender.member);
         if may_vouch && self.is_unlisted() {
             let starts = &mut self.promises.starts;
-            starts.heard = addressee.last_start.filter(|&it| starts.has(it)).unwrap_or(starts.latest);
+            starts.heard =
+                addressee.last_start.filter(|&it| starts.has(it)).unwrap_or(starts.latest);
             starts.latest = self.life.incarnation.start_id;
             self.confirmation.sent_before_listing = Some(self.envelopes_sent);
             self.save_identity();
@@ -126,7 +133,8 @@ impl Replica {
 
     /// Whether every peer has answered this start since that was listed.
     pub(super) fn is_heard_by_all(&self) -> bool {
-        let listed_after = if self.needs_listing() { self.confirmation.sent_before_listing } else { Some(0) };
+        let listed_after =
+            if self.needs_listing() { self.confirmation.sent_before_listing } else { Some(0) };
         self.peer_ranks().all(|rank| listed_after.is_some_and(|sent| self.peers[rank].echo > sent))
     }
 

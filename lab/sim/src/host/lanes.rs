@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use oncue_proto::{
-    Arrival, Buffer, Call, Caller, Direction, Downlink, Ending, Machine, Replicas, Server, Settings,
-    Time, Transmit, address_of,
+    Arrival, Buffer, Call, Caller, Direction, Downlink, Ending, Machine, Replicas, Server,
+    Settings, Time, Transmit, address_of,
 };
 use oncue_sched::tuning::BUSY_TAKE_OVER_AFTER;
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Scheduler, Visit};
@@ -51,7 +51,8 @@ impl Lane {
             caller_due_ns: NEVER,
             mail: Vec::new(),
             notes: VecDeque::new(),
-            server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random()),
+            server: Server::new(settings, lane, scheduler.clone(), link.clone(), random.random())
+                .with_brief_reads(),
             caller: Caller::new(settings, lane as u8, random.random()),
             awaited: BTreeMap::new(),
         }
@@ -85,6 +86,12 @@ impl Lane {
         Some((token, ending))
     }
 
+    /// When a core next has something to do here, other than read.
+    fn due_ns(&self) -> u64 {
+        let server_ns = if self.server.has_brief_reads() { 0 } else { self.server_due_ns };
+        server_ns.min(self.caller_due_ns)
+    }
+
     fn half(&mut self, half: Direction) -> (&mut dyn Machine, &mut u64) {
         match half {
             Direction::ToServer => (&mut self.server, &mut self.server_due_ns),
@@ -98,7 +105,7 @@ impl Process {
     pub(super) fn refresh(&mut self, index: usize) {
         let lane = &self.lanes[index];
         let packet_ns = lane.socket.front().map_or(NEVER, |packet| packet.at_ns);
-        self.posts[index].ready_at_ns = packet_ns.min(lane.server_due_ns).min(lane.caller_due_ns);
+        self.posts[index].ready_at_ns = packet_ns.min(lane.due_ns());
     }
 
     /// Has `core` step the lane's server next, due or not.
@@ -156,7 +163,7 @@ impl Host {
 
     pub(super) fn linger(&mut self, core: usize, mut visit: Visit, received: usize) {
         let lane = &self.process.lanes[visit.lane];
-        let due_ns = lane.server_due_ns.min(lane.caller_due_ns);
+        let due_ns = lane.due_ns();
         let due_at = || if due_ns == NEVER { Time::NEVER } else { self.clock.read(due_ns) };
         match visit.after_read(received, due_at, || self.clock.read(self.now_ns)) {
             AfterRead::Stay => self.process.cores[core].agenda.push(Step::Read(visit)),
@@ -204,6 +211,7 @@ impl Host {
         let sends_left = Visit::caller_sends(count);
         let calls = Step::Drive { lane: index, half: Direction::ToCaller, sends_left };
         state.agenda.extend([Step::Linger(visit, count), calls, drive(index, Direction::ToServer)]);
+        state.agenda.push(Step::TakeBrief(index));
         if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
     }
 

@@ -3,6 +3,7 @@
 //! Its cores ask the same `Planner` what to do as those of `oncue-host`. Each
 //! turn is cut into steps that happen at one instant and then keep their core busy for their cost.
 
+mod brief;
 mod figures;
 mod lanes;
 mod life;
@@ -13,7 +14,9 @@ mod work;
 use std::sync::Arc;
 use std::time::Duration;
 
-use oncue_proto::{Buffer, Call, Commitment, Downlink, MethodId, Replicas, Time, Transmit, Workers};
+use oncue_proto::{
+    Buffer, Call, Commitment, Downlink, MethodId, Replicas, Time, Transmit, Workers,
+};
 use oncue_sched::{Queue, Reviewer, Scheduler};
 use rand::rngs::SmallRng;
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
-use oncue_store::link::{CALL_TIMEOUT, Carrier, Due, Finding, Link, Pulse, SnapshotPace, TICK, Watch};
+use oncue_store::link::{
+    CALL_TIMEOUT, Carrier, Due, Finding, Link, Pulse, SnapshotPace, TICK, Watch,
+};
 use oncue_store::wire::Addressed;
 use oncue_store::{
     Conditions, Replica, Save, Settings, Snapshot, Surroundings, Table, View, decode, encode,
@@ -116,7 +118,16 @@ impl Engine {
         let links = peers.len().max(2) - 1;
         peers.iter_mut().for_each(|peer| peer.link.share_with(links));
         let (snapshot_pace, tick_at, inbox) = Default::default();
-        Self { due_ns: 0, members, shard_ids, peers, snapshot_pace, tick_at, inbox, replicas: engine }
+        Self {
+            due_ns: 0,
+            members,
+            shard_ids,
+            peers,
+            snapshot_pace,
+            tick_at,
+            inbox,
+            replicas: engine,
+        }
     }
 
     pub(super) fn member(&self, shard_id: u32) -> &Member {

@@ -38,7 +38,9 @@ impl Scene {
         while self.now < start + time {
             self.now += TICK;
             let now = self.now;
-            if leader != Leader::GoesUnread && self.watch.look(&self.follower, now) == Finding::Silent {
+            if leader != Leader::GoesUnread
+                && self.watch.look(&self.follower, now) == Finding::Silent
+            {
                 self.reports.push(now - start);
             }
             if leader == Leader::Writes {
