@@ -36,6 +36,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [reads-and-dead-leaders](reads-and-dead-leaders.md): a read that starts at the leader, but is not tied to it.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
+- [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
+- [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [log-time](log-time.md): expiry that counts an outage, and trusts no single wall clock.

@@ -48,11 +48,32 @@ An audit on real processes found three more faults.
 - A start on an empty folder used up the named peer's right, so a forgotten mount beside a dead server stopped the shard. A disk that is not admitted now changes nothing.
 - So did a start that was killed before its first flush. A disk that names a peer now lists its latest starts, and each is silent until it is on that list.
 - With files in place of a machine, the whole cycle took 0.32 s, and 30 of 30 keys were missing. So a server that is told to stop names the first peer that answers it, and then no clock is involved.
-  An image of a *killed* server that is restored within two seconds still passes. That is the price of surviving a crash just after a death, by the argument above.
+  An image of a *killed* server that is restored within two seconds still passes. We took that for the price of surviving a crash just after a death. It was not.
+
+## Making the two seconds a lease
+
+The argument above shows that H and G cannot both have a *lasting* right, or one that takes effect *at once*. It leaves a right that takes effect late.
+So A now stays out of Raft for two seconds, and a margin for drift, after one peer alone has confirmed it. By then the other's two seconds are over, and the assumption is true by construction. If the other answers, the wait ends.
+
+That is not enough by itself, since a peer's lease is renewed while it hears A or the third. So each lease is also tied to A's last start: a peer vouches only if the disk lists the last one that it heard, and that the third had heard when they last spoke.
+
+| option | verdict |
+|---|---|
+| A lease of 0.3 s, so that the wait is short | Not built. A process that took longer to restart would stop the shard until the dead server is back. |
+| A long lease for one peer and none for the other | It is the third option above, and stops the shard if the wrong one dies. |
+| Shrink the window with the quick pulse | It only lets A name a peer sooner, which it now does. The window is the lease. |
+| Delay the confirmation itself | **Built first, and wrong.** A was no witness while it waited, and named no peer. If H restarted then, or A crashed again after H's lease was over, the shard stopped for good. `restarts_one_after_the_other_beside_a_dead_replica_stop_no_shard` showed it. |
+| Confirm at once, and keep only votes and acknowledgements waiting. The disk remembers that the wait is owed | **Chosen.** |
+
+No sound rule is quicker. Whatever time H may take to hear a start, G may take too, and A cannot tell a dead G from one that is cut off.
+So two tests that wanted writes within 400 ms of a crash that follows a death at once now allow the lease as well. Each keeps its 400 ms for a crash that comes 330 ms after the death.
+
+In the model each of the six new parts of the rule is needed. The model no longer lets any time pass in a restore.
 
 ## Cost
 
 - If a server is stopped cleanly and the peer that it named then dies, that shard waits for the peer or for `trust`.
 - If a server crashes, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.
-- Each envelope is two bytes longer, and so is each flush. While a peer is away, both have about 20 more.
+- If two die within a third of a second and one is back in time, their shards go on 2.1 s after that.
+- Each envelope is about 25 bytes longer, and each flush about 15.
 - A replica flushes once when it loses a peer, and once when it has it again.

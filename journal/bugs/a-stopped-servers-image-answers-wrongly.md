@@ -8,9 +8,9 @@
 
 **Fix.** A proved start takes no part in Raft until both peers have answered, or one that [can have missed no life of it](../confirming-a-start.md).
 
-**What is open.** A server that is killed has no time to name a peer, so either may confirm it for two seconds. If it is imaged, runs, is restored and starts again in that time, while the third is cut off and the second dies, writes are still lost.
-To refuse that start would also stop a shard whose server crashes just after another's death. `an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is` is expected to fail.
+That left a server that is killed, which has no time to name a peer. Either could confirm it for two seconds, and an image that ran and was restored in that time still lost writes.
+Those two seconds are now [a lease, which the replica outwaits](../confirming-a-start.md#making-the-two-seconds-a-lease).
 
-**Test.** `a_restored_image_of_a_stopped_server_goes_on_only_with_the_replica_that_knows_better`, and the rest of `simulation/stopped_image.rs`.
+**Test.** `a_restored_image_of_a_stopped_server_goes_on_only_with_the_replica_that_knows_better`, `an_image_of_a_server_that_was_killed_waits_however_quick_the_restore_is`, and the rest of `simulation/stopped_image.rs`.
 
-**Cost.** A server that was already down when a second died may be unable to go on without that one. `trust` lets it.
+**Cost.** A server that was already down when a second died may be unable to go on without that one. `trust` lets it. One that crashes just as a second dies goes on 2.1 s after its restart, where it took a tenth of a second.

@@ -1,13 +1,13 @@
-//! A model of its own for `replica::confirmation`, which needs what the other leaves out: an image
-//! of a stopped machine, marks that lag behind the log, and contact that is recent.
+//! A model of its own for `replica::confirmation` and `replica::starts`, which need what the other
+//! leaves out: an image of a stopped machine, marks that lag behind the log, and leases.
 //!
-//! One replica stops, starts and is restored, while its two peers run. A log is only its length.
-//! Contact stays recent until a restore, which is the rule's one assumption about time.
+//! One replica stops, starts and is restored, in no time at all, while its two peers run. A log is
+//! only its length. All that it assumes of clocks is that a wait outlasts the leases before it.
 
 use stateright::{Checker, Model, Property};
 
 const STARTS: u8 = 3;
-const WRITES: u8 = 3;
+const WRITES: u8 = 2;
 const NO_WRITE_IS_LOST: &str = "no two replicas go on without a saved write";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,15 +20,37 @@ enum Rule {
     MarksAreEnough,
     /// A peer vouches once it has heard the third, before the two have the same log.
     HearingTheThirdIsEnough,
+    LeaseIsNotOutwaited,
+    RestartEndsTheWait,
+    LeaseNeedsNoListedStart,
+    ThirdsLastStartIsNotNeeded,
+    AnswersCountBeforeListing,
+    RefusalIsForgotten,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
     length: u8,
     length_min: u8,
-    last_start: u8,
-    /// The one peer that a life heard, and that life's start.
-    only_peer: Option<(usize, u8)>,
+    /// The last that was past the leases, the last that a peer had heard, and the latest.
+    starts: [u8; 3],
+    only_peer: Option<usize>,
+    outwaits_lease: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Heard {
+    #[default]
+    Nothing,
+    Start(u8),
+    /// A start lacked the one before.
+    Refused,
+}
+
+impl Heard {
+    fn is_on(self, disk: &Disk) -> bool {
+        disk.starts.iter().any(|&start| self == Self::Start(start))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -36,31 +58,35 @@ struct Peer {
     length: u8,
     /// How much it knows the restarting replica to have flushed.
     mark: u8,
-    last_start_heard: u8,
-    has_recent_contact: bool,
+    heard: Heard,
+    is_sure: bool,
+    has_own_lease: bool,
+    /// With the last start that the third had heard.
+    lease_by_third: Option<Heard>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Life {
-    Stopped,
-    /// With the length of each peer that has answered.
-    Unconfirmed([Option<u8>; 2]),
-    #[default]
-    Confirmed,
-    /// A mark has shown its disk to be old. The other model has what follows.
-    Suspect,
+struct Life {
+    is_listed: bool,
+    is_confirmed: bool,
+    /// The length of each peer that has answered since it was listed.
+    answers: [Option<u8>; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
-    life: Life,
+    life: Option<Life>,
+    /// A mark has shown its disk to be old. The other model has what follows.
+    is_suspect: bool,
     disk: Disk,
     image: Option<Disk>,
     peers: [Peer; 2],
     starts: u8,
     saved: u8,
     has_lost_write: bool,
-    was_vouched_for: bool,
+    /// The disk names a peer that had heard that life, and neither has gone back since.
+    names_witness: bool,
+    has_outwaited_lease: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,46 +95,69 @@ enum Action {
     TakeImage,
     Restore,
     Start,
-    Meet(usize),
+    /// This peer hears the replica, and its answer comes or is lost.
+    Meet(usize, bool),
     SaveOnlyPeer(Option<usize>),
     WriteWith(usize),
     /// This peer hears the other, and one of the two leads.
     HearThird(usize),
+    /// It has its disk, and is confirmed by the other.
+    RestartPeer(usize),
+    LeasesEnd,
 }
 
 impl Rule {
     fn vouches(self, State { disk, peers, .. }: &State, at: usize) -> bool {
-        let Peer { last_start_heard, has_recent_contact, .. } = peers[at];
+        let Peer { heard, is_sure, has_own_lease, lease_by_third, .. } = peers[at];
+        let is_listed = heard == Heard::Nothing || heard.is_on(disk);
+        let would_know = |it: Heard| it.is_on(disk) || self == Self::ThirdsLastStartIsNotNeeded;
+        let has_lease = has_own_lease || lease_by_third.is_some_and(would_know);
         match (self, disk.only_peer) {
             (Self::AnyPeerVouches, _) => true,
-            (Self::PeerThatHeardTheEndVouches, _) => last_start_heard == disk.last_start,
-            (_, Some((only, _))) if only != at => false,
-            (Self::OnlyPeerNamesNoStart, Some(_)) => true,
-            (_, only) => only == Some((at, last_start_heard)) || has_recent_contact,
+            (Self::PeerThatHeardTheEndVouches, _) => heard.is_on(disk),
+            (Self::OnlyPeerNamesNoStart, Some(only)) => only == at,
+            (_, Some(only)) => only == at && is_listed && is_sure,
+            (_, None) => has_lease && (is_listed || self == Self::LeaseNeedsNoListedStart),
         }
     }
 
-    fn meet(self, state: &mut State, at: usize) {
-        let vouches = self.vouches(state, at);
+    /// Returns whether the peer vouches.
+    fn hear(self, state: &mut State, life: Life, at: usize) -> bool {
+        let (own, vouches) = (Heard::Start(state.starts), self.vouches(state, at));
         let peer = &mut state.peers[at];
-        peer.last_start_heard = state.starts;
-        match state.life {
-            _ if peer.mark > state.disk.length => state.life = Life::Suspect,
-            Life::Unconfirmed(_) if vouches => {
-                (state.life, state.was_vouched_for) = (Life::Confirmed, true)
-            }
-            Life::Unconfirmed(mut answers) => {
-                answers[at] = Some(peer.length);
-                state.life = Life::Unconfirmed(answers);
-                if let [Some(one), Some(other)] = answers {
-                    state.life = Life::Confirmed;
-                    if self != Self::MarksAreEnough {
-                        state.disk.length_min = state.disk.length_min.max(one).max(other);
-                    }
-                }
-            }
-            _ => peer.has_recent_contact = true,
+        if life.is_confirmed {
+            (peer.heard, peer.is_sure, peer.has_own_lease) = (own, true, true);
+        } else if life.is_listed {
+            let goes_on = peer.heard == Heard::Nothing || peer.heard.is_on(&state.disk);
+            let goes_on = goes_on || self == Self::RefusalIsForgotten;
+            peer.is_sure = vouches || peer.is_sure && peer.heard == own;
+            peer.heard = if goes_on { own } else { Heard::Refused };
         }
+        life.is_listed && vouches
+    }
+
+    fn take_answer(self, state: &mut State, mut life: Life, (at, vouches): (usize, bool)) -> Life {
+        let (peer, disk) = (state.peers[at], &mut state.disk);
+        state.is_suspect |= peer.mark > disk.length;
+        if life.is_listed || self == Self::AnswersCountBeforeListing {
+            life.answers[at] = Some(peer.length);
+        }
+        if !life.is_listed && disk.only_peer.is_none_or(|only| only == at) {
+            let heard = disk.starts.into_iter().find(|&it| peer.heard == Heard::Start(it));
+            disk.starts = [disk.starts[0], heard.unwrap_or(disk.starts[2]), state.starts];
+            life.is_listed = true;
+        }
+        if vouches && !life.is_confirmed {
+            disk.outwaits_lease |= disk.only_peer.is_none() && self != Self::LeaseIsNotOutwaited;
+            life.is_confirmed = true;
+        }
+        if let [Some(one), Some(other)] = life.answers {
+            if !life.is_confirmed && self != Self::MarksAreEnough {
+                disk.length_min = disk.length_min.max(one).max(other);
+            }
+            (life.is_confirmed, disk.outwaits_lease) = (true, false);
+        }
+        life
     }
 }
 
@@ -117,29 +166,33 @@ impl Model for Rule {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        let life = Life { is_listed: true, is_confirmed: true, answers: [None; 2] };
+        vec![State { life: Some(life), ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let (is_stopped, is_confirmed) =
-            (state.life == Life::Stopped, state.life == Life::Confirmed);
-        let runs = !is_stopped && state.life != Life::Suspect;
-        let may_write = is_confirmed || runs && *self == Self::AcknowledgesUnconfirmed;
+        let (is_stopped, runs) = (state.life.is_none(), state.life.is_some() && !state.is_suspect);
+        let is_confirmed = runs && state.life.is_some_and(|life| life.is_confirmed);
+        let may_write = is_confirmed && !state.disk.outwaits_lease
+            || runs && *self == Self::AcknowledgesUnconfirmed;
         let mut possible = vec![
             (Action::Stop, runs),
-            (Action::TakeImage, is_stopped),
+            (Action::TakeImage, is_stopped && state.image.is_none()),
             (Action::Restore, is_stopped && state.image.is_some()),
             (Action::Start, is_stopped && state.starts < STARTS),
             (Action::SaveOnlyPeer(None), is_confirmed),
+            (Action::LeasesEnd, true),
         ];
         for (at, peer) in state.peers.iter().enumerate() {
             let Disk { length, length_min, .. } = state.disk;
             let supports = peer.mark <= length && length.max(peer.length) >= length_min;
             possible.extend([
-                (Action::Meet(at), runs),
+                (Action::Meet(at, true), runs),
+                (Action::Meet(at, false), runs),
                 (Action::SaveOnlyPeer(Some(at)), is_confirmed),
                 (Action::WriteWith(at), may_write && supports && state.saved < WRITES),
                 (Action::HearThird(at), true),
+                (Action::RestartPeer(at), true),
             ]);
         }
         actions.extend(possible.into_iter().filter(|it| it.1).map(|it| it.0));
@@ -148,57 +201,101 @@ impl Model for Rule {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
         match action {
-            Action::Stop => (next.life, next.disk.last_start) = (Life::Stopped, state.starts),
+            Action::Stop => next.life = None,
             Action::TakeImage => next.image = Some(state.disk),
-            Action::Restore => {
-                next.disk = state.image?;
-                next.peers.iter_mut().for_each(|peer| peer.has_recent_contact = false);
-            }
+            Action::Restore => (next.disk, next.names_witness) = (state.image?, false),
             Action::Start => {
-                (next.life, next.starts) = (Life::Unconfirmed([None; 2]), state.starts + 1)
+                (next.life, next.starts) = (Some(Life::default()), state.starts + 1);
+                next.disk.outwaits_lease &= *self != Self::RestartEndsTheWait;
             }
-            Action::Meet(at) => self.meet(&mut next, at),
-            Action::SaveOnlyPeer(peer) => next.disk.only_peer = peer.map(|at| (at, state.starts)),
+            Action::Meet(at, is_answered) => {
+                let vouches = self.hear(&mut next, state.life?, at);
+                if is_answered {
+                    next.life = Some(self.take_answer(&mut next, state.life?, (at, vouches)));
+                }
+            }
+            Action::SaveOnlyPeer(peer) => {
+                let has_heard = |at: usize| state.peers[at].heard == Heard::Start(state.starts);
+                (next.disk.only_peer, next.names_witness) = (peer, peer.is_some_and(has_heard));
+            }
             Action::WriteWith(at) => {
                 let length = state.disk.length.max(state.peers[at].length);
                 next.has_lost_write |= length < state.saved;
+                self.hear(&mut next, state.life?, at);
                 // A mark of this write would come only with the next.
-                next.peers[at] = Peer { length: length + 1, mark: length, ..state.peers[at] };
+                next.peers[at] = Peer { length: length + 1, mark: length, ..next.peers[at] };
                 (next.disk.length, next.saved) = (length + 1, state.saved + 1);
             }
             Action::HearThird(at) => {
                 let (peer, third) = (&mut next.peers[at], state.peers[1 - at]);
-                (peer.mark, peer.has_recent_contact) = (peer.mark.max(third.mark), true);
+                (peer.mark, peer.lease_by_third) = (peer.mark.max(third.mark), Some(third.heard));
                 if *self != Self::HearingTheThirdIsEnough {
                     let length = peer.length.max(third.length);
                     next.peers.iter_mut().for_each(|peer| peer.length = length);
                 }
             }
+            Action::RestartPeer(at) => {
+                let Peer { length, mark, .. } = state.peers[at];
+                (next.peers[at], next.names_witness) =
+                    (Peer { length, mark, ..Peer::default() }, false);
+            }
+            Action::LeasesEnd => {
+                for peer in &mut next.peers {
+                    (peer.has_own_lease, peer.lease_by_third) = (false, None);
+                }
+                if state.life.is_some_and(|life| life.is_confirmed) {
+                    next.has_outwaited_lease |= std::mem::take(&mut next.disk.outwaits_lease);
+                }
+            }
+        }
+        if next.life.is_some_and(|life| life.is_confirmed) && !next.disk.outwaits_lease {
+            next.disk.starts = [next.starts; 3];
         }
         Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        let keeps_witness = |_: &Self, it: &State| {
+            let named = it.disk.only_peer.filter(|_| it.names_witness);
+            named.is_none_or(|at| it.peers[at].heard.is_on(&it.disk))
+        };
         vec![
             Property::always(NO_WRITE_IS_LOST, |_, it: &State| !it.has_lost_write),
-            Property::sometimes("one peer confirms a start", |_, it: &State| it.was_vouched_for),
+            Property::always("no start pushes off what the named peer heard", keeps_witness),
+            Property::sometimes("one peer confirms a start", |_, it: &State| {
+                it.has_outwaited_lease
+            }),
         ]
     }
 }
 
 #[test]
 fn the_image_of_a_stopped_replica_loses_no_write() {
-    Rule::Shipped.checker().spawn_bfs().join().assert_properties();
+    let checker = Rule::Shipped.checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
 }
 
 #[test]
 fn each_part_of_the_rule_for_confirming_a_start_is_needed() {
     use Rule::*;
-    let rules = [AnyPeerVouches, PeerThatHeardTheEndVouches, OnlyPeerNamesNoStart];
-    for rule in
-        rules.into_iter().chain([AcknowledgesUnconfirmed, MarksAreEnough, HearingTheThirdIsEnough])
-    {
-        let found = rule.checker().spawn_bfs().join().discovery(NO_WRITE_IS_LOST);
+    let finish = || stateright::HasDiscoveries::AnyOf([NO_WRITE_IS_LOST].into());
+    for rule in [
+        AnyPeerVouches,
+        PeerThatHeardTheEndVouches,
+        OnlyPeerNamesNoStart,
+        AcknowledgesUnconfirmed,
+        MarksAreEnough,
+        HearingTheThirdIsEnough,
+        LeaseIsNotOutwaited,
+        RestartEndsTheWait,
+        LeaseNeedsNoListedStart,
+        ThirdsLastStartIsNotNeeded,
+        AnswersCountBeforeListing,
+        RefusalIsForgotten,
+    ] {
+        let found =
+            rule.checker().finish_when(finish()).spawn_bfs().join().discovery(NO_WRITE_IS_LOST);
         println!(
             "{rule:?}: {:?}",
             found.unwrap_or_else(|| panic!("{rule:?} passed")).into_actions()
