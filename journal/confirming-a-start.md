@@ -68,12 +68,15 @@ That is not enough by itself, since a peer's lease is renewed while it hears A o
 No sound rule is quicker. Whatever time H may take to hear a start, G may take too, and A cannot tell a dead G from one that is cut off.
 So two tests that wanted writes within 400 ms of a crash that follows a death at once now allow the lease as well. Each keeps its 400 ms for a crash that comes 330 ms after the death.
 
-In the model each of the six new parts of the rule is needed. The model no longer lets any time pass in a restore.
+The model no longer lets any time pass in a restore, and its peers restart. It found a hole that 400 seeds of the simulation had not, in 25 steps: a peer answers a start, restarts, and so forgets that start, but has a new lease by the third.
+Our first mend let that peer rest on the image's own start, which it had just heard, and failed in 23 steps.
+So a peer rests only on a start that was confirmed, or that it vouched for. Each of the six new parts of the rule is needed there.
 
 ## Cost
 
 - If a server is stopped cleanly and the peer that it named then dies, that shard waits for the peer or for `trust`.
 - If a server crashes, a second dies, and the first comes back more than two seconds after that, their shards wait for the second or for `trust`. So they do if two die within a third of a second, and only one comes back, that much later.
+- If a peer restarts while a server is down, that server needs both peers when it comes back.
 - If two die within a third of a second and one is back in time, their shards go on 2.1 s after that.
 - Each envelope is about 25 bytes longer, and each flush about 15.
 - A replica flushes once when it loses a peer, and once when it has it again.

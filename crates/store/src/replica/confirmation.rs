@@ -202,10 +202,10 @@ impl Replica {
         }
         if let Some(starts) = sender.starts.filter(|it| it.has(sender.incarnation.start_id)) {
             self.peers[rank].is_vouched_for |= self.can_vouch_for(rank, sender, starts);
-            self.hear_listed_start(rank, sender.incarnation, starts);
+            self.hear_listed_start(rank, sender.incarnation.start_id);
         }
         if let Some(at) = self.send_times.sent_at(echo).filter(|_| sender.confirmed) {
-            if self.hear_confirmed_start(rank, sender.incarnation, at) {
+            if self.hear_confirmed_start(rank, sender.incarnation.start_id, at) {
                 self.peers[rank].is_vouched_for = true;
             }
             if self.confirmation.contacts[rank].is_none_or(|last| last.at < at) {
@@ -232,7 +232,6 @@ impl Replica {
 
     fn can_vouch_for(&self, rank: usize, start: &Standing, starts: Starts) -> bool {
         let Confirmation { contacts, awake_since, .. } = self.confirmation;
-        let last = self.last_heard_start(rank, start.incarnation.disk_id);
         let gives_lease = |other: usize| {
             contacts[other].is_some_and(|it| {
                 let would_know = match other == rank {
@@ -242,9 +241,9 @@ impl Replica {
                 would_know && awake_since <= it.at && self.now < it.at + LEASE
             })
         };
-        last.is_none_or(|it| it.is_in(starts))
+        starts.has_any(self.last_sure_start(rank))
             && match start.only_peer {
-                Some(only) => only == self.settings.member && last.is_some_and(|it| it.is_sure),
+                Some(only) => only == self.settings.member,
                 None => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(gives_lease),
             }
     }

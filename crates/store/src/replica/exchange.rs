@@ -265,7 +265,7 @@ impl Replica {
             echo: it.number,
             verdict,
             is_vouched_for,
-            last_start: self.last_start_of(to).filter(|&last| last != it.incarnation.start_id),
+            last_start: self.last_sure_start(to).filter(|&last| last != it.incarnation.start_id),
         };
         Letter { to, addressee: self.peers[to].standing.map(address), body }
     }
@@ -306,6 +306,7 @@ impl Replica {
                 || unsettled
                 || suspect
                 || unheard
+                || self.is_unknown_to(rank)
             {
                 self.send(rank, Body::Hello);
             }

@@ -10,7 +10,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use super::admission::Incarnation;
 use super::message::{Addressee, Standing};
 use crate::{REPLICAS_MAX, Time};
 
@@ -33,7 +32,7 @@ impl Starts {
     }
 }
 
-/// By rank, the last start that a replica has heard.
+/// By rank, the last start that a replica has heard, if it is sure of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LastStarts([Option<u64>; REPLICAS_MAX]);
 
@@ -47,63 +46,47 @@ impl LastStarts {
 /// The last start of a peer that a replica has heard.
 #[derive(Clone, Copy)]
 pub(super) struct HeardStart {
-    disk_id: u64,
-    /// `None` once a start has lacked the one before. That may be an image, so no later one may
-    /// rest on it.
-    start_id: Option<u64>,
-    /// It was confirmed, or this replica vouched for it.
-    pub(super) is_sure: bool,
+    start_id: u64,
+    /// It was confirmed, or this replica vouched for it. Any other may be an image, so no later one
+    /// may rest on it.
+    is_sure: bool,
     since: Time,
 }
 
-impl HeardStart {
-    pub(super) fn is_in(self, starts: Starts) -> bool {
-        starts.has_any(self.start_id)
-    }
-}
-
 impl Replica {
-    pub(super) fn last_heard_start(&self, rank: usize, disk_id: u64) -> Option<HeardStart> {
-        self.confirmation.heard_starts[rank].filter(|it| it.disk_id == disk_id)
-    }
-
-    pub(super) fn last_start_of(&self, rank: usize) -> Option<u64> {
-        self.confirmation.heard_starts[rank]?.start_id
+    pub(super) fn last_sure_start(&self, rank: usize) -> Option<u64> {
+        self.confirmation.heard_starts[rank].filter(|it| it.is_sure).map(|it| it.start_id)
     }
 
     pub(super) fn last_starts(&self) -> LastStarts {
-        LastStarts(std::array::from_fn(|rank| self.last_start_of(rank)))
+        LastStarts(std::array::from_fn(|rank| self.last_sure_start(rank)))
     }
 
-    /// Takes a start that is not confirmed, and that is one of the `starts` on its disk.
-    pub(super) fn hear_listed_start(&mut self, rank: usize, life: Incarnation, starts: Starts) {
-        let Incarnation { disk_id, start_id } = life;
-        let last = self.last_heard_start(rank, disk_id);
-        let same = last.filter(|it| it.start_id == Some(start_id));
-        self.confirmation.heard_starts[rank] = Some(HeardStart {
-            disk_id,
-            start_id: last.is_none_or(|it| it.is_in(starts)).then_some(start_id),
-            is_sure: self.peers[rank].is_vouched_for,
-            since: same.map_or(self.now, |it| it.since),
-        });
+    /// Takes a start that is on its disk's list, and that may not act yet.
+    pub(super) fn hear_listed_start(&mut self, rank: usize, start_id: u64) {
+        let last = &mut self.confirmation.heard_starts[rank];
+        let new = HeardStart { start_id, is_sure: false, since: self.now };
+        let heard = last.insert(last.filter(|it| it.start_id == start_id).unwrap_or(new));
+        heard.is_sure |= self.peers[rank].is_vouched_for;
     }
 
     /// Takes a confirmed life, which still ran `at` that time. Returns false if a later one may
     /// have been heard.
-    pub(super) fn hear_confirmed_start(
-        &mut self,
-        rank: usize,
-        life: Incarnation,
-        at: Time,
-    ) -> bool {
-        let (disk_id, start_id) = (life.disk_id, Some(life.start_id));
+    pub(super) fn hear_confirmed_start(&mut self, rank: usize, start_id: u64, at: Time) -> bool {
         let last = &mut self.confirmation.heard_starts[rank];
         let is_latest = last.is_none_or(|it| it.start_id == start_id || it.since < at);
         if is_latest {
             let since = last.map_or(at, |it| it.since.max(at));
-            *last = Some(HeardStart { disk_id, start_id, is_sure: true, since });
+            *last = Some(HeardStart { start_id, is_sure: true, since });
         }
         is_latest
+    }
+
+    /// Whether a peer that is here could not vouch for the next start, for want of a greeting.
+    pub(super) fn is_unknown_to(&self, rank: usize) -> bool {
+        let own = Some(self.life.incarnation.start_id);
+        let peer = self.peers[rank].present(self.now);
+        peer.is_some_and(|it| it.last_starts.get(self.settings.rank) != own)
     }
 
     /// Takes a peer's answer to this start. If the disk names a peer, no other's word may push that

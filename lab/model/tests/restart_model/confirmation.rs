@@ -1,13 +1,12 @@
 //! A model of its own for `replica::confirmation` and `replica::starts`, which need what the other
-//! leaves out: an image of a stopped machine, marks that lag behind the log, and leases.
+//! leaves out: an image of a stopped machine, a write that no mark shows yet, and leases.
 //!
-//! One replica stops, starts and is restored, in no time at all, while its two peers run. A log is
-//! only its length. All that it assumes of clocks is that a wait outlasts the leases before it.
+//! One replica stops, starts and is restored, in no time at all, while its two peers run. A log has
+//! that one write or lacks it. All that it assumes of clocks is that a wait outlasts the leases before it.
 
 use stateright::{Checker, Model, Property};
 
 const STARTS: u8 = 3;
-const WRITES: u8 = 2;
 const NO_WRITE_IS_LOST: &str = "no two replicas go on without a saved write";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +22,10 @@ enum Rule {
     LeaseIsNotOutwaited,
     RestartEndsTheWait,
     LeaseNeedsNoListedStart,
+    /// The last start that a peer heard need not have been confirmed, or vouched for by it.
+    UnsureStartIsEnough,
     ThirdsLastStartIsNotNeeded,
     AnswersCountBeforeListing,
-    RefusalIsForgotten,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,8 +43,6 @@ enum Heard {
     #[default]
     Nothing,
     Start(u8),
-    /// A start lacked the one before.
-    Refused,
 }
 
 impl Heard {
@@ -56,8 +54,6 @@ impl Heard {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Peer {
     length: u8,
-    /// How much it knows the restarting replica to have flushed.
-    mark: u8,
     heard: Heard,
     is_sure: bool,
     has_own_lease: bool,
@@ -73,11 +69,11 @@ struct Life {
     answers: [Option<u8>; 2],
 }
 
+const ACTIVE: Life = Life { is_listed: true, is_confirmed: true, answers: [None; 2] };
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     life: Option<Life>,
-    /// A mark has shown its disk to be old. The other model has what follows.
-    is_suspect: bool,
     disk: Disk,
     image: Option<Disk>,
     peers: [Peer; 2],
@@ -86,7 +82,7 @@ struct State {
     has_lost_write: bool,
     /// The disk names a peer that had heard that life, and neither has gone back since.
     names_witness: bool,
-    has_outwaited_lease: bool,
+    has_restarted_peer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,14 +105,14 @@ enum Action {
 impl Rule {
     fn vouches(self, State { disk, peers, .. }: &State, at: usize) -> bool {
         let Peer { heard, is_sure, has_own_lease, lease_by_third, .. } = peers[at];
-        let is_listed = heard == Heard::Nothing || heard.is_on(disk);
+        let is_listed = heard.is_on(disk) && (is_sure || self == Self::UnsureStartIsEnough);
         let would_know = |it: Heard| it.is_on(disk) || self == Self::ThirdsLastStartIsNotNeeded;
         let has_lease = has_own_lease || lease_by_third.is_some_and(would_know);
         match (self, disk.only_peer) {
             (Self::AnyPeerVouches, _) => true,
             (Self::PeerThatHeardTheEndVouches, _) => heard.is_on(disk),
             (Self::OnlyPeerNamesNoStart, Some(only)) => only == at,
-            (_, Some(only)) => only == at && is_listed && is_sure,
+            (_, Some(only)) => only == at && is_listed,
             (_, None) => has_lease && (is_listed || self == Self::LeaseNeedsNoListedStart),
         }
     }
@@ -128,17 +124,14 @@ impl Rule {
         if life.is_confirmed {
             (peer.heard, peer.is_sure, peer.has_own_lease) = (own, true, true);
         } else if life.is_listed {
-            let goes_on = peer.heard == Heard::Nothing || peer.heard.is_on(&state.disk);
-            let goes_on = goes_on || self == Self::RefusalIsForgotten;
             peer.is_sure = vouches || peer.is_sure && peer.heard == own;
-            peer.heard = if goes_on { own } else { Heard::Refused };
+            peer.heard = own;
         }
         life.is_listed && vouches
     }
 
     fn take_answer(self, state: &mut State, mut life: Life, (at, vouches): (usize, bool)) -> Life {
         let (peer, disk) = (state.peers[at], &mut state.disk);
-        state.is_suspect |= peer.mark > disk.length;
         if life.is_listed || self == Self::AnswersCountBeforeListing {
             life.answers[at] = Some(peer.length);
         }
@@ -166,33 +159,39 @@ impl Model for Rule {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let life = Life { is_listed: true, is_confirmed: true, answers: [None; 2] };
-        vec![State { life: Some(life), ..State::default() }]
+        vec![State { life: Some(ACTIVE), ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        let (is_stopped, runs) = (state.life.is_none(), state.life.is_some() && !state.is_suspect);
+        let (is_stopped, runs) = (state.life.is_none(), state.life.is_some());
+        let may_start = state.starts < STARTS;
+        if state.has_lost_write {
+            return;
+        }
         let is_confirmed = runs && state.life.is_some_and(|life| life.is_confirmed);
         let may_write = is_confirmed && !state.disk.outwaits_lease
             || runs && *self == Self::AcknowledgesUnconfirmed;
         let mut possible = vec![
-            (Action::Stop, runs),
-            (Action::TakeImage, is_stopped && state.image.is_none()),
-            (Action::Restore, is_stopped && state.image.is_some()),
-            (Action::Start, is_stopped && state.starts < STARTS),
-            (Action::SaveOnlyPeer(None), is_confirmed),
+            (Action::Stop, runs && may_start),
+            (Action::TakeImage, is_stopped && state.image.is_none() && state.saved == 0 && state.starts + 1 < STARTS),
+            (Action::Restore, is_stopped && state.image.is_some() && state.saved > 0),
+            (Action::Start, is_stopped),
+            (Action::SaveOnlyPeer(None), is_confirmed && may_start),
             (Action::LeasesEnd, true),
         ];
         for (at, peer) in state.peers.iter().enumerate() {
             let Disk { length, length_min, .. } = state.disk;
-            let supports = peer.mark <= length && length.max(peer.length) >= length_min;
+            let length = length.max(peer.length);
+            // Only the write that an image lacks matters, and then one that would replace it.
+            let matters = length == 0 && (state.image.is_some() || state.saved > 0);
             possible.extend([
                 (Action::Meet(at, true), runs),
                 (Action::Meet(at, false), runs),
-                (Action::SaveOnlyPeer(Some(at)), is_confirmed),
-                (Action::WriteWith(at), may_write && supports && state.saved < WRITES),
+                (Action::SaveOnlyPeer(Some(at)), is_confirmed && may_start),
+                (Action::WriteWith(at), may_write && length >= length_min && matters),
                 (Action::HearThird(at), true),
-                (Action::RestartPeer(at), true),
+                // The two peers are alike.
+                (Action::RestartPeer(at), at == 0 && !state.has_restarted_peer),
             ]);
         }
         actions.extend(possible.into_iter().filter(|it| it.1).map(|it| it.0));
@@ -203,7 +202,7 @@ impl Model for Rule {
         match action {
             Action::Stop => next.life = None,
             Action::TakeImage => next.image = Some(state.disk),
-            Action::Restore => (next.disk, next.names_witness) = (state.image?, false),
+            Action::Restore => (next.disk, next.names_witness) = (next.image.take()?, false),
             Action::Start => {
                 (next.life, next.starts) = (Some(Life::default()), state.starts + 1);
                 next.disk.outwaits_lease &= *self != Self::RestartEndsTheWait;
@@ -222,34 +221,40 @@ impl Model for Rule {
                 let length = state.disk.length.max(state.peers[at].length);
                 next.has_lost_write |= length < state.saved;
                 self.hear(&mut next, state.life?, at);
-                // A mark of this write would come only with the next.
-                next.peers[at] = Peer { length: length + 1, mark: length, ..next.peers[at] };
-                (next.disk.length, next.saved) = (length + 1, state.saved + 1);
+                (next.peers[at].length, next.disk.length, next.saved) = (1, 1, 1);
             }
             Action::HearThird(at) => {
                 let (peer, third) = (&mut next.peers[at], state.peers[1 - at]);
-                (peer.mark, peer.lease_by_third) = (peer.mark.max(third.mark), Some(third.heard));
+                peer.lease_by_third = Some(if third.is_sure { third.heard } else { Heard::Nothing });
                 if *self != Self::HearingTheThirdIsEnough {
                     let length = peer.length.max(third.length);
                     next.peers.iter_mut().for_each(|peer| peer.length = length);
                 }
             }
             Action::RestartPeer(at) => {
-                let Peer { length, mark, .. } = state.peers[at];
+                let length = state.peers[at].length;
+                next.has_restarted_peer = true;
                 (next.peers[at], next.names_witness) =
-                    (Peer { length, mark, ..Peer::default() }, false);
+                    (Peer { length, ..Peer::default() }, false);
             }
             Action::LeasesEnd => {
                 for peer in &mut next.peers {
                     (peer.has_own_lease, peer.lease_by_third) = (false, None);
                 }
                 if state.life.is_some_and(|life| life.is_confirmed) {
-                    next.has_outwaited_lease |= std::mem::take(&mut next.disk.outwaits_lease);
+                    next.disk.outwaits_lease = false;
                 }
             }
         }
         if next.life.is_some_and(|life| life.is_confirmed) && !next.disk.outwaits_lease {
             next.disk.starts = [next.starts; 3];
+            next.life = Some(ACTIVE);
+        }
+        // None of what follows can have any effect, and to drop it keeps the search small.
+        next.image.take_if(|_| next.starts == STARTS);
+        next.names_witness &= next.image.is_none();
+        if !next.has_lost_write && next.peers.iter().all(|peer| peer.length > 0) {
+            return None;
         }
         Some(next)
     }
@@ -263,7 +268,7 @@ impl Model for Rule {
             Property::always(NO_WRITE_IS_LOST, |_, it: &State| !it.has_lost_write),
             Property::always("no start pushes off what the named peer heard", keeps_witness),
             Property::sometimes("one peer confirms a start", |_, it: &State| {
-                it.has_outwaited_lease
+                it.disk.outwaits_lease
             }),
         ]
     }
@@ -271,7 +276,7 @@ impl Model for Rule {
 
 #[test]
 fn the_image_of_a_stopped_replica_loses_no_write() {
-    let checker = Rule::Shipped.checker().spawn_bfs().join();
+    let checker = Rule::Shipped.checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -290,12 +295,12 @@ fn each_part_of_the_rule_for_confirming_a_start_is_needed() {
         LeaseIsNotOutwaited,
         RestartEndsTheWait,
         LeaseNeedsNoListedStart,
+        UnsureStartIsEnough,
         ThirdsLastStartIsNotNeeded,
         AnswersCountBeforeListing,
-        RefusalIsForgotten,
     ] {
         let found =
-            rule.checker().finish_when(finish()).spawn_bfs().join().discovery(NO_WRITE_IS_LOST);
+            rule.checker().threads(4).finish_when(finish()).spawn_bfs().join().discovery(NO_WRITE_IS_LOST);
         println!(
             "{rule:?}: {:?}",
             found.unwrap_or_else(|| panic!("{rule:?} passed")).into_actions()
