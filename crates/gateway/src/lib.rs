@@ -1,4 +1,4 @@
-//! The memcached text protocol in front of the replicated store, for clients in any language.
+//! memcached's protocols in front of the replicated store, for clients in any language.
 //!
 //! [`parser`] turns bytes into requests, with no I/O. Each connection starts its requests in an
 //! order that keeps the store's promises, and answers them in the order asked. `docs/gateway.md`
@@ -11,6 +11,7 @@ mod calls;
 mod connection;
 mod look;
 mod memory;
+mod monitor;
 mod order;
 pub mod parser;
 mod pipeline;
@@ -24,7 +25,9 @@ mod stats;
 mod step;
 mod store;
 mod tcp;
+mod tls;
 mod turns;
+mod window;
 
 use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
@@ -33,18 +36,23 @@ use std::time::Duration;
 use futures_lite::FutureExt;
 use oncue::Time;
 use oncue_cache::{RETRY_TIME, Session};
+pub use oncue_operate::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
 
 use background::Background;
 use connection::{Connection, EndedBy};
 use memory::Pool;
+pub use monitor::Monitor;
 use seats::{Progress, Seats};
 use silence::Silence;
 use stats::{Counter, Stats};
 #[doc(hidden)]
 pub use store::{Call, Portions, Store};
 use turns::Turns;
+use window::Window;
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -55,6 +63,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Long enough for a connection that was made just before a stop to be accepted, or first read.
 const STOP_STEP: Duration = Duration::from_millis(50);
+
+/// A connection's thread works on a key for about a sixth of this. A request with more keys than
+/// fit in a timeout would end late, and so would those of the thread's other clients.
+const KEY_TIME_US: u128 = 4;
 
 /// What all of a gateway's clients may take together.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +86,15 @@ impl Default for Limits {
     }
 }
 
+/// Who may use a gateway, and for what.
+#[derive(Default)]
+pub struct Options {
+    /// Every client must speak TLS.
+    pub tls: Option<Tls>,
+    /// `flush_all` is an error.
+    pub refuses_flush_all: bool,
+}
+
 /// What a gateway could not finish once it was asked to stop.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[must_use]
@@ -91,13 +112,18 @@ struct Shared {
     background: Arc<Background>,
     silence: Arc<Silence>,
     turns: Turns,
+    window: Arc<Window>,
     timeout: Duration,
+    connections_max: usize,
+    threads: usize,
+    tls: Option<TlsAcceptor>,
+    refuses_flush_all: bool,
     stopping_since: OnceLock<Time>,
 }
 
 impl Shared {
     fn new(limits: Limits, own_session: impl Store) -> Self {
-        let stats = Arc::new(Stats::new(limits.connections));
+        let stats = Arc::new(Stats::new());
         let pool = Pool::new(limits.buffer_bytes);
         Self {
             background: Background::new(&stats, &pool, own_session.shards()),
@@ -105,13 +131,61 @@ impl Shared {
             pool,
             silence: Silence::new(own_session, limits.timeout),
             turns: Turns::new(limits.timeout),
+            window: Window::new(limits.timeout),
             timeout: limits.timeout,
+            connections_max: limits.connections,
+            threads: tokio::runtime::Handle::current().metrics().num_workers(),
+            tls: None,
+            refuses_flush_all: false,
             stopping_since: OnceLock::new(),
         }
     }
 
+    /// The most that one `get` may name.
+    fn keys_max(&self) -> usize {
+        (self.timeout.as_micros() / KEY_TIME_US) as usize
+    }
+
     fn is_stopping(&self) -> bool {
         self.stopping_since.get().is_some()
+    }
+}
+
+/// One that is yet to serve.
+pub struct Gateway {
+    shared: Arc<Shared>,
+    session: Session,
+    monitor: Monitor,
+}
+
+impl Gateway {
+    /// It will serve through siblings of `session`.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn new(
+        session: Session,
+        limits: Limits,
+        Options { tls, refuses_flush_all }: Options,
+    ) -> Self {
+        let tls = tls.map(|tls| tls.acceptor(&[]));
+        let shared = Shared { tls, refuses_flush_all, ..Shared::new(limits, session.sibling()) };
+        let shared = Arc::new(shared);
+        Self { monitor: Monitor::new(&shared), shared, session }
+    }
+
+    /// A view of it, for as long as it serves.
+    pub fn monitor(&self) -> Monitor {
+        self.monitor.clone()
+    }
+
+    /// As [`serve_until`].
+    pub async fn serve_until(
+        self,
+        listener: TcpListener,
+        stop: impl Future<Output = ()>,
+    ) -> Unfinished {
+        run(self, listener, stop).await
     }
 }
 
@@ -130,11 +204,20 @@ pub async fn serve_until(
     limits: Limits,
     stop: impl Future<Output = ()>,
 ) -> Unfinished {
-    let shared = Arc::new(Shared::new(limits, session.sibling()));
-    let mut seats = Seats::new(limits.connections, PATIENCE + limits.timeout);
-    // The set ends its task when serving ends.
-    let mut chores = tokio::task::JoinSet::new();
-    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, limits.timeout));
+    Gateway::new(session, limits, Options::default()).serve_until(listener, stop).await
+}
+
+async fn run(
+    gateway: Gateway,
+    listener: TcpListener,
+    stop: impl Future<Output = ()>,
+) -> Unfinished {
+    let Gateway { shared, session, monitor } = gateway;
+    let mut seats = Seats::new(shared.connections_max, PATIENCE + shared.timeout);
+    // The set ends its tasks when serving ends.
+    let mut chores = JoinSet::new();
+    chores.spawn(monitor.keep_probing(session.sibling()));
+    chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;
         let dropped = shared.background.dropped();
@@ -165,6 +248,7 @@ async fn accept(
     shared: &Arc<Shared>,
     seats: &mut Seats,
 ) -> ! {
+    let mut was_full = false;
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -174,7 +258,12 @@ async fn accept(
                 continue;
             }
         };
-        if !seats.make_room(oncue::now()).await {
+        let is_full = !seats.make_room(oncue::now()).await;
+        if !std::mem::replace(&mut was_full, is_full) && is_full {
+            let limit = shared.connections_max;
+            tracing::warn!("turning away connections beyond {limit}; raise --connections-max");
+        }
+        if is_full {
             shared.stats.add(Counter::RejectedConnections, 1);
             // It may have left already.
             let _ = turn_away(stream);
@@ -198,9 +287,18 @@ async fn serve_tcp(
     progress: Progress,
 ) -> io::Result<()> {
     let mut socket = tcp::Accepted::new(stream)?;
-    let acknowledge = |stream: &&mut TcpStream| tcp::acknowledge(stream);
-    let served = Connection::serve((&mut socket.0, acknowledge), store, shared, progress);
-    if served.await? == EndedBy::Client {
+    let ended_by = match &shared.tls {
+        None => Connection::serve(&mut socket.0, store, shared, progress).await?,
+        Some(acceptor) => {
+            let stream = tls::accept(acceptor, &mut socket.0).await;
+            shared.stats.add(Counter::FailedHandshakes, stream.is_err().into());
+            let mut stream = stream?;
+            let ended_by = Connection::serve(&mut *stream, store, shared, progress).await?;
+            tls::say_goodbye(&mut stream).await;
+            ended_by
+        }
+    };
+    if ended_by == EndedBy::Client {
         socket.cancel_reset();
     }
     Ok(())
@@ -214,7 +312,9 @@ pub async fn serve_one(
     limits: Limits,
 ) -> io::Result<()> {
     let shared = Shared::new(limits, store.clone());
-    Connection::serve((stream, |_| ()), store, &shared, Progress::default()).await.map(drop)
+    Connection::serve(socket::in_memory(stream), store, &shared, Progress::default())
+        .await
+        .map(drop)
 }
 
 /// A new socket has room for one line, so this does not wait.
