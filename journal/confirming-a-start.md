@@ -71,6 +71,7 @@ So two tests that wanted writes within 400 ms of a crash that follows a death at
 The model no longer lets any time pass in a restore, and its peers restart. It found a hole that 400 seeds of the simulation had not, in 25 steps: a peer answers a start, restarts, and so forgets that start, but has a new lease by the third.
 Our first mend let that peer rest on the image's own start, which it had just heard, and failed in 23 steps.
 So a peer rests only on a start that was confirmed, or that it vouched for. Each of the six new parts of the rule is needed there.
+That both peers' logs are in step is no longer needed there, since the third's last start shows the forgotten life. The code still asks for it.
 
 ## Cost
 

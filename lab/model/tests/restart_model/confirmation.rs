@@ -17,8 +17,6 @@ enum Rule {
     OnlyPeerNamesNoStart,
     AcknowledgesUnconfirmed,
     MarksAreEnough,
-    /// A peer vouches once it has heard the third, before the two have the same log.
-    HearingTheThirdIsEnough,
     LeaseIsNotOutwaited,
     RestartEndsTheWait,
     LeaseNeedsNoListedStart,
@@ -95,7 +93,7 @@ enum Action {
     Meet(usize, bool),
     SaveOnlyPeer(Option<usize>),
     WriteWith(usize),
-    /// This peer hears the other, and one of the two leads.
+    /// This peer hears the other, and need not get its log.
     HearThird(usize),
     /// It has its disk, and is confirmed by the other.
     RestartPeer(usize),
@@ -173,7 +171,13 @@ impl Model for Rule {
             || runs && *self == Self::AcknowledgesUnconfirmed;
         let mut possible = vec![
             (Action::Stop, runs && may_start),
-            (Action::TakeImage, is_stopped && state.image.is_none() && state.saved == 0 && state.starts + 1 < STARTS),
+            (
+                Action::TakeImage,
+                is_stopped
+                    && state.image.is_none()
+                    && state.saved == 0
+                    && state.starts + 1 < STARTS,
+            ),
             (Action::Restore, is_stopped && state.image.is_some() && state.saved > 0),
             (Action::Start, is_stopped),
             (Action::SaveOnlyPeer(None), is_confirmed && may_start),
@@ -225,17 +229,13 @@ impl Model for Rule {
             }
             Action::HearThird(at) => {
                 let (peer, third) = (&mut next.peers[at], state.peers[1 - at]);
-                peer.lease_by_third = Some(if third.is_sure { third.heard } else { Heard::Nothing });
-                if *self != Self::HearingTheThirdIsEnough {
-                    let length = peer.length.max(third.length);
-                    next.peers.iter_mut().for_each(|peer| peer.length = length);
-                }
+                peer.lease_by_third =
+                    Some(if third.is_sure { third.heard } else { Heard::Nothing });
             }
             Action::RestartPeer(at) => {
                 let length = state.peers[at].length;
                 next.has_restarted_peer = true;
-                (next.peers[at], next.names_witness) =
-                    (Peer { length, ..Peer::default() }, false);
+                (next.peers[at], next.names_witness) = (Peer { length, ..Peer::default() }, false);
             }
             Action::LeasesEnd => {
                 for peer in &mut next.peers {
@@ -291,7 +291,6 @@ fn each_part_of_the_rule_for_confirming_a_start_is_needed() {
         OnlyPeerNamesNoStart,
         AcknowledgesUnconfirmed,
         MarksAreEnough,
-        HearingTheThirdIsEnough,
         LeaseIsNotOutwaited,
         RestartEndsTheWait,
         LeaseNeedsNoListedStart,
@@ -299,8 +298,13 @@ fn each_part_of_the_rule_for_confirming_a_start_is_needed() {
         ThirdsLastStartIsNotNeeded,
         AnswersCountBeforeListing,
     ] {
-        let found =
-            rule.checker().threads(4).finish_when(finish()).spawn_bfs().join().discovery(NO_WRITE_IS_LOST);
+        let found = rule
+            .checker()
+            .threads(4)
+            .finish_when(finish())
+            .spawn_bfs()
+            .join()
+            .discovery(NO_WRITE_IS_LOST);
         println!(
             "{rule:?}: {:?}",
             found.unwrap_or_else(|| panic!("{rule:?} passed")).into_actions()
