@@ -65,6 +65,8 @@ That is not enough by itself, since a peer's lease is renewed while it hears A o
 | Delay the confirmation itself | **Built first, and wrong.** A was no witness while it waited, and named no peer. If H restarted then, or A crashed again after H's lease was over, the shard stopped for good. `restarts_one_after_the_other_beside_a_dead_replica_stop_no_shard` showed it. |
 | Confirm at once, and keep only votes and acknowledgements waiting. The disk remembers that the wait is owed | **Chosen.** |
 
+A peer that was paused may now use its lease too, since its clock has run on. A stall of a quarter of a second used to cost it that.
+
 No sound rule is quicker. Whatever time H may take to hear a start, G may take too, and A cannot tell a dead G from one that is cut off.
 So two tests that wanted writes within 400 ms of a crash that follows a death at once now allow the lease as well. Each keeps its 400 ms for a crash that comes 330 ms after the death.
 

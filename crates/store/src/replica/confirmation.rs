@@ -31,7 +31,6 @@ use super::admission::Incarnation;
 use super::forks::Verdict;
 use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
-use super::settings::PRESENCE;
 use super::starts::{HeardStart, LastStarts, Starts};
 use crate::{Member, REPLICAS_MAX, Time};
 
@@ -64,8 +63,6 @@ pub(super) struct Confirmation {
     /// These two are by rank, and then the learner.
     contacts: [Option<Contact>; REPLICAS_MAX + 1],
     pub(super) heard_starts: [Option<HeardStart>; REPLICAS_MAX + 1],
-    /// When the last pause of this process ended. It was deaf until then.
-    awake_since: Time,
     /// How many envelopes it had sent when it was told to stop.
     sent_before_stop: u64,
 }
@@ -231,32 +228,20 @@ impl Replica {
     }
 
     fn can_vouch_for(&self, rank: usize, start: &Standing, starts: Starts) -> bool {
-        let Confirmation { contacts, awake_since, .. } = self.confirmation;
         let gives_lease = |other: usize| {
-            contacts[other].is_some_and(|it| {
+            self.confirmation.contacts[other].is_some_and(|it| {
                 let would_know = match other == rank {
                     true => it.disk_id == start.incarnation.disk_id,
                     false => it.was_led && starts.has_any(it.last_starts.get(rank)),
                 };
-                would_know && awake_since <= it.at && self.now < it.at + LEASE
+                would_know && self.now < it.at + LEASE
             })
         };
         starts.has_any(self.last_sure_start(rank))
             && match start.only_peer {
                 Some(only) => only == self.settings.member,
-                None => !self.has_just_woken() && self.peer_ranks().chain([rank]).any(gives_lease),
+                None => self.peer_ranks().chain([rank]).any(gives_lease),
             }
-    }
-
-    fn has_just_woken(&self) -> bool {
-        self.now > self.next_beat + PRESENCE
-    }
-
-    /// Comes before the time of the next beat is set.
-    pub(super) fn notice_waking(&mut self) {
-        if self.has_just_woken() {
-            self.confirmation.awake_since = self.now;
-        }
     }
 
     /// Keeps on disk whether it hears only one peer. One that hears none keeps the last.

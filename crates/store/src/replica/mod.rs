@@ -248,7 +248,6 @@ impl Replica {
             self.note_pause();
         }
         if now >= self.next_beat {
-            self.notice_waking();
             self.next_beat = next_multiple(now, BEAT);
             self.beat();
         }

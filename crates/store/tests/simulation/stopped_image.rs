@@ -3,6 +3,7 @@
 use oncue_store::{Problem, Time};
 use rand::prelude::*;
 
+use crate::network::Packet;
 use crate::scenarios::{leader, problem};
 use crate::world::World;
 
@@ -215,6 +216,29 @@ fn a_crash_loop_that_begins_as_a_peer_dies_stops_no_shard() {
             let life_ms = if life == 5 { 200 } else { world.random.random_range(0..120) };
             world.run_ms(life_ms);
         }
+        world.check();
+    }
+}
+
+#[test]
+fn a_peer_that_did_not_confirm_a_start_can_confirm_the_next_and_hears_no_more_meanwhile() {
+    for (seed, [restarted, named, other]) in (0..60).zip(CASTS.into_iter().cycle()) {
+        let mut world = settled(seed);
+        cut_off(&mut world, other);
+        world.run_ms(400);
+        world.kill(restarted);
+        world.network.severed.clear();
+        world.start(restarted);
+        world.settle();
+        world.run_ms(3_000);
+        world.overheard = Some(Vec::new());
+        world.run_ms(500);
+        let is_between_followers =
+            |it: &_| matches!(it, Packet::Envelope { from: 1.., to: 1.., .. });
+        assert!(!world.overheard.take().unwrap().iter().any(is_between_followers), "seed {seed}");
+        world.crash(named);
+        world.kill(restarted);
+        world.start(restarted);
         world.check();
     }
 }
