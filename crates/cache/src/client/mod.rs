@@ -1,6 +1,7 @@
 //! The client. It runs on callbacks from the host's cores, so it needs no executor: a future here
 //! only waits for something that is already under way.
 
+mod attempts;
 mod barrier;
 mod batch;
 mod gates;

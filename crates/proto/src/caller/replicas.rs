@@ -66,6 +66,11 @@ impl Replicas {
         self.routes.iter().all(|route| route.is_away(now))
     }
 
+    /// Whether all of them are [silent](Route::is_silent).
+    pub fn are_silent(&self) -> bool {
+        self.routes.iter().all(|route| route.is_silent())
+    }
+
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
         let rank = (MethodId { service, method: 0 }, u8::MAX);

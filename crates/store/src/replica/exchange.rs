@@ -52,6 +52,10 @@ impl Replica {
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         if is_noted {
             self.note_contact(from, &sender, echo.unwrap_or(0));
+            addressee
+                .into_iter()
+                .filter(|_| from != LEARNER)
+                .for_each(|it| self.list_start(&sender, it));
         }
         let is_same_epoch = sender.epoch == self.promises.epoch && self.is_in_current_epoch();
         let verdicts = [verdict, addressee.map(|it| it.verdict).unwrap_or_default()];
@@ -105,7 +109,7 @@ impl Replica {
             self.peers[from].sent_before = self.envelopes_sent;
         }
         let peer = &mut self.peers[from];
-        (peer.heard_at, peer.echo) = (self.now, peer.echo.max(echo));
+        (peer.heard_at, peer.is_silent, peer.echo) = (self.now, false, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
             peer.standing = Some(standing);
         }
@@ -139,7 +143,7 @@ impl Replica {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
-            Kind::PreVote => self.may_vote() && !self.is_led_within(LOYALTY),
+            Kind::PreVote => self.may_vote() && !self.is_loyal(),
             // The library would take a newcomer for its leaver, and repeat a vote for that one.
             Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
             Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
@@ -147,6 +151,9 @@ impl Replica {
         };
         // To the library, term 0 marks a message from itself.
         if !believed || term == 0 || !self.may_support(sender.log_end.max(self.log_end())) {
+            return;
+        }
+        if kind == Kind::PreVote && self.overtakes_rival(term, sender.log_end) {
             return;
         }
         let committed_before = self.node.raft.raft_log.committed;
@@ -258,6 +265,7 @@ impl Replica {
             echo: it.number,
             verdict,
             is_vouched_for,
+            last_start: self.last_sure_start(to).filter(|&last| last != it.incarnation.start_id),
         };
         Letter { to, addressee: self.peers[to].standing.map(address), body }
     }
@@ -298,6 +306,7 @@ impl Replica {
                 || unsettled
                 || suspect
                 || unheard
+                || self.is_unknown_to(rank)
             {
                 self.send(rank, Body::Hello);
             }
@@ -330,6 +339,8 @@ impl Replica {
             awaited_newcomer: self.awaited_newcomer(),
             confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
             only_peer: self.promises.only_peer,
+            starts: (!self.is_past_leases()).then_some(self.promises.starts),
+            last_starts: self.last_starts(),
             led: self.is_led_within(PRESENCE),
             spurns: std::array::from_fn(|rank| self.spurns(rank)),
             lacks_admission: !self.is_following() && self.lacks_admission(),

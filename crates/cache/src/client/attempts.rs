@@ -1,0 +1,129 @@
+//! Attempts at one replica, which end early if its server falls silent and has been replaced.
+//!
+//! A caller cannot tell a dead leader from a slow one, and to give up on a slow one only adds to
+//! its load. So it leaves that to the followers, and asks one of them while it waits.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
+use oncue_store::Reading;
+use oncue_store::link::TICK;
+use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
+use parking_lot::Mutex;
+use slab::Slab;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::routes::{Once, Routes};
+use crate::wire::join;
+
+/// A question is asked again at each tick, so few are ever open.
+const QUESTION_TIME: Duration = Duration::from_millis(6);
+
+type Then = Box<dyn FnOnce(Outcome<Buffer>) + Send>;
+
+/// A shard, and a rank in it.
+type Replica = (usize, usize);
+
+/// The calls that are open, and who is still to hear how each ends.
+#[derive(Default)]
+pub(super) struct Attempts {
+    open: Slab<(Replica, Option<Then>)>,
+    has_timer: bool,
+}
+
+impl Routes {
+    /// Makes exactly one attempt, on one replica.
+    pub(super) fn attempt(
+        self: &Arc<Self>,
+        replica: Replica,
+        call: (RawMethod, Buffer),
+        deadline: Time,
+        then: impl FnOnce(Outcome<Buffer>) + Send + 'static,
+    ) {
+        let (mut attempts, then) = (self.attempts.lock(), Box::new(then));
+        let key = attempts.open.insert((replica, Some(then)));
+        let needs_timer = !std::mem::replace(&mut attempts.has_timer, true);
+        drop(attempts);
+        self.call_once(replica, call, deadline, (self.clone(), key as u64));
+        if needs_timer {
+            self.set_timer();
+        }
+    }
+
+    fn set_timer(self: &Arc<Self>) {
+        let routes = Arc::clone(self);
+        let tick = Arc::new(Once(Mutex::new(Some(move |_| routes.ask_about_silences()))));
+        if !self.client.start_timer(oncue::now() + TICK, tick, 0) {
+            self.attempts.lock().has_timer = false;
+        }
+    }
+
+    fn ask_about_silences(self: Arc<Self>) {
+        let mut attempts = self.attempts.lock();
+        let awaited = attempts.open.iter().filter(|(_, (_, then))| then.is_some());
+        let mut replicas: Vec<_> = awaited.map(|(_, (replica, _))| *replica).collect();
+        attempts.has_timer = !replicas.is_empty();
+        drop(attempts);
+        if !replicas.is_empty() {
+            self.set_timer();
+        }
+        replicas.sort_unstable();
+        replicas.dedup();
+        for (shard, rank) in replicas {
+            if self.to_replica(shard, rank).is_some_and(|route| route.is_silent()) {
+                self.ask_who_leads((shard, rank));
+            }
+        }
+    }
+
+    /// The answer to a read that only checks a position names the leader.
+    fn ask_who_leads(self: &Arc<Self>, silent @ (shard, rank): Replica) {
+        let (other, deadline) = (self.next_rank(shard, rank), oncue::now() + QUESTION_TIME);
+        let (header, _) = self.read_header(shard, deadline, &Reading::default());
+        let header = GetRequest { only_checks: 1, ..header };
+        let question =
+            (self.cache.methods.get, join(&[header.as_bytes(), Place::default().as_bytes()]));
+        let routes = Arc::clone(self);
+        let hear = move |outcome| {
+            if named_leader(outcome).is_some_and(|leader| leader != rank) {
+                routes.give_up_on(silent);
+            }
+        };
+        if other != rank {
+            self.call_once(
+                (shard, other),
+                question,
+                deadline,
+                (Arc::new(Once(Mutex::new(Some(hear)))), 0),
+            );
+        }
+    }
+
+    fn give_up_on(&self, silent: Replica) {
+        let mut attempts = self.attempts.lock();
+        let at_it = attempts.open.iter_mut().filter(|(_, (replica, _))| *replica == silent);
+        let ended: Vec<_> = at_it.filter_map(|(_, (_, then))| then.take()).collect();
+        drop(attempts);
+        // It may end a write, and a caller's callback that panics must not strand the others.
+        for then in ended {
+            let _ = catch_unwind(AssertUnwindSafe(|| then(Outcome::Timeout)));
+        }
+    }
+}
+
+fn named_leader(outcome: Outcome<Buffer>) -> Option<usize> {
+    let Outcome::Response(Ok(response)) = outcome else { return None };
+    let (again, _) = Again::read_from_prefix(response.get(size_of::<GetResponse>()..)?).ok()?;
+    (again.leader != NO_RANK).then_some(again.leader.into())
+}
+
+impl Sink for Routes {
+    fn finish(&self, key: u64, outcome: Outcome<Buffer>) {
+        let (_, then) = self.attempts.lock().open.remove(key as usize);
+        if let Some(then) = then {
+            then(outcome);
+        }
+    }
+}
