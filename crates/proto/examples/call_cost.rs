@@ -19,7 +19,7 @@ struct Idle;
 #[rustfmt::skip]
 impl Workers for Idle {
     fn find(&self, _: MethodId, is_write: bool) -> Option<Target> {
-        Some(Target { service: 0, queue: 0, method: 0, is_write })
+        Some(Target { service: 0, method: 0, is_write })
     }
     fn catalogue(&self) -> String { String::new() }
     fn start_in(&self, _: Target, _: Commitment) -> Duration { Duration::ZERO }

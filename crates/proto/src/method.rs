@@ -10,11 +10,6 @@ pub struct MethodId {
 }
 
 impl MethodId {
-    /// Both hashes in one.
-    pub(crate) fn id(self) -> u32 {
-        self.service ^ self.method.rotate_left(16)
-    }
-
     /// Every host answers this itself, with a line for each service that it runs.
     pub const SERVICES: Self = Self::new("oncue", "services");
 

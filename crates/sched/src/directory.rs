@@ -38,7 +38,7 @@ impl Directory {
         let (mut entries, mut known, mut named) = (Vec::new(), Vec::new(), Vec::new());
         for (service, spec) in services.iter().enumerate() {
             for &MethodSpec { name, is_write } in &spec.methods {
-                let target = Target { service, queue: service, method: known.len(), is_write };
+                let target = Target { service, method: known.len(), is_write };
                 known.push((MethodId::new(spec.name, name), target));
                 named.push((name, target));
             }
@@ -61,12 +61,6 @@ impl Directory {
         self.entries[service].describe = describe;
     }
 
-    pub(crate) fn set_queue(&mut self, method: usize, queue: usize) {
-        let known = self.known.iter_mut().map(|(_, target)| target);
-        let all = known.chain(self.named.iter_mut().map(|(_, target)| target));
-        all.filter(|it| it.method == method).for_each(|it| it.queue = queue);
-    }
-
     pub(crate) fn find(&self, method: MethodId, is_write: bool) -> Option<Target> {
         let key = |id: &MethodId| (id.service, id.method);
         if let Ok(position) = self.known.binary_search_by_key(&key(&method), |(id, _)| key(id)) {
@@ -76,7 +70,7 @@ impl Directory {
         }
         let open = self.open.iter().find(|open| open.hash == method.service)?;
         let method = open.first_method + method.method as usize % NUMBERS_AN_OPEN_SERVICE;
-        Some(Target { service: open.service, queue: open.service, method, is_write })
+        Some(Target { service: open.service, method, is_write })
     }
 
     pub(crate) fn catalogue(&self) -> String {

@@ -5,7 +5,6 @@
 //! [`Planner`], which says what it does next: which lane to visit, whom to help, whose request to
 //! run and when to send the answers. Neither takes a lock, so a core that stalls holds nobody up.
 
-mod backlog;
 mod brief;
 mod capacity;
 mod cost;
@@ -25,7 +24,6 @@ mod shares;
 pub mod tuning;
 mod visit;
 
-pub use backlog::Backlog;
 pub use brief::Verdict;
 pub use capacity::Reviewer;
 pub use cost::Course;

@@ -8,13 +8,13 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
 
+use crate::Lending;
 use crate::cost::{Cost, Course};
 use crate::directory::{Describe, Directory};
 use crate::ledger::{COMMITMENTS, Ledger};
 use crate::long_turns::LongTurns;
 use crate::shares::{fixed_pools, shares};
 use crate::tuning::MERGE_WINDOW;
-use crate::{Backlog, Lending};
 
 /// A prediction divides by the cores, so they never reach zero.
 const CORES_MIN: f64 = 0.01;
@@ -88,8 +88,6 @@ pub struct Scheduler {
     pub(crate) fullness: Vec<Cores>,
     pub(crate) busy: Cores,
     pub(crate) is_stalling: AtomicBool,
-    /// The queues beyond the services' own.
-    backlogs: Vec<Arc<Backlog>>,
     pub(crate) is_short: AtomicBool,
     names: Vec<&'static str>,
     directory: Directory,
@@ -132,7 +130,6 @@ impl Scheduler {
             fullness: services.iter().map(|_| Cores::new(0.0)).collect(),
             busy: Cores::new(0.0),
             is_stalling: AtomicBool::new(false),
-            backlogs: Vec::new(),
             is_short,
             names,
             directory,
@@ -150,18 +147,6 @@ impl Scheduler {
     /// Has `version` say when another process has taken `service` over.
     pub fn watch_version(&mut self, service: usize, version: Arc<AtomicU64>) {
         self.versions[service] = Some(version);
-    }
-
-    /// Gives the linked `method` with this number a queue of its own, which `backlog` describes.
-    /// Methods that are given the same one share it.
-    pub fn watch_backlog(&mut self, method: usize, backlog: Arc<Backlog>) {
-        let known = self.backlogs.iter().position(|it| Arc::ptr_eq(it, &backlog));
-        self.directory.set_queue(method, self.shares.len() + known.unwrap_or(self.backlogs.len()));
-        self.backlogs.extend(known.is_none().then_some(backlog));
-    }
-
-    fn backlog(&self, target: Target) -> Option<&Backlog> {
-        Some(&self.backlogs[target.queue.checked_sub(self.shares.len())?])
     }
 
     /// How much of the cores has lately been in use, from 0 to 1.
@@ -268,17 +253,13 @@ impl Workers for Scheduler {
     }
 
     fn start_in(&self, target: Target, behind: Commitment) -> Duration {
-        let cost_ns = self.costs[target.method].mean_ns() as f32;
-        let beyond = self.backlog(target).map(|it| it.start_in(behind));
-        self.predict(target.service, cost_ns, behind).max(beyond.unwrap_or_default())
+        self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
     }
 
     fn soonest_start_in(&self, target: Target) -> Duration {
         let backlog_ns = COMMITMENTS.iter().map(|&it| self.ledger.backlog_ns(target.service, it));
         let cost_ns = self.costs[target.method].mean_ns() as f32;
-        let beyond = self.backlog(target).map(|it| it.start_in(Commitment::Deferred));
         Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
-            .max(beyond.unwrap_or_default())
     }
 
     fn cost(&self, target: Target) -> Duration {
@@ -286,7 +267,7 @@ impl Workers for Scheduler {
     }
 
     fn is_brief(&self, target: Target) -> bool {
-        self.cost(target) <= MERGE_WINDOW && self.backlog(target).is_none()
+        self.cost(target) <= MERGE_WINDOW
     }
 
     /// An attached service may have any core wait for it, and a fixed pool has cores of its own.
@@ -298,15 +279,13 @@ impl Workers for Scheduler {
     }
 
     fn interval(&self, target: Target) -> Duration {
-        let beyond = self.backlog(target).map(Backlog::interval);
-        self.cost(target).div_f32(self.cores[target.service].get()).max(beyond.unwrap_or_default())
+        self.cost(target).div_f32(self.cores[target.service].get())
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
-        // Idle cores are of no use to a method that may not have them, or waits for something else.
-        let is_confined = self.backlog(target).is_some()
-            || self.lending == Lending::Fixed
-            || !self.long_turns.has_room(target.service);
+        // Idle cores are of no use to a method that may not have them.
+        let is_confined =
+            self.lending == Lending::Fixed || !self.long_turns.has_room(target.service);
         let is_full = is_confined && !self.start_in(target, Commitment::Deferred).is_zero();
         let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
         (!self.is_stalling.load(Relaxed)).then_some(fullness)
@@ -319,12 +298,10 @@ impl Workers for Scheduler {
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
-        self.backlog(target).inspect(|it| it.add(commitment, 1));
         Claim { lane, target, commitment, cost_ns }
     }
 
     fn release(&self, claim: Claim) {
-        self.backlog(claim.target).inspect(|it| it.add(claim.commitment, -1));
         self.ledger.add(
             claim.lane,
             claim.target.service,

@@ -18,7 +18,7 @@ pub(super) struct Service {
 impl Workers for Service {
     fn find(&self, id: MethodId, _: bool) -> Option<Target> {
         let (method, is_write) = (id.method as usize, id == WRITE);
-        let target = Target { service: 0, queue: 0, method, is_write };
+        let target = Target { service: 0, method, is_write };
         [READ, WRITE].contains(&id).then_some(target)
     }
 

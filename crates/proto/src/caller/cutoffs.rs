@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{Call, Caller, Origin, Refusal};
+use crate::Time;
 use crate::credit::{Cutoffs, Event, Overload, Reading};
 use crate::support::Dated;
 use crate::tuning::NEWS_MEMORY;
-use crate::{MethodId, Time};
 
 /// The lowest priority that is taken. It expires, since whoever named it may never be heard again.
 #[derive(Default)]
@@ -43,9 +43,9 @@ impl Origin {
 pub(super) type LaterRounds = [Cutoff; 3];
 
 impl Call {
-    /// What a cutoff is held against: its method and its priority.
-    pub(super) fn rank(&self) -> (MethodId, u8) {
-        (self.method, self.priority)
+    /// What a cutoff is held against: its service and its priority.
+    pub(super) fn rank(&self) -> (u32, u8) {
+        (self.method.service, self.priority)
     }
 
     /// Whether its priority is under the cutoff of all its replicas, or under this host's own.
@@ -60,7 +60,7 @@ impl Call {
     /// The higher of those two and whose it is, if it has one to pass at all, however low.
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
         self.may_meet_a_cutoff(now).then_some(())?;
-        let theirs = self.replicas.cutoffs(now, self.method);
+        let theirs = self.replicas.cutoffs(now, self.method.service);
         let own = Some(self.overload().cutoff(now)).filter(|&it| it > 0);
         let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
         let (calls, why) = match theirs {

@@ -88,7 +88,7 @@ impl Origin {
     }
 
     pub(super) fn estimate(&self, method: MethodId) -> &Estimate {
-        self.estimates.get(method.id())
+        self.estimates.get(method.service ^ method.method.rotate_left(16))
     }
 
     /// What the response to a call of `method` is expected to take on the link.

@@ -7,8 +7,8 @@ use arrayvec::ArrayVec;
 
 use super::route::Class;
 use super::{Call, Origin, Route};
+use crate::Time;
 use crate::credit::Cutoffs;
-use crate::{MethodId, Time};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 8;
@@ -73,15 +73,15 @@ impl Replicas {
 
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
-        let rank = (MethodId { service, method: 0 }, u8::MAX);
+        let rank = (service, u8::MAX);
         self.preferred_if_present(now).unwrap_or_else(|| self.choose_untried(now, rank, entropy, 0))
     }
 
     /// The lowest priorities that any replica takes, of those that are not away. `None` if one of
     /// them is not overloaded.
-    pub(super) fn cutoffs(&self, now: Time, method: MethodId) -> Option<Cutoffs> {
+    pub(super) fn cutoffs(&self, now: Time, service: u32) -> Option<Cutoffs> {
         let present = self.routes.iter().filter(|route| !route.is_away(now));
-        let mut cutoffs = present.map(|route| route.cutoffs(now, method));
+        let mut cutoffs = present.map(|route| route.cutoffs(now, service));
         let first = cutoffs.next()??;
         cutoffs.try_fold(first, |lowest, cutoff| Some(lowest.with(cutoff?, u8::min)))
     }
@@ -93,7 +93,7 @@ impl Replicas {
 
     /// Whether a replica that answers, and takes this priority, is not among the `tried`, which has
     /// a bit for each.
-    pub(super) fn has_untried(&self, now: Time, rank: (MethodId, u8), tried: u8) -> bool {
+    pub(super) fn has_untried(&self, now: Time, rank: (u32, u8), tried: u8) -> bool {
         let is_untried = |(replica, route): (usize, &Arc<Route>)| {
             tried & 1 << replica == 0 && route.class(now, rank) == Class::Willing
         };
@@ -118,7 +118,7 @@ impl Replicas {
     pub(super) fn choose_untried(
         &self,
         now: Time,
-        rank: (MethodId, u8),
+        rank: (u32, u8),
         entropy: u32,
         tried: u8,
     ) -> usize {
@@ -130,7 +130,7 @@ impl Replicas {
             .collect();
         let best_class = classes.iter().min();
         let weight = |(route, class): (&Arc<Route>, _)| {
-            if Some(class) == best_class { route.weight(now, rank.0.service) } else { 0.0 }
+            if Some(class) == best_class { route.weight(now, rank.0) } else { 0.0 }
         };
         let weights: ArrayVec<_, REPLICAS_MAX> =
             self.routes.iter().zip(&classes).map(weight).collect();

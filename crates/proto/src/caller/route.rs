@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use super::cutoffs::Cutoff;
+use crate::Time;
 use crate::credit::Cutoffs;
 use crate::settings::datagram_bytes;
 use crate::support::{Dated, Table};
 use crate::tuning::{LOAD_MEMORY, NEWS_MEMORY, PING_EVERY, STEERING_POWER};
 use crate::wire::Report;
-use crate::{MethodId, Time};
 
 /// One server, as one origin sees it.
 // A page looks at hundreds. All that it needs of a healthy one is in the first cache line, which is
@@ -101,7 +101,7 @@ impl Route {
         self.is_silent() && self.silent_for(now) >= 2 * LOAD_MEMORY
     }
 
-    pub(super) fn class(&self, now: Time, rank: (MethodId, u8)) -> Class {
+    pub(super) fn class(&self, now: Time, rank: (u32, u8)) -> Class {
         if self.is_away(now) {
             Class::Away
         } else if self.is_cut_off(now, rank) {
@@ -166,15 +166,14 @@ impl Route {
         }
     }
 
-    /// Those that the method has lately named here, or else its service.
-    pub(super) fn cutoffs(&self, now: Time, method: MethodId) -> Option<Cutoffs> {
-        let known = self.cutoffs.get()?;
-        let [calls, partial_pages] = known.find(method.id()).or(known.find(method.service))?;
+    /// Those that the service has lately named here, if any.
+    pub(super) fn cutoffs(&self, now: Time, service: u32) -> Option<Cutoffs> {
+        let [calls, partial_pages] = self.cutoffs.get()?.find(service)?;
         Some(Cutoffs { calls: calls.get(now)?, partial_pages: partial_pages.get(now)? })
     }
 
-    pub(super) fn is_cut_off(&self, now: Time, (method, priority): (MethodId, u8)) -> bool {
-        self.cutoffs(now, method).is_some_and(|cutoffs| priority < cutoffs.calls)
+    pub(super) fn is_cut_off(&self, now: Time, (service, priority): (u32, u8)) -> bool {
+        self.cutoffs(now, service).is_some_and(|cutoffs| priority < cutoffs.calls)
     }
 
     /// Whether its [weight](Self::weight) may be under one. If so, that is being fetched.

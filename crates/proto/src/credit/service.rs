@@ -1,4 +1,4 @@
-//! What a host's lanes share about each of its queues, and the cutoffs that it tells callers of.
+//! What a host's lanes share about each of its services, and the cutoffs that it tells callers of.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -8,7 +8,7 @@ use super::Downlink;
 use super::overload::{LEVELS, Overload, Reading, cutoff_at};
 use crate::support::Gauge;
 use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, NEWS_MEMORY};
-use crate::{MethodId, Target, Time};
+use crate::{Target, Time};
 
 /// The lowest priorities that a service takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,14 +44,14 @@ pub(crate) struct ServiceState {
 
 impl Downlink {
     pub(crate) fn service(&self, target: Target) -> &ServiceState {
-        &self.services[target.queue % self.services.len()]
+        &self.services[target.service % self.services.len()]
     }
 
-    /// Steps the controller of the queue that `method` waits in, if that is due.
+    /// Steps the controller of the service that callers know as `id`, if that is due.
     pub(crate) fn watch(
         &self,
         now: Time,
-        (target, method): (Target, MethodId),
+        (target, id): (Target, u32),
         read: impl FnOnce() -> Reading,
     ) {
         let state = self.service(target);
@@ -65,9 +65,8 @@ impl Downlink {
             0.0
         };
         state.partial_level.set(level.clamp(0.0, LEVELS.1));
-        let bit = 1 << (target.queue % self.services.len());
+        let bit = 1 << (target.service % self.services.len());
         if level > 0.0 {
-            let id = if target.queue == target.service { method.service } else { method.id() };
             state.id.store(id, Relaxed);
             state.news_until_ns.store((now + NEWS_MEMORY).as_nanos(), Relaxed);
             self.listed.fetch_or(bit, Relaxed);
@@ -84,7 +83,7 @@ impl Downlink {
         indexes.map(|index| &*self.services[index as usize])
     }
 
-    /// The queues that have a cutoff. A caller believes the last that it heard, so an end is named
+    /// The services that have a cutoff. A caller believes the last that it heard, so an end is named
     /// for as long.
     pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, Cutoffs)> {
         let news = self.listed().filter(move |it| now.as_nanos() < it.news_until_ns.load(Relaxed));

@@ -113,7 +113,7 @@ impl Server {
 
     /// Lets the controller of a request's queue look at it, if that is due.
     pub(super) fn watch(&self, now: Time, target: Target, announce: &Announce) {
-        self.link.watch(now, (target, announce.method), || Reading {
+        self.link.watch(now, (target, announce.method.service), || Reading {
             wait: self.queue_wait(now, target, announce),
             is_held_up: self.uplink_wait(now, target) > self.settings.queue_target(),
             cores: self.workers.fullness(target),

@@ -9,8 +9,6 @@ use crate::{Buffer, ErrorCode, MethodId, Status, Time};
 pub struct Target {
     /// The service's index on this host.
     pub service: usize,
-    /// The queue that it waits in: its service's, or one beyond those if it has its own.
-    pub queue: usize,
     /// The method's index among all of this host's.
     pub method: usize,
     /// Whether the method must run at most once.

@@ -57,7 +57,7 @@ impl FakeWorkers {
 impl Workers for FakeWorkers {
     fn find(&self, id: MethodId, _: bool) -> Option<Target> {
         let method = [READ, WRITE, OTHER_READ].iter().position(|&known| known == id)?;
-        Some(Target { service: method / 2, queue: method / 2, method, is_write: id == WRITE })
+        Some(Target { service: method / 2, method, is_write: id == WRITE })
     }
 
     fn catalogue(&self) -> String {
