@@ -12,6 +12,8 @@ pub(crate) struct Books {
     pub(crate) pulse: Pulse,
     /// For each service, when the latest call was due that was not answered rightly and in time.
     pub(crate) last_missed_ns: Vec<Option<u64>>,
+    /// For each service, the measured calls that were late before any transport had them.
+    pub(crate) stalled_in_making: Vec<u64>,
     /// From a request's arrival until its handler began, for reads and compute calls.
     pub(crate) handler_waits: Latencies,
     /// Every write to a cache, and the reads that are sampled.
@@ -27,13 +29,26 @@ impl Books {
         let (pulse, handler_waits, history, write_calls, write_calls_run) = Default::default();
         let tally = Tally::new(&world.plan, world.options.slo);
         let last_missed_ns = vec![None; world.plan.workload.services.len()];
-        Self { tally, pulse, last_missed_ns, handler_waits, history, write_calls, write_calls_run }
+        let stalled_in_making = vec![0; last_missed_ns.len()];
+        Self {
+            tally,
+            pulse,
+            stalled_in_making,
+            last_missed_ns,
+            handler_waits,
+            history,
+            write_calls,
+            write_calls_run,
+        }
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
         self.tally.merge(&other.tally);
         for (ours, &theirs) in self.last_missed_ns.iter_mut().zip(&other.last_missed_ns) {
             *ours = theirs.max(*ours);
+        }
+        for (ours, theirs) in self.stalled_in_making.iter_mut().zip(&other.stalled_in_making) {
+            *ours += theirs;
         }
         self.handler_waits.merge(&other.handler_waits);
         self.history.extend(&other.history);

@@ -175,8 +175,12 @@ fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
         let workload = Workload { seed, ..workload_with("peak", hot, 0.7, seconds) };
         let report = run(&workload, &options);
         assert!(report.servers.server_counters["deflected"] > 1000, "the key is not hot: {report}");
-        let mut others = report.calls.services.iter().filter(|(name, _)| *name != "hot");
-        assert!(others.all(|(_, service)| service.within_slo >= 0.999), "{report}");
+        for (name, service) in report.calls.services.iter().filter(|(name, _)| *name != "hot") {
+            // These were late before they reached the transport, since their application stalled.
+            let stalled = report.servers.builder_counters[&format!("stalled_in_making.{name}")];
+            let in_time = service.within_slo * service.offered as f64;
+            assert!(in_time >= 0.999 * (service.offered - stalled) as f64, "{name}: {report}");
+        }
     };
     std::thread::scope(|scope| {
         for seed in [1, 3, 6, 7] {

@@ -69,6 +69,16 @@ impl Builder {
         self.pending.len()
     }
 
+    /// Notes a call that a stall made late while its page was being made.
+    pub(crate) fn note_stalled_in_making(&self, pending: usize, context: &mut Context) {
+        if let Some(Offer { intended_ns, class: Class::Service(service) }) =
+            self.pending[pending].offer
+            && intended_ns >= context.world.plan.measure_from_ns()
+        {
+            context.books.stalled_in_making[service] += 1;
+        }
+    }
+
     /// Keeps a call's outcome for the checker.
     pub(super) fn record(&mut self, pending: usize, key: Key, event: Event, context: &mut Context) {
         let Pending { client, start_ns, .. } = self.pending[pending];

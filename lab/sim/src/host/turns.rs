@@ -9,7 +9,7 @@ use oncue_sched::{Course, Overhead, Planner, Presence, Scheduler, Visit};
 use super::brief::End;
 use super::work::{Ticket, Work};
 use super::{Host, Surroundings, Token};
-use crate::builder::Builder;
+use crate::builder::{Builder, Errand};
 
 /// The SLO's limit for a call.
 const CALL_GOAL: Duration = Duration::from_millis(2);
@@ -181,11 +181,11 @@ impl Host {
                 return Spent::Transport(batch.len() as u64 * generate_ns);
             }
             Step::Submit => {
-                let state = &mut self.process.cores[core];
+                let state = &self.process.cores[core];
                 if self.clock.read(self.now_ns) - state.attending_from > CALL_GOAL {
-                    self.figures.stalled_in_making += state.batch.len() as u64;
+                    self.note_stalled_in_making(core, surroundings);
                 }
-                self.calls.append(&mut state.batch);
+                self.calls.append(&mut self.process.cores[core].batch);
                 self.post_calls();
             }
             Step::Attend(lane) => self.attend(core, lane),
@@ -224,6 +224,19 @@ impl Host {
             }
         }
         Spent::Nothing
+    }
+
+    fn note_stalled_in_making(&mut self, core: usize, surroundings: &mut Surroundings) {
+        let batch = std::mem::take(&mut self.process.cores[core].batch);
+        self.figures.stalled_in_making += batch.len() as u64;
+        for (_, token) in &batch {
+            if let &Token::Builder(Errand::Read(key)) = token {
+                self.with_builder(surroundings, |it, context| {
+                    it.note_stalled_in_making(key, context)
+                });
+            }
+        }
+        self.process.cores[core].batch = batch;
     }
 
     /// When a core that has nothing to do will stop polling.

@@ -36,8 +36,12 @@ pub(super) fn report(fleet: &Fleet, tally: &Tally, readings: &[Reading], faults:
         last.iter().map(|(&name, total)| (name.into(), total - first[name])).collect()
     };
     let servers = growth(&first.servers, &last.servers);
-    let builders = growth(&first.builders, &last.builders);
+    let mut builders = growth(&first.builders, &last.builders);
     let (world, plan) = (&fleet.world, &fleet.world.plan);
+    for (index, service) in plan.workload.services.iter().enumerate() {
+        let calls = fleet.books().map(|books| books.stalled_in_making[index]).sum();
+        builders.insert(format!("stalled_in_making.{}", service.name), calls);
+    }
     let server_seconds = plan.workload.seconds * plan.size.servers as f64;
     let link_share =
         |name| servers[name] as f64 * 8e-9 / plan.workload.fleet.link_gbit / server_seconds;
