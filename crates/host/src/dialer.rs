@@ -56,6 +56,8 @@ pub struct Dialer {
     address: SocketAddr,
     route_mtus: RouteMtus,
     is_stopped: AtomicBool,
+    /// One bit for each lane whose lock a stalled core has. New calls leave from the next.
+    stuck_lanes: AtomicU64,
     /// The calls of the pages that were refused whole, which no lane has seen.
     pub(crate) shed: AtomicU64,
 }
@@ -81,6 +83,7 @@ impl Dialer {
             address,
             route_mtus,
             is_stopped: AtomicBool::new(false),
+            stuck_lanes: AtomicU64::new(0),
             shed: AtomicU64::new(0),
         }
     }
@@ -197,7 +200,20 @@ impl Dialer {
     }
 
     fn lane_of(&self, call: &Call) -> usize {
-        call.lane() % self.lanes()
+        let (usual, stuck) = (call.lane() % self.lanes(), self.stuck_lanes.load(Relaxed));
+        let mut lanes = (usual..self.lanes()).chain(0..usual);
+        lanes.find(|lane| stuck >> lane & 1 == 0).unwrap_or(usual)
+    }
+
+    /// Says whether a core has just given up waiting for the lock of `lane`'s caller.
+    pub(crate) fn note_stuck(&self, lane: usize, is_stuck: bool) {
+        if is_stuck {
+            self.stuck_lanes.fetch_or(1 << lane, SeqCst);
+            // Its holder may have just left, and only another step says so.
+            self.callers[lane].kick();
+        } else if self.stuck_lanes.load(SeqCst) >> lane & 1 == 1 {
+            self.stuck_lanes.fetch_and(!(1 << lane), SeqCst);
+        }
     }
 
     fn post(&self, lane: usize, piece: Piece) {

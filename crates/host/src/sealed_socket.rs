@@ -43,7 +43,7 @@ impl Sealer {
     /// Reads one batch without waiting, and gives `take` each authentic datagram in clear. Returns
     /// whether there was anything to read.
     pub fn receive(&mut self, from: &SealedSocket, mut take: impl FnMut(Arrival, &[u8])) -> bool {
-        if !self.inbox.receive(&from.socket, &from.emptied, &mut self.batch) {
+        if !self.inbox.receive(crate::now(), &from.socket, &from.emptied, &mut self.batch) {
             return false;
         }
         let has_more = self.batch.received.len() >= RECEIVES_A_READ;

@@ -66,6 +66,28 @@ fn a_call_ends_by_its_deadline_although_its_lane_has_stalled() {
 }
 
 #[test]
+fn new_calls_avoid_a_stalled_lane_until_it_goes_on() {
+    let config = Config::new(([127, 0, 0, 1], 0).into());
+    let mut runtime = Runtime::bind(Config { cores: crate::Cores::Floating(2), ..config }).unwrap();
+    runtime.start(Vec::new(), Vec::new()).unwrap();
+    let (dialer, nobody) = (runtime.dialer(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let start =
+        || dialer.start(read_of(dialer, &nobody, PATIENCE), (Arc::new(channel().0), 0), None);
+    let wait_for_calls_on = |lane| {
+        let give_up_at = os::now() + PATIENCE;
+        while start() != lane {
+            assert!(os::now() < give_up_at, "no call went to lane {lane}");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    let stalled = stall(dialer, 0);
+    wait_for_calls_on(1);
+    nobody.set_read_timeout(Some(PATIENCE)).and(nobody.recv(&mut [0; 2048])).unwrap();
+    drop(stalled);
+    wait_for_calls_on(0);
+}
+
+#[test]
 fn a_write_that_left_before_its_lane_stalled_times_out_once() {
     let (runtime, nobody) = host_and_nobody();
     let (dialer, (sink, outcomes)) = (runtime.dialer(), channel());

@@ -13,6 +13,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     lines_of(value).for_each(fetch::<false>);
 }
 
+/// Starts to fetch this many cache lines from `address` on, which need not be valid.
+#[inline]
+pub fn prefetch_lines(address: *const u8, lines: usize) {
+    (0..lines).for_each(|line| fetch::<false>(address.wrapping_add(line * LINE_BYTES)));
+}
+
 /// Starts to take the cache line at `address` from any other core that has it. The address need not
 /// be valid.
 #[inline]

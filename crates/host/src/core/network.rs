@@ -152,7 +152,8 @@ impl Core<'_> {
             }
         };
         let (station, turn) = (&shared.lanes[lane].server, (now, lane, SENDS_A_VISIT));
-        let had_work = self.drive_station(turn, station, (&mut ends, &mut jobs), queue);
+        let had_work =
+            self.drive_station(turn, station, (&mut ends, &mut jobs), queue) == Some(true);
         for end in ends.drain(..) {
             shared.post_end(lane, end);
             self.urgent_lanes |= 1 << lane;
@@ -190,25 +191,27 @@ impl Core<'_> {
         let (station, turn) = (&shared.dialer.callers[lane], (os::now(), lane, sends_max));
         let had_work = self.drive_station(turn, station, (&mut Vec::new(), &mut endings), end);
         self.network.endings = endings;
-        had_work
+        shared.dialer.note_stuck(lane, had_work.is_none());
+        had_work == Some(true)
     }
 
     /// Steps a machine while it is due. Its outputs go first, so that others can start on them.
+    /// Says whether there was work, unless the lock was busy from the start.
     fn drive_station<M: Half>(
         &mut self,
         (mut now, lane, sends_max): (Time, usize, usize),
         station: &Station<M>,
         (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
-    ) -> bool {
-        let mut had_work = false;
+    ) -> Option<bool> {
+        let mut had_work = None;
         for _ in 0..sends_max {
             self.keep_home(now);
             let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
             else {
                 break;
             };
-            had_work |= is_sending || !outputs.is_empty();
+            had_work = had_work.max(Some(is_sending || !outputs.is_empty()));
             if !outputs.is_empty() {
                 take(self, outputs);
             }

@@ -64,14 +64,14 @@ impl<'a> Port<'a> {
         let direct = self.shared.direct.as_ref();
         if direct.is_none() || !is_home || now >= self.ask_socket_at {
             let Lane { socket, emptied, .. } = &self.shared.lanes[lane];
-            if self.inbox.receive(socket, emptied, &mut self.batch) {
+            if self.inbox.receive(now, socket, emptied, &mut self.batch) {
                 return Some(&self.batch);
             }
             if is_home {
                 self.ask_socket_at = now + ASK_QUIET_SOCKET_EVERY;
             }
         }
-        direct?.receive(lane, &mut self.batch).then(|| {
+        direct?.receive(now, lane, &mut self.batch).then(|| {
             self.figures.direct_reads.add(1);
             &self.batch
         })

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
+use oncue_proto::Time;
 
 pub(crate) use self::frames::FrameSender;
 use self::interface::Interface;
@@ -85,8 +86,9 @@ impl Direct {
     }
 
     /// Reads what is waiting in a lane's ring. Returns whether there was anything.
-    pub(crate) fn receive(&self, lane: usize, batch: &mut Batch) -> bool {
+    pub(crate) fn receive(&self, now: Time, lane: usize, batch: &mut Batch) -> bool {
         records::take(
+            now,
             &self.rings[lane],
             &self.emptied[lane],
             batch,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use oncue_proto::Arrival;
+use oncue_proto::{Arrival, Time};
 use oncue_sched::RECEIVES_A_READ;
 use zerocopy::network_endian::U16;
 use zerocopy::{FromBytes, Immutable, KnownLayout};
@@ -38,14 +38,15 @@ impl Record {
 
 /// Reads what is waiting in `ring`. Returns whether there was anything.
 pub(super) fn take(
+    now: Time,
     ring: &Ring,
     emptied: &Emptied,
     batch: &mut Batch,
     notes_destination: bool,
 ) -> bool {
-    let (since, before) = (emptied.get(), Clocks::read());
+    let (since, before) = emptied.before_read(now);
     let Some(mut cursor) = ring.cursor() else {
-        emptied.set(before);
+        before.into_iter().for_each(|before| emptied.set(before));
         return false;
     };
     let mut records = ArrayVec::<Range<usize>, RECEIVES_A_READ>::new();

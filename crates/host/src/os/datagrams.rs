@@ -1,4 +1,5 @@
-//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate.
+//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate,
+//! and the C library's take two locked instructions each, so that a thread could be cancelled.
 #![allow(unsafe_code)]
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
@@ -47,6 +48,7 @@ impl Inbox {
     /// Reads what is waiting, without blocking. Returns whether there was anything.
     pub(crate) fn receive(
         &mut self,
+        now: Time,
         socket: &Socket,
         emptied: &Emptied,
         batch: &mut Batch,
@@ -61,18 +63,20 @@ impl Inbox {
             header.msg_controllen = size_of::<Control>() as _;
         }
         let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
-        self.since = emptied.get();
-        let before = Clocks::read();
+        let before;
+        (self.since, before) = emptied.before_read(now);
         // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
         // it states.
-        let read = || unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        let read = || unsafe {
+            libc::syscall(libc::SYS_recvmmsg, fd, headers, BATCH, 0, ptr::null::<u8>())
+        };
         let mut count = read();
         if count < 0 && Errno::last() != Errno::EAGAIN {
             // It was an ICMP error, which says nothing of what is waiting.
             discard_errors(socket);
             count = read();
         }
-        if count < BATCH as c_int {
+        if let Some(before) = before.filter(|_| count < BATCH as _) {
             emptied.set(before);
         }
         let Ok(count) = usize::try_from(count) else { return false };
@@ -198,6 +202,19 @@ fn send_once(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<(
         None => {}
     }
     let remote = SockAddr::from(transmit.remote);
+    let (fd, checked) =
+        (
+            socket.as_raw_fd(),
+            |sent| if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) },
+        );
+    if control.len == 0 {
+        // The kernel then has no header and no vector to copy.
+        let (start, len) = (bytes.as_ptr(), bytes.len());
+        // SAFETY: the bytes and the address live until the call returns, and are only read.
+        return checked(unsafe {
+            libc::syscall(libc::SYS_sendto, fd, start, len, 0, remote.as_ptr(), remote.len())
+        });
+    }
     let mut vector = iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
     // SAFETY: a C structure of integers and pointers, for which zero is a value.
     let mut header: msghdr = unsafe { mem::zeroed() };
@@ -206,8 +223,7 @@ fn send_once(socket: &Socket, transmit: &Transmit, bytes: &[u8]) -> io::Result<(
     header.msg_control = (&raw mut control.buffer).cast();
     header.msg_controllen = control.len as _;
     // SAFETY: all that the header points to lives until the call returns, and is only read.
-    let sent = unsafe { libc::sendmsg(socket.as_raw_fd(), &header, 0) };
-    if sent < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    checked(unsafe { libc::syscall(libc::SYS_sendmsg, fd, &raw const header, 0) })
 }
 
 struct Controls {
@@ -246,7 +262,7 @@ mod tests {
         while batch.received.first().is_none_or(|it| batch.read_at - it.arrival.at < wait) {
             sender.send_to(&[0; 64], address).unwrap();
             std::thread::sleep(wait);
-            inbox.receive(&sockets[0], &emptied, &mut batch);
+            inbox.receive(crate::now(), &sockets[0], &emptied, &mut batch);
         }
         let (now, wall) = crate::os::now_and_wall();
         let received = inbox.received(0, now, wall - Duration::from_secs(3600));

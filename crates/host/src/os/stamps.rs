@@ -8,6 +8,9 @@ use std::time::Duration;
 use nix::time::ClockId;
 use oncue_proto::Time;
 
+/// A step of the wall clock can make a datagram seem older by about this much.
+const RENEW_EVERY: Duration = Duration::from_micros(100);
+
 /// Both clocks at one moment.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Clocks {
@@ -57,7 +60,14 @@ impl Emptied {
         Self { at_ns: AtomicU64::new(at.as_nanos()), lead_ns: AtomicI64::new(lead_ns) }
     }
 
-    pub(crate) fn get(&self) -> Clocks {
+    /// What it holds, and the clocks to [set](Self::set) if a read that follows empties its source.
+    /// An older reading is as true, so they are seldom read.
+    pub(crate) fn before_read(&self, now: Time) -> (Clocks, Option<Clocks>) {
+        let since = self.get();
+        (since, (now - since.at >= RENEW_EVERY).then(Clocks::read))
+    }
+
+    fn get(&self) -> Clocks {
         let at = Time::from_nanos(self.at_ns.load(Relaxed));
         Clocks { at, lead_ns: self.lead_ns.load(Relaxed) }
     }

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use oncue_sync::prefetch;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -118,7 +119,8 @@ impl Sessions {
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
         let keys = if header.is_short { &self.key_of_server } else { &self.key_of_caller };
-        match keys.get(&header.caller).copied() {
+        // In a fleet a session has left the cache by its next call, and a call touches most of it.
+        match keys.get(&header.caller).copied().inspect(|&key| prefetch(&self.slab[key])) {
             Some(key) if header.server == 0 || header.server == self[key].header.server => {
                 if !self[key].seen.is_first(header.number) {
                     return Lookup::Replayed;

@@ -12,6 +12,8 @@ pub(crate) const NEVER_MS: u64 = u64::MAX;
 /// trie.
 const OVERHEAD_BYTES: u64 = 80;
 
+const USUAL_LINES: usize = 10;
+
 /// All of an item but its key and its value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(from = "SavedHeader", into = "SavedHeader")]
@@ -112,6 +114,11 @@ impl Item {
             flags: header.flags,
             cas: header.cas,
         }
+    }
+
+    /// Its length is behind the pointer too, so this asks for as much as a usual item takes.
+    pub(super) fn prefetch(&self) {
+        oncue_sync::prefetch_lines(self.0.heap_ptr().cast(), USUAL_LINES);
     }
 
     pub(super) fn references(&self) -> usize {

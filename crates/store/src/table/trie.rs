@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use oncue_sync::prefetch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::item::{Item, NEVER_MS};
@@ -97,9 +98,14 @@ impl Trie {
         let mut path = Path::new(key, self.seed);
         loop {
             match &node.kind {
-                Kind::Branch(children) => node = children[path.descend()].as_deref()?,
+                Kind::Branch(children) => {
+                    node = children[path.descend()].as_deref()?;
+                    prefetch(node);
+                }
                 Kind::Leaf(leaf) => {
-                    return leaf.find(key, path.tag()).map(|slot| &leaf.items[slot]);
+                    prefetch(&leaf.items[..]);
+                    let tagged = leaf.tagged(path.tag()).map(|(_, item)| item);
+                    return tagged.inspect(|item| item.prefetch()).find(|item| item.key() == key);
                 }
             }
         }
@@ -116,8 +122,7 @@ impl Trie {
                 None => break None,
             }
         };
-        let tagged = leaf.into_iter().flat_map(|leaf| leaf.tags.iter().zip(&leaf.items));
-        tagged.filter(move |(tag, _)| **tag == place as u8).map(|(_, item)| item)
+        leaf.into_iter().flat_map(move |leaf| leaf.tagged(place as u8)).map(|(_, item)| item)
     }
 
     /// A copy of a node counts a reference to each child. Those counts are atomic, so the
@@ -234,10 +239,12 @@ impl Leaf {
     const EMPTY: Self = Self { tags: [0; LEAF_ITEMS_MAX], items: Vec::new() };
 
     fn find(&self, key: &[u8], tag: u8) -> Option<usize> {
-        self.tags
-            .iter()
-            .zip(&self.items)
-            .position(|(&other, item)| other == tag && item.key() == key)
+        self.tagged(tag).find(|(_, item)| item.key() == key).map(|(slot, _)| slot)
+    }
+
+    /// The items that have this tag, with their slots.
+    fn tagged(&self, tag: u8) -> impl Iterator<Item = (usize, &Item)> {
+        self.items.iter().enumerate().filter(move |&(slot, _)| self.tags[slot] == tag)
     }
 
     fn set(&mut self, key: &[u8], tag: u8, item: Option<Item>) -> Option<Item> {
