@@ -205,7 +205,7 @@ impl Dialer {
         lanes.find(|lane| stuck >> lane & 1 == 0).unwrap_or(usual)
     }
 
-    /// Says whether a core has just given up waiting for the lock of `lane`'s caller.
+    /// Says whether a stalled core has the lock of `lane`'s caller.
     pub(crate) fn note_stuck(&self, lane: usize, is_stuck: bool) {
         if is_stuck {
             self.stuck_lanes.fetch_or(1 << lane, SeqCst);

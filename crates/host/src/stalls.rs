@@ -127,7 +127,7 @@ fn exchange(now: Time, (dialer, lane): (&Dialer, usize), server: &mut Server) {
             transmit.datagrams().for_each(|it| server.handle_datagram(now, arrival, it));
         }
         while server.poll_transmit(now, &mut transmit) {
-            transmit.datagrams().for_each(|it| dialer.callers[lane].deliver(now, arrival, it));
+            transmit.datagrams().for_each(|it| _ = dialer.callers[lane].deliver(now, arrival, it));
         }
     }
 }

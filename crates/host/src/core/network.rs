@@ -29,6 +29,24 @@ pub(super) struct Network {
     warn_of_mtu_at: Time,
 }
 
+impl Shared {
+    /// Has another lane tell the sender of a datagram if `lane` cannot take it. Returns that one's
+    /// bit, if so.
+    #[cold]
+    fn report_if_stuck(&self, lane: usize, home: usize, arrival: Arrival, datagram: &[u8]) -> u64 {
+        let other = if home == lane { (home + 1) % self.lanes.len() } else { home };
+        let station = &self.lanes[other].server;
+        if self.lanes[lane].server.is_stuck()
+            && let Some(mut server) = station.lock_briefly()
+        {
+            server.report_stalled(arrival, datagram);
+            station.due_by(Time::ZERO);
+            return 1 << other;
+        }
+        0
+    }
+}
+
 impl Core<'_> {
     /// Visits this core's lane and any that need a stand-in. Returns whether there was work.
     pub(super) fn attend_lanes(&mut self) -> bool {
@@ -108,15 +126,15 @@ impl Core<'_> {
                 self.figures.socket_drops.add(drops.into());
                 shared.dialer.link.note_drops(now);
             }
-            for sealed in batch.datagrams(received) {
+            for (index, sealed) in batch.datagrams(received).enumerate() {
                 let opened = self.cipher.open(arrival, sealed, self.figures);
                 let Some((address, datagram)) = opened else { continue };
                 let lane = address.lane % shared.lanes.len();
                 addressed_lanes |= 1 << lane;
                 if address.direction == Direction::ToCaller {
                     shared.dialer.callers[lane].deliver(now, arrival, datagram);
-                } else {
-                    shared.lanes[lane].server.deliver(now, arrival, datagram);
+                } else if !shared.lanes[lane].server.deliver(now, arrival, datagram) && index == 0 {
+                    addressed_lanes |= shared.report_if_stuck(lane, self.home, arrival, datagram);
                 }
             }
         }
@@ -191,7 +209,7 @@ impl Core<'_> {
         let (station, turn) = (&shared.dialer.callers[lane], (os::now(), lane, sends_max));
         let had_work = self.drive_station(turn, station, (&mut Vec::new(), &mut endings), end);
         self.network.endings = endings;
-        shared.dialer.note_stuck(lane, had_work.is_none());
+        shared.dialer.note_stuck(lane, had_work.is_none() && station.is_stuck());
         had_work == Some(true)
     }
 

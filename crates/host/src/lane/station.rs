@@ -12,6 +12,9 @@ use crate::stripes::{Stripes, lock_briefly};
 /// A few microseconds: about as long as a holder that is running takes to pack a large send.
 const LOCK_SPINS: usize = 256;
 
+/// A holder that has outlasted this many of those waits in a row is taken to have stalled.
+const WAITS_TO_STUCK: usize = 3;
+
 const MAIL_MAX: usize = 1 << 15;
 
 /// Bounds how long the lock is held. It counts mail by its [weight](Half::weight).
@@ -56,12 +59,19 @@ struct Due {
     is_kicked: AtomicBool,
     /// Written under the lock.
     has_reads: AtomicBool,
+    /// How often a core has given up waiting for the lock since it was last taken.
+    vain_waits: AtomicUsize,
 }
 
 impl<M: Half> Station<M> {
     pub(crate) fn new(machine: M) -> Self {
         let [is_kicked, has_reads] = [false; 2].map(AtomicBool::new);
-        let due = Due { at_ns: AtomicU64::new(u64::MAX), is_kicked, has_reads };
+        let due = Due {
+            at_ns: AtomicU64::new(u64::MAX),
+            is_kicked,
+            has_reads,
+            vain_waits: AtomicUsize::new(0),
+        };
         Self {
             machine: Mutex::new(machine),
             mail: Stripes::new(4, MAIL_MAX),
@@ -96,7 +106,19 @@ impl<M: Half> Station<M> {
     }
 
     pub(crate) fn lock_briefly(&self) -> Option<MutexGuard<'_, M>> {
-        lock_briefly(&self.machine, LOCK_SPINS)
+        let waits = self.due.vain_waits.load(Relaxed);
+        let spins = if waits < WAITS_TO_STUCK { LOCK_SPINS } else { 1 };
+        let machine = lock_briefly(&self.machine, spins);
+        let now_waits = if machine.is_some() { 0 } else { WAITS_TO_STUCK.min(waits + 1) };
+        if now_waits != waits {
+            self.due.vain_waits.store(now_waits, Relaxed);
+        }
+        machine
+    }
+
+    /// Says whether a stalled core has the lock. It waits for as long as it takes to tell.
+    pub(crate) fn is_stuck(&self) -> bool {
+        (0..WAITS_TO_STUCK).all(|_| self.lock_briefly().is_none())
     }
 
     /// The [weight](Half::weight) of the mail that is waiting.
@@ -114,17 +136,19 @@ impl<M: Half> Station<M> {
     }
 
     /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any
-    /// other.
-    pub(crate) fn deliver(&self, now: Time, arrival: Arrival, datagram: &[u8]) {
+    /// other. Returns whether the machine has had it.
+    pub(crate) fn deliver(&self, now: Time, arrival: Arrival, datagram: &[u8]) -> bool {
         if let Some(mut machine) = self.lock_briefly() {
             // A machine drops the rest of a message if that overtakes its start.
             self.take_datagrams(now, &mut machine);
             machine.handle_datagram(now, arrival, datagram);
             self.due.at_ns.store(0, Relaxed);
             self.show_reads(&machine);
+            true
         } else {
             let _ = self.datagrams.push(0, (arrival, datagram.into()));
             self.kick();
+            false
         }
     }
 

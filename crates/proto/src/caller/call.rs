@@ -18,7 +18,7 @@ use crate::wire::{Reason, Report};
 use crate::{REPLICAS_MAX, Settings, Time};
 
 const CALLS_MAX: usize = 1 << 16;
-const ATTEMPTS_MAX: u32 = 6;
+pub(super) const ATTEMPTS_MAX: u32 = 6;
 
 /// A call that has not ended, and its attempts that are open.
 pub(super) struct OpenCall<T> {
@@ -49,6 +49,12 @@ pub(super) struct OpenCall<T> {
 }
 
 impl Call {
+    /// A second copy of a long request costs the link more than a first probe costs the call.
+    pub(super) fn may_be_hedged_cheaply(&self) -> bool {
+        let is_cheap = self.payload.len() <= self.replicas.origin.link.window_bytes() as usize;
+        is_cheap && self.may_hedge && !self.is_write
+    }
+
     /// The last part of its time, in which an answer is no longer likely to be in time.
     pub(super) fn margin(&self) -> Duration {
         (self.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
@@ -151,8 +157,13 @@ impl<T> Caller<T> {
         let from = (&call.replicas.origin, self.lane);
         let routes = call.replicas.routes.iter().enumerate();
         for (_, route) in routes.filter(|(it, route)| *it != asked && route.take_ping(now)) {
-            let session =
-                self.sessions.find_or_open(now, route, from, &self.settings, &mut self.random);
+            let session = self.sessions.find_or_open(
+                now,
+                (route, false),
+                from,
+                &self.settings,
+                &mut self.random,
+            );
             self.sessions[session].owes_ping = true;
             self.sessions.ready.join(session);
         }
@@ -333,12 +344,10 @@ impl<T> Caller<T> {
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.
     fn hedge(&mut self, now: Time, key: usize, slow: usize, rounds: u32) -> bool {
         let OpenCall { call, attempts, .. } = &self.calls[key];
-        // A second copy of a long request costs the link more than a first probe costs the call.
-        let is_cheap = call.payload.len() <= call.replicas.origin.link.window_bytes() as usize;
         // One that waits in line has already been found better off there, unless its server has
         // died.
         let estimate = call.replicas.origin.estimate(call.method);
-        let is_urgent = is_cheap
+        let is_urgent = call.may_be_hedged_cheaply()
             && self.attempts[slow].delayed_until.is_none()
             && estimate.can_afford_a_hedge();
         let is_useful = !call.is_write
@@ -356,7 +365,7 @@ impl<T> Caller<T> {
 
     /// Opens an attempt at a replica that has not been tried, or else at one that only sent the
     /// call on, and may be the best after all. Says whether there was one.
-    fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
+    pub(super) fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
         let open @ OpenCall { call, attempts, tried, refused, .. } = &self.calls[key];
         let spent = attempts.iter().fold(*refused, |all, &it| all | 1 << self.attempts[it].replica);
         let leaves_one = |&left_out: &u8| call.replicas.has_untried(now, call.rank(), left_out);

@@ -13,6 +13,7 @@
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin` | what all lanes have learned of each method |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
+//! | `detour` | getting reads past a stalled lane of their server |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
 //! | `proxy` | telling others which calls they may end as `Busy` |
@@ -24,6 +25,7 @@ mod call;
 mod cancel;
 mod cover;
 mod cutoffs;
+mod detour;
 mod grant;
 mod hold;
 mod notes;

@@ -27,7 +27,11 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[key];
         if session.is_bound() && session.header.server != header.server {
             // Anything else answers a first contact, and may be a recording from an earlier life.
-            frames.find(|(frame, _)| *frame == Frame::Reset {})?;
+            let is_aside = |frame: &Frame| matches!(frame, Frame::Reset {} | Frame::Stalled { .. });
+            if let (Frame::Stalled { number }, _) = frames.find(|(frame, _)| is_aside(frame))? {
+                self.on_stalled(now, key, number.into());
+                return Some(());
+            }
             session.route.note_heard();
             session.route.version.store(header.version, Relaxed);
             self.on_reset(now, key);

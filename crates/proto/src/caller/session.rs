@@ -43,6 +43,10 @@ pub(super) struct Session {
     /// Those that are in no batch.
     pub(super) attempts: Window,
     pub(super) next_attempt: u64,
+    /// Whether it goes to the lane beside the usual one, for reads that found that stalled.
+    pub(super) is_detour: bool,
+    /// Word that a datagram before this one met a stalled lane is no news.
+    pub(super) stalled_before: u64,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
     pub(super) cancels: Vec<u64>,
@@ -193,14 +197,14 @@ impl Sessions {
     pub(super) fn find_or_open(
         &mut self,
         now: Time,
-        route: &Arc<Route>,
+        (route, is_detour): (&Arc<Route>, bool),
         (origin, reply_lane): (&Arc<Origin>, u8),
         settings: &Settings,
         random: &mut impl Rng,
     ) -> usize {
-        *self.key_of_route.entry(Arc::as_ptr(route).addr()).or_insert_with(|| {
+        *self.key_of_route.entry(name_of(route, is_detour)).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
-            let lane = route.server_lane.wrapping_add(reply_lane);
+            let lane = route.server_lane.wrapping_add(reply_lane) ^ u8::from(is_detour);
             let mut header = Header::first(new_incarnation(random), lane, reply_lane);
             header.version = settings.versions.nearest_to(route.version.load(Relaxed));
             let known_bytes = route.datagram_bytes.load(Relaxed);
@@ -213,6 +217,8 @@ impl Sessions {
                 unsent_batch: None,
                 attempts: Window::default(),
                 next_attempt: 0,
+                is_detour,
+                stalled_before: 0,
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
                 owes_ping: false,
@@ -244,7 +250,7 @@ impl Sessions {
     pub(super) fn close(&mut self, key: usize) {
         let session = self.slab.remove(key);
         assert!(session.is_idle());
-        self.key_of_route.remove(&Arc::as_ptr(&session.route).addr());
+        self.key_of_route.remove(&name_of(&session.route, session.is_detour));
         self.key_of_incarnation.remove(&session.header.caller);
         if session.header.is_short {
             self.key_of_incarnation.remove(&session.header.server);
@@ -279,6 +285,11 @@ impl Sessions {
             }
         }
     }
+}
+
+/// A route is aligned, so its address has a bit to spare.
+fn name_of(route: &Arc<Route>, is_detour: bool) -> usize {
+    Arc::as_ptr(route).addr() | usize::from(is_detour)
 }
 
 impl Index<usize> for Sessions {

@@ -13,6 +13,7 @@
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
 //! | `notes` | one-way messages |
+//! | `stalled` | speaking for a lane that cannot |
 //! | `gaps` | which late attempts may still run |
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
 //! | `drain`, `tally`, `error_code` | stopping; counting |
@@ -32,6 +33,7 @@ mod receive;
 mod request;
 mod room;
 mod session;
+mod stalled;
 mod tally;
 mod tend;
 mod transmit;

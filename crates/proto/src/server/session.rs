@@ -16,7 +16,7 @@ use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
-use crate::wire::{Header, Incarnation, Reason, new_incarnation};
+use crate::wire::{Frame, Header, Incarnation, Reason, new_incarnation};
 use crate::{Arrival, Time};
 
 const SESSIONS_MAX: usize = 1 << 16;
@@ -93,8 +93,8 @@ pub(super) struct Sessions {
     pub(super) ready: Rota,
     /// Sessions with something to send when the lane has time to spare.
     pub(super) unhurried: Rota,
-    /// Answers to datagrams that were meant for another incarnation.
-    pub(super) resets: VecDeque<(Header, Path)>,
+    /// Answers to datagrams that were meant for another incarnation, or another lane.
+    pub(super) resets: VecDeque<(Header, Path, Frame)>,
 }
 
 /// What became of the search for a datagram's session.
@@ -148,7 +148,18 @@ impl Sessions {
     /// Queues a `Reset` in answer to a datagram. Says whether there was room for it.
     pub(super) fn reset(
         &mut self,
+        from: (&Header, Arrival),
+        lanes: u8,
+        random: &mut impl Rng,
+    ) -> bool {
+        self.answer_aside(from, Frame::Reset {}, lanes, random)
+    }
+
+    /// The same for any `frame` that is sent outside a session.
+    pub(super) fn answer_aside(
+        &mut self,
         (header, arrival): (&Header, Arrival),
+        frame: Frame,
         lanes: u8,
         random: &mut impl Rng,
     ) -> bool {
@@ -156,7 +167,7 @@ impl Sessions {
         if has_room {
             // Under the incarnation that was asked for, it would repeat that one's nonce.
             let answer = header.answer(new_incarnation(random), lanes);
-            self.resets.push_back((answer, (arrival.remote, arrival.local)));
+            self.resets.push_back((answer, (arrival.remote, arrival.local), frame));
         }
         has_room
     }

@@ -56,10 +56,12 @@ impl Server {
                 return true;
             }
         }
-        let Some((mut header, path)) = self.sessions.resets.pop_front() else { return false };
+        let Some((mut header, path, frame)) = self.sessions.resets.pop_front() else {
+            return false;
+        };
         let datagram_bytes = self.settings.datagram_bytes(path.0);
         let mut packer = Packer::new(transmit, &mut header, path, datagram_bytes);
-        packer.frame(Frame::Reset {});
+        packer.frame(frame);
         packer.finish()
     }
 

@@ -192,6 +192,7 @@ frames! {
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
     18 => Unbar { attempt: u64, round: u32 },
+    23 => Stalled { number: u32 },
     24 => Note { size: u16, offset: u16, length: u16 },
     128 => MaxDatagram { bytes: u16 },
     129 => MtuProbe { round: u32 },

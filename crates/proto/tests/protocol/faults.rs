@@ -119,6 +119,15 @@ fn promises_hold_through_the_same_when_reads_are_brief() {
 }
 
 #[test]
+fn promises_hold_through_the_same_when_a_lane_sticks() {
+    assert_promises_through_everything(|world| {
+        world.run_reads_at_once();
+        world.warm_up();
+        world.stuck_lane = Some(0);
+    });
+}
+
+#[test]
 fn promises_hold_when_reads_are_hedged_and_moved_between_replicas_of_one_core() {
     let total = assert_promises_through_everything(|world| {
         (0..CLIENTS).for_each(|client| world.clients[client].replicas = world.replicas(client, 3));
@@ -155,6 +164,7 @@ fn assert_promises_through_everything(prepare: fn(&mut World)) -> Counters {
         assert_promises(&mut world);
 
         (world.weather, world.is_down, world.clients[0].is_cut_off) = Default::default();
+        world.stuck_lane = None;
         world.host.workers.set_start_us(READ, 0);
         for method in [READ, WRITE] {
             let call = world.call(0, method, (5000, 5000));

@@ -84,3 +84,37 @@ fn on_a_jittery_path_at_most_one_read_in_a_hundred_is_hedged() {
         assert!(hedges <= 20 * calls_a_page, "{hedges} in 2,000 pages of {calls_a_page}");
     }
 }
+
+#[test]
+fn reads_go_round_a_stuck_lane_of_their_only_server_and_writes_do_not() {
+    let mut world = World::new(0, Settings::default(), 1);
+    world.warm_up();
+    world.stuck_lane = Some(0);
+    let reads = [8, 9000].map(|bytes| world.call(0, READ, (bytes, 2000)));
+    let write = world.call(0, crate::workers::WRITE, (8, 8));
+    let unhedged = world.call_with(0, READ, (8, 8), |it| Call { may_hedge: false, ..it });
+    world.run_for(micros(500));
+    assert!(reads.iter().all(|&read| world.is_answered(read)));
+    assert!([write, unhedged].iter().all(|&call| world.records[call].runs.is_empty()));
+    world.stuck_lane = None;
+    world.assert_drains();
+    assert!((1..world.records.len()).all(|call| world.is_answered(call)));
+    assert!(world.records.iter().all(|record| record.runs.len() == 1));
+}
+
+#[test]
+fn word_of_a_stuck_lane_is_no_larger_than_what_drew_it_and_works_only_once() {
+    let mut world = World::new(0, Settings::default(), 1);
+    world.warm_up();
+    (world.stuck_lane, world.recording) = (Some(0), Some(Vec::new()));
+    world.call(0, READ, (8, 8));
+    world.run_for(micros(500));
+    let recording = world.recording.take().unwrap();
+    assert!(recording[1].len() <= recording[0].len());
+    (world.stuck_lane, world.handler_time) = (None, micros(300));
+    world.call(0, READ, (8, 8));
+    world.run_for(micros(100));
+    world.inject(0, recording[1].clone());
+    world.assert_drains();
+    assert_eq!(world.counters().hedges, 1);
+}

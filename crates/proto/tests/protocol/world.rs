@@ -76,6 +76,8 @@ pub(crate) struct World {
     pub(crate) path_mtus: [usize; 2],
     pub(crate) host: Host,
     pub(crate) is_down: bool,
+    /// A lane that gets no datagram, and for which the other speaks.
+    pub(crate) stuck_lane: Option<usize>,
     /// Whether a write may be told that there was no room for its response.
     pub(crate) may_lack_room: bool,
     pub(crate) one_way: Duration,
@@ -166,6 +168,7 @@ impl World {
             weather: Weather::default(),
             path_mtus: [usize::MAX; 2],
             is_down: false,
+            stuck_lane: None,
             may_lack_room: false,
             one_way: ONE_WAY,
             handler_time: HANDLER,
@@ -362,6 +365,10 @@ impl World {
                 Direction::ToServer if self.is_down => continue,
                 Direction::ToServer if self.now <= self.stalled_until => {
                     self.unread.push((arrival, datagram));
+                    continue;
+                }
+                Direction::ToServer if self.stuck_lane == Some(lane % LANES) => {
+                    self.host.lanes[(lane + 1) % LANES].report_stalled(arrival, &datagram);
                     continue;
                 }
                 Direction::ToServer => &mut self.host.lanes[lane % LANES],
