@@ -14,7 +14,7 @@ one slot in a slab that stays in the cache. Afterwards it has nothing. Whatever 
 | question | options | chosen |
 |---|---|---|
 | What if the answer is lost? | A first trial let the caller's probe run the read again under the same number. Then a late datagram of one run can land in the buffer of another's, so it kept every answer of over one datagram, a fifth of `steady`'s. | The watermark passes the attempt at once. A probe is told *forgotten*, and the caller makes a new attempt. It costs a round trip more after a loss, and any answer within its first grant needs no record. |
-| A path that keeps losing | An answer of 35 datagrams would never come whole. | After one loss, that session's answers are kept for a second. |
+| A path that keeps losing | An answer of 35 datagrams would never come whole. | After one loss, that session's answers are kept for 50 ms. It was a second at first. But on a noisy host one call in fifty draws a probe that only crosses its answer, and that kept a good part of 2,000 sessions on the slow path, at about 0.5 µs a call. Such probes are now ignored too. |
 | A read that is only slow | Told *forgotten*, its caller would start it again at each probe and never take an answer. | The open slots are searched when a probe comes, which is rare, and it draws a pong. |
 | Which methods? | Declared by the user; or by mean cost alone, as in the trial, where a method that had never run counted as brief. | Learned: a mean of up to 30 µs, and 16 calls in a row that neither waited nor took long. One slow call or wait ends it. |
 | Shares | The trial charged nobody. | Each read is charged to the core's fair queue with its part of the send. Once anything has waited 250 µs, a service with no savings is queued, where admission sees it. |

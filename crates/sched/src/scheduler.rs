@@ -147,6 +147,12 @@ impl Scheduler {
         Duration::from_nanos(self.costs[target.method].mean_ns())
     }
 
+    /// Whether it is a linked method whose calls have lately neither waited nor been long.
+    #[inline]
+    pub fn ends_in_one_turn(&self, target: Target) -> bool {
+        target.method < self.directory.named.len() && self.costs[target.method].is_plain()
+    }
+
     /// Whether something else holds many of the host's cores, so that its queues are about to grow.
     #[inline]
     pub fn is_short_of_cores(&self) -> bool {
@@ -255,12 +261,9 @@ impl Workers for Scheduler {
         self.cost(target) <= MERGE_WINDOW
     }
 
-    /// An attached service may have any core wait for it, and a fixed pool has cores of its own.
+    /// A fixed pool has cores of its own.
     fn runs_at_once(&self, target: Target) -> bool {
-        target.method < self.directory.named.len()
-            && self.lending == Lending::Lent
-            && self.costs[target.method].is_plain()
-            && self.is_brief(target)
+        self.lending == Lending::Lent && self.ends_in_one_turn(target) && self.is_brief(target)
     }
 
     fn interval(&self, target: Target) -> Duration {

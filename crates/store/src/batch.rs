@@ -85,6 +85,9 @@ pub fn answer(view: &View, keys: &[&[u8]], room: u32, now: impl Fn() -> Time) ->
     let mut room =
         (room as usize).min(if keys.len() > 1 { RESPONSE_BYTES_MAX } else { usize::MAX });
     let (mut parts, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+    if keys.len() > 1 {
+        view.prefetch(keys);
+    }
     for (key, entry) in keys.iter().map(|key| (key, view.entry(key))) {
         let value = entry.map_or(&[][..], |entry| entry.item.value);
         let value_bytes = (value.len() as u32).into();

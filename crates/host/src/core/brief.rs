@@ -1,16 +1,13 @@
 //! A core's turn at a lane's brief reads: take one caller's, run them, and send the answers.
 
-use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
-
-use oncue_proto::{Answer, BriefRead, RequestHandle, Target};
+use oncue_proto::BriefRead;
 use oncue_sched::tuning::TAKE_OVER_AFTER;
 use oncue_sched::{Course, RECEIVES_A_READ, Verdict};
 
 use super::meter::Spent;
 use super::{Core, task};
 use crate::lane::JobEnd;
-use crate::{Request, Started, panicked};
+use crate::{Request, Started};
 
 impl Core<'_> {
     /// Returns whether there were any. A core that stalls here holds only one caller's.
@@ -50,7 +47,7 @@ impl Core<'_> {
         let request = Request { payload, is_traced, arrived_at, deadline, priority };
         let answer = match shared.call_handler(target, request) {
             Started::Done(answer) => Some(answer),
-            Started::Later(future) => self.poll_once((lane, handle), target, future),
+            Started::Later(future) => task::poll_once(self.shared, (lane, handle), target, future),
         };
         let took = self.meter.lap(Spent::Handlers) - now;
         let course = Course { goes_on: answer.is_none(), ..Course::default() };
@@ -60,25 +57,6 @@ impl Core<'_> {
         if let Some(answer) = answer {
             self.count_answer(&answer);
             self.network.ends.push(JobEnd::Answered(handle, answer));
-        }
-    }
-
-    /// This method has not lately waited, so its future gets a task only if it now does. That task
-    /// is polled again soon, which gives it a real waker.
-    fn poll_once(
-        &self,
-        request: (usize, RequestHandle),
-        target: Target,
-        mut future: Pin<Box<dyn Future<Output = Answer> + Send>>,
-    ) -> Option<Answer> {
-        let poll = || future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(poll)) {
-            Ok(Poll::Ready(answer)) => Some(answer),
-            Ok(Poll::Pending) => {
-                task::spawn(self.shared, request, (target, None), future).schedule();
-                None
-            }
-            Err(panic) => Some(panicked(&*panic)),
         }
     }
 }

@@ -78,10 +78,10 @@ impl Core<'_> {
         shared.lanes[lane].note_attended(began_at);
         let (mut visit, mut had_work) = (Visit::new(began_at, lane, self.home), false);
         loop {
-            let (count, addressed_lanes) = self.read(lane);
+            let (read_at, count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(lane, Visit::caller_sends(count));
+                had_work |= self.drive(read_at, lane, Visit::caller_sends(count));
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}
@@ -109,13 +109,13 @@ impl Core<'_> {
         self.shared.lanes[self.home].note_attended(now);
     }
 
-    /// Reads one batch into the machines. Returns its size and the lanes that it was for, which
-    /// are this one unless the kernel could not steer.
-    fn read(&mut self, index: usize) -> (usize, u64) {
+    /// Reads one batch into the machines. Returns the time, its size and the lanes that it was for,
+    /// which are this one unless the kernel could not steer.
+    fn read(&mut self, index: usize) -> (Time, usize, u64) {
         let (shared, lane) = (self.shared, &self.shared.lanes[index]);
         let is_home = index == self.home;
         let Some(batch) = self.port.receive(self.meter.now(), index, is_home) else {
-            return (0, 0);
+            return (self.meter.now(), 0, 0);
         };
         self.restore.exit_if_restored();
         let (now, mut addressed_lanes) = (batch.read_at, 0);
@@ -138,13 +138,14 @@ impl Core<'_> {
                 }
             }
         }
-        (batch.received.len(), addressed_lanes)
+        (now, batch.received.len(), addressed_lanes)
     }
 
-    fn drive(&mut self, lane: usize, caller_sends: usize) -> bool {
-        let ran = self.serve_brief_reads(lane);
-        let (shared, now) = (self.shared, self.meter.now());
+    /// Grants go before brief reads, so that the bytes travel while those run.
+    fn drive(&mut self, now: Time, lane: usize, caller_sends: usize) -> bool {
+        let shared = self.shared;
         let served = shared.lanes[lane].server.due_at() <= now && self.drive_server(lane);
+        let ran = self.serve_brief_reads(lane);
         let called =
             shared.dialer.callers[lane].due_at() <= now && self.drive_caller(lane, caller_sends);
         ran || served || called

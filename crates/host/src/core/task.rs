@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::panic::AssertUnwindSafe;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
 
 use async_task::Runnable;
 use futures_lite::FutureExt;
@@ -64,6 +65,25 @@ pub(super) struct Finished {
 pub(super) fn run(task: Runnable) -> (Option<Finished>, Course) {
     task.run();
     (FINISHED.take(), COURSE.take().unwrap_or_default())
+}
+
+/// The first turn of a method that has not lately waited. Its future gets a task only if it now
+/// does, and that task is queued at once, to be polled with a real waker.
+pub(super) fn poll_once(
+    shared: &Arc<Shared>,
+    request: (usize, RequestHandle),
+    target: Target,
+    mut future: Pin<Box<dyn Future<Output = Answer> + Send>>,
+) -> Option<Answer> {
+    let poll = || future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+    match catch_unwind(AssertUnwindSafe(poll)) {
+        Ok(Poll::Ready(answer)) => Some(answer),
+        Ok(Poll::Pending) => {
+            spawn(shared, request, (target, None), future).schedule();
+            None
+        }
+        Err(panic) => Some(panicked(&*panic)),
+    }
 }
 
 /// Makes a task of a handler's `future`, ready for a turn, which may have begun at `started_at`.

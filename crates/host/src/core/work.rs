@@ -115,6 +115,11 @@ impl Core<'_> {
         };
         let (finished, course) = match started {
             Started::Done(answer) => (Some(Finished { lane, handle, answer }), Course::default()),
+            Started::Later(future) if shared.scheduler.ends_in_one_turn(claim.target) => {
+                let answer = task::poll_once(shared, (lane, handle), claim.target, future);
+                let course = Course { goes_on: answer.is_none(), ..Course::default() };
+                (answer.map(|answer| Finished { lane, handle, answer }), course)
+            }
             Started::Later(future) => {
                 task::run(task::spawn(shared, (lane, handle), (claim.target, Some(now)), future))
             }

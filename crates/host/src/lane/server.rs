@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Answer, BriefRead, Job, Note, RequestHandle, Server, Time};
+use oncue_proto::{Answer, BriefRead, Job, Machine, Note, RequestHandle, Server, Time};
 
 use super::{Half, Station};
 
@@ -41,6 +41,10 @@ impl Half for Server {
             JobEnd::Dropped(handle) => self.let_go(handle),
             JobEnd::NotRun(read) => self.queue_brief_read(now, read),
         }
+    }
+
+    fn step_due_at(&self) -> Time {
+        if self.has_news() { Time::ZERO } else { self.due_at() }
     }
 
     fn has_reads_to_run(&self) -> bool {

@@ -35,6 +35,11 @@ pub(crate) trait Half: Machine {
 
     fn poll_output(&mut self) -> Option<Self::Output>;
 
+    /// When it needs a step, having just been given a datagram.
+    fn step_due_at(&self) -> Time {
+        Time::ZERO
+    }
+
     /// Whether it has work for a core that no step gives out.
     fn has_reads_to_run(&self) -> bool {
         false
@@ -102,7 +107,7 @@ impl<M: Half> Station<M> {
 
     /// Makes the station due no later than `at`. The lock must be held.
     pub(crate) fn due_by(&self, at: Time) {
-        self.due.at_ns.fetch_min(at.as_nanos(), Relaxed);
+        self.due.at_ns.store(at.as_nanos().min(self.due.at_ns.load(Relaxed)), Relaxed);
     }
 
     pub(crate) fn lock_briefly(&self) -> Option<MutexGuard<'_, M>> {
@@ -142,7 +147,8 @@ impl<M: Half> Station<M> {
             // A machine drops the rest of a message if that overtakes its start.
             self.take_datagrams(now, &mut machine);
             machine.handle_datagram(now, arrival, datagram);
-            self.due.at_ns.store(0, Relaxed);
+            let due_at = if self.datagrams.is_empty() { machine.step_due_at() } else { Time::ZERO };
+            self.due_by(due_at);
             self.show_reads(&machine);
             true
         } else {

@@ -8,6 +8,7 @@
 //! read that must wait for a core, or an answer that must wait for the link or for a grant.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use slab::Slab;
@@ -16,12 +17,25 @@ use super::request::{Arriving, Stage};
 use super::{Answer, BriefRead, Drain, RequestHandle, Server, Target};
 use crate::message::Inbound;
 use crate::settings::CALL_WIRE_BYTES;
-use crate::tuning::{ADMISSION_SHARE, TEND_EVERY, UPLINK_LEAD};
+use crate::tuning::{ADMISSION_SHARE, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Kind, Packer, Reason, Report};
 use crate::{Buffer, Status, Time};
 
 /// The most that wait for a core or are running, and the most losses that one send reports.
 const OPEN_MAX: usize = 256;
+
+/// After a loss, a session's answers are kept for this long, which covers the retries of a call. On
+/// a path that loses datagrams, an answer of many would otherwise seldom come whole.
+const KEEP_FOR: Duration = Duration::from_millis(50);
+
+/// What a session remembers of its brief reads.
+#[derive(Default)]
+pub(super) struct Trace {
+    /// The attempts that were last answered together, and when.
+    answered: Range<u64>,
+    answered_at: Time,
+    keeps_answers_until: Time,
+}
 
 /// A read that has been taken in, and has not been answered.
 #[derive(Clone, Copy)]
@@ -216,7 +230,7 @@ impl Server {
         let link_wait =
             || self.link.uplink.wait(now) + self.settings.transfer_time(self.briefs.reply_bytes);
         body.len() <= open.announce.response_grant.min(self.link.window_bytes()) as usize
-            && now >= self.sessions[open.session].keeps_answers_until
+            && now >= self.sessions[open.session].brief.keeps_answers_until
             && (body.len() <= self.settings.tiny_bytes()
                 || self.send_queue.len() == 0 && link_wait() <= 3 * UPLINK_LEAD)
     }
@@ -232,6 +246,9 @@ impl Server {
             tally.answered += 1;
             tally.latency.record(now - arrived_at);
         });
+        let Trace { answered, answered_at, .. } = &mut self.sessions[session].brief;
+        let first = if *answered_at == now { answered.start } else { announce.attempt };
+        (*answered, *answered_at) = (first..announce.attempt + 1, now);
         self.briefs.reply_bytes += body.len() as u32;
         let reply = Reply { session, attempt: announce.attempt, body, report, sent_bytes: 0 };
         self.briefs.replies.push_back(reply);
@@ -264,9 +281,17 @@ impl Server {
     }
 
     /// Answers a probe for a read that has been here, and has no record.
-    pub(super) fn on_probe_of_brief(&mut self, now: Time, session: usize, announce: &Announce) {
-        // A lane that is behind has many probes that have crossed their answers.
-        if self.backlog.is_present(now) {
+    pub(super) fn on_probe_of_brief(
+        &mut self,
+        (now, at): (Time, Time),
+        session: usize,
+        announce: &Announce,
+    ) {
+        let Trace { answered, answered_at, .. } = &self.sessions[session].brief;
+        let has_crossed_its_answer =
+            answered.contains(&announce.attempt) && at < *answered_at + announce.round_trip();
+        // A lane that is behind has many that have.
+        if has_crossed_its_answer || self.backlog.is_present(now) {
             return;
         }
         let is_it = |it: &Open| (it.session, it.announce.attempt) == (session, announce.attempt);
@@ -280,8 +305,7 @@ impl Server {
     /// Tells a caller that has lost an answer to make a new attempt.
     pub(super) fn report_forgotten(&mut self, now: Time, key: usize, attempt: u64) {
         let session = &mut self.sessions[key];
-        // On a path that loses datagrams, an answer of many would seldom come whole.
-        session.keeps_answers_until = now + TEND_EVERY;
+        session.brief.keeps_answers_until = now + KEEP_FOR;
         if session.turned_away.len() < OPEN_MAX {
             session.turned_away.push((attempt, Reason::Forgotten));
         } else {

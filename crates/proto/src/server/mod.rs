@@ -145,6 +145,11 @@ impl Server {
         self.jobs.pop_front()
     }
 
+    /// Whether any job, abandoned job or note waits to be polled.
+    pub fn has_news(&self) -> bool {
+        !(self.jobs.is_empty() && self.notes.is_empty()) || self.orphans.has_abandoned()
+    }
+
     /// Ends a job or a brief read. Returns whether a job's caller has more running, in which case a
     /// short wait before the next transmit may put their answers in one send.
     pub fn answer(&mut self, now: Time, handle: RequestHandle, answer: Answer) -> bool {
@@ -243,7 +248,7 @@ impl Machine for Server {
                 self.release_responses(now);
                 self.pack(now, transmit)
             }
-            || {
+            || !self.has_brief_reads() && {
                 self.use_spare_time(now);
                 self.pack(now, transmit)
             }
@@ -253,8 +258,10 @@ impl Machine for Server {
         if self.briefs.next_session().is_some() {
             return Time::ZERO;
         }
+        // There is no time to spare while reads wait to be run.
+        let spare_time_at = if self.has_brief_reads() { Time::NEVER } else { self.spare_time_at };
         let lines_at =
-            self.line.reconsider_at.min(self.send_queue.reconsider_at).min(self.spare_time_at);
+            self.line.reconsider_at.min(self.send_queue.reconsider_at).min(spare_time_at);
         self.timers.next().min(lines_at).min(self.sessions.due_at()).min(self.aside.due_at())
     }
 

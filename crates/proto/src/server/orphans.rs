@@ -27,6 +27,12 @@ pub(super) struct Orphans {
     versions: Vec<(u64, u64)>,
 }
 
+impl Orphans {
+    pub(super) fn has_abandoned(&self) -> bool {
+        !self.abandoned.is_empty()
+    }
+}
+
 impl Server {
     /// A job whose caller has given up. If it has not started, the host should drop it, release its
     /// claim and [let go](Self::let_go) of it.

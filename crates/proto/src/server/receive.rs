@@ -166,7 +166,7 @@ impl Server {
             None if announce.kind != Kind::Write
                 && self.sessions[session].has_forgotten(announce.attempt) =>
             {
-                self.on_probe_of_brief(now, session, announce)
+                self.on_probe_of_brief((now, arrival.at), session, announce)
             }
             None => self.open(now, arrival.at, session, announce, is_traced),
         }

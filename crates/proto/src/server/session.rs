@@ -10,6 +10,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::brief::Trace;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
@@ -48,8 +49,7 @@ pub(super) struct Session {
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
-    /// Until when even its brief reads' answers are kept, since it has lost one.
-    pub(super) keeps_answers_until: Time,
+    pub(super) brief: Trace,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
     /// Refusals of attempts that have no record.
@@ -201,7 +201,7 @@ impl Sessions {
             gaps: Gaps::default(),
             swept_to: 0,
             running: 0,
-            keeps_answers_until: Time::ZERO,
+            brief: Trace::default(),
             sending: VecDeque::new(),
             turned_away: Vec::new(),
             owes_pong: None,

@@ -91,3 +91,18 @@ fn one_that_has_waited_too_long_in_its_socket_comes_again_and_is_not_refused() {
     assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
     assert_eq!(world.counters().refused, 0);
 }
+
+#[test]
+fn a_probe_that_crosses_its_answer_draws_nothing() {
+    for handler_us in (600..900).step_by(10) {
+        let mut world = world();
+        let (sent, probes) = (world.sent[1].0, world.counters().probes);
+        world.handler_time = micros(handler_us);
+        let call = world.call(0, READ, (8, 8));
+        world.run_for(micros(3000));
+        assert!(world.is_answered(call));
+        // One that comes before the answer has left draws a pong.
+        let may_pong = world.counters().probes > probes && handler_us >= 750;
+        assert!(world.sent[1].0 - sent <= 1 + usize::from(may_pong), "{handler_us} µs");
+    }
+}

@@ -162,7 +162,12 @@ impl View {
         self.table.get(key, self.time_ms).map(|item| item.as_ref())
     }
 
-    /// The same, with all else that is known of the key.
+    /// Makes the look-ups of these keys that follow cheaper.
+    pub(crate) fn prefetch(&self, keys: &[&[u8]]) {
+        self.table.prefetch_reads(keys);
+    }
+
+    /// As [`Self::get`], with all else that is known of the key.
     pub fn entry(&self, key: &[u8]) -> Option<EntryRef<'_>> {
         let item = self.table.get(key, self.time_ms)?;
         // Entries usually come within a second, and then replicas at one position give one answer.

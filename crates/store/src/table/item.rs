@@ -12,8 +12,6 @@ pub(crate) const NEVER_MS: u64 = u64::MAX;
 /// trie.
 const OVERHEAD_BYTES: u64 = 80;
 
-const USUAL_LINES: usize = 10;
-
 /// All of an item but its key and its value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(from = "SavedHeader", into = "SavedHeader")]
@@ -116,9 +114,9 @@ impl Item {
         }
     }
 
-    /// Its length is behind the pointer too, so this asks for as much as a usual item takes.
-    pub(super) fn prefetch(&self) {
-        oncue_sync::prefetch_lines(self.0.heap_ptr().cast(), USUAL_LINES);
+    /// Its length is behind the pointer too, so the caller guesses.
+    pub(super) fn prefetch(&self, lines: usize) {
+        oncue_sync::prefetch_lines(self.0.heap_ptr().cast(), lines);
     }
 
     pub(super) fn references(&self) -> usize {

@@ -68,6 +68,11 @@ impl Table {
         self.trie.prefetch(keys);
     }
 
+    /// The same for reading them.
+    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
+        self.trie.prefetch_reads(keys);
+    }
+
     pub(crate) fn put(&mut self, item: &Item) {
         self.keys += u64::from(self.trie.set(item.key(), Some(item.clone())).is_none());
     }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use oncue_sync::prefetch;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::item::{Item, NEVER_MS};
@@ -18,6 +19,10 @@ const FAN_OUT: usize = 1 << FAN_OUT_BITS;
 const LEAF_ITEMS_MAX: usize = 40;
 /// The path takes the low bits of a hash, and a leaf's tags the high ones.
 const PATH_BITS: u32 = 54;
+
+/// The cache lines of an item's header and key, and of a usual item.
+const HEAD_LINES: usize = 2;
+const USUAL_LINES: usize = 10;
 
 type Link = Option<Arc<Node>>;
 
@@ -105,10 +110,36 @@ impl Trie {
                 Kind::Leaf(leaf) => {
                     prefetch(&leaf.items[..]);
                     let tagged = leaf.tagged(path.tag()).map(|(_, item)| item);
-                    return tagged.inspect(|item| item.prefetch()).find(|item| item.key() == key);
+                    return tagged
+                        .inspect(|item| item.prefetch(USUAL_LINES))
+                        .find(|item| item.key() == key);
                 }
             }
         }
+    }
+
+    /// Starts to fetch what [`Self::get`] will read. A look-up is five cache misses in a row, so
+    /// this takes each step for several keys before the next.
+    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
+        let Some(root) = self.root.as_deref() else { return };
+        let mut walks: SmallVec<[_; 32]> =
+            keys.iter().map(|key| (root, Path::new(key, self.seed))).collect();
+        let mut leaves = SmallVec::<[_; 32]>::new();
+        while !walks.is_empty() {
+            walks.retain(|(node, path)| match &node.kind {
+                Kind::Branch(children) => {
+                    let child = children[path.descend()].as_deref();
+                    child.inspect(|&child| prefetch(child)).map(|child| *node = child).is_some()
+                }
+                Kind::Leaf(leaf) => {
+                    prefetch(&leaf.items[..]);
+                    leaves.push((leaf, path.tag()));
+                    false
+                }
+            });
+        }
+        let items = leaves.into_iter().flat_map(|(leaf, tag)| leaf.tagged(tag));
+        items.for_each(|(_, item)| item.prefetch(HEAD_LINES));
     }
 
     /// The items whose keys may have this [`place_of`].

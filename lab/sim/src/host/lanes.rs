@@ -176,7 +176,7 @@ impl Host {
             work_ns += hardware.receive_ns + hardware.segment_ns * further_datagrams(&packet);
             let (remote, at) = (address_of_host(packet.from), self.clock.read(packet.at_ns));
             let address = address_of(&packet.bytes).expect("it was steered by its address");
-            let (machine, due_ns) = lane.half(address.direction);
+            let (machine, _) = lane.half(address.direction);
             for datagram in packet.datagrams() {
                 machine.handle_datagram(
                     now,
@@ -184,7 +184,10 @@ impl Host {
                     datagram,
                 );
             }
-            *due_ns = now_ns.min(*due_ns);
+            let is_due = address.direction == Direction::ToCaller || lane.server.has_news();
+            let at_ns = if is_due { now_ns } else { self.clock.reaches(lane.server.due_at()) };
+            let (_, due_ns) = lane.half(address.direction);
+            *due_ns = at_ns.max(now_ns).min(*due_ns);
         }
         if std::mem::take(&mut lane.has_dropped) {
             process.link.note_drops(now);
@@ -194,8 +197,8 @@ impl Host {
         state.had_work |= count > 0;
         let sends_left = Visit::caller_sends(count);
         let calls = Step::Drive { lane: index, half: Direction::ToCaller, sends_left };
-        state.agenda.extend([Step::Linger(visit, count), calls, drive(index, Direction::ToServer)]);
-        state.agenda.push(Step::TakeBrief(index));
+        state.agenda.extend([Step::Linger(visit, count), calls, Step::TakeBrief(index)]);
+        state.agenda.push(drive(index, Direction::ToServer));
         if count == 0 { Spent::Nothing } else { Spent::Transport(work_ns) }
     }
 
