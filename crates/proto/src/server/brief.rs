@@ -289,7 +289,7 @@ impl Server {
     ) {
         let Trace { answered, answered_at, .. } = &self.sessions[session].brief;
         let has_crossed_its_answer =
-            answered.contains(&announce.attempt) && at < *answered_at + announce.round_trip();
+            answered.contains(&announce.attempt) && at < *answered_at + 2 * announce.round_trip();
         // A lane that is behind has many that have.
         if has_crossed_its_answer || self.backlog.is_present(now) {
             return;
