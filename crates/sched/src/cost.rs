@@ -1,12 +1,11 @@
 //! What one turn of a method costs, learned from its runs and never declared by a sender.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crate::tuning::{
-    FIRST_COST, HALF_WAIT, LONG_RUNS_IN_A_ROW, MEAN_OF_RUNS, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW,
-    REVIEW_EVERY,
+    FIRST_COST, HALF_WAIT, MEAN_OF_RUNS, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW, REVIEW_EVERY,
 };
 
 /// Where a turn stands in its call. The default is for a call that has only the one.
@@ -43,8 +42,9 @@ impl Course {
 pub(crate) struct Cost {
     mean_ns: AtomicU64,
     first_runs: AtomicU32,
-    /// How many long runs there have been since a call ended that was not long itself.
-    long_runs: AtomicU32,
+    /// Whether there has been a long run since a call ended that was not long itself. After a mere
+    /// stall that lasts only until the next call has run.
+    has_turned_slow: AtomicBool,
     /// How many calls in a row have ended in one turn that was not long.
     plain_runs: AtomicU32,
 }
@@ -54,7 +54,7 @@ impl Cost {
         Self {
             mean_ns: AtomicU64::new(FIRST_COST.as_nanos() as u64),
             first_runs: AtomicU32::new(0),
-            long_runs: AtomicU32::new(0),
+            has_turned_slow: AtomicBool::new(false),
             plain_runs: AtomicU32::new(0),
         }
     }
@@ -71,7 +71,7 @@ impl Cost {
     /// A cheap method is seldom sampled, so its mean is slow to show this. Forecasts do not go by
     /// it: they would take a few slow calls for the cost of the hundreds of cheap ones that follow.
     pub(crate) fn has_turned_slow(&self) -> bool {
-        self.long_runs.load(Relaxed) >= LONG_RUNS_IN_A_ROW
+        self.has_turned_slow.load(Relaxed)
     }
 
     /// Whether it has run, and has lately neither waited nor been long.
@@ -87,14 +87,14 @@ impl Cost {
         let so_far = course.after(took);
         let is_long_call = so_far.earlier_time > short_max.saturating_mul(so_far.earlier_turns)
             || so_far.longest_twice > short_max;
-        let before = self.long_runs.load(Relaxed);
+        let before = self.has_turned_slow();
         let after = match is_long_call {
-            true if took > short_max => (before + 1).min(LONG_RUNS_IN_A_ROW),
-            false if !course.goes_on => 0,
+            true if took > short_max => true,
+            false if !course.goes_on => false,
             _ => before,
         };
         if after != before {
-            self.long_runs.store(after, Relaxed);
+            self.has_turned_slow.store(after, Relaxed);
         }
         let is_plain = took <= short_max && !course.goes_on && course.earlier_turns == 0;
         let before = self.plain_runs.load(Relaxed);

@@ -51,10 +51,6 @@ pub const MEAN_OF_RUNS: u32 = 32;
 /// longer one is more likely a stalled core. A cost of 5 ms is still learned in three runs.
 pub const OUTLIER_FACTOR: u64 = 8;
 
-/// After this many long runs in a row a method's turns count as long, whatever its mean, until a
-/// whole call's are short. Fewer are more likely a stall.
-pub const LONG_RUNS_IN_A_ROW: u32 = 4;
-
 /// A method's reads run on the core that read them after this many calls in a row that each ended
 /// in one short turn.
 pub const PLAIN_RUNS_IN_A_ROW: u32 = 16;

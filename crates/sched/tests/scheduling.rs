@@ -176,7 +176,6 @@ fn a_handler_that_yields_often_is_not_held_back_for_the_stalls_that_it_meets() {
 
 /// Until it is, its calls may take every core.
 #[test]
-#[ignore = "known bug: method-that-turns-slow-takes-every-core"]
 fn a_cheap_method_that_turns_slow_is_held_back_after_its_first_long_run() {
     let (scheduler, [big, _]) = untrained(Lending::Lent);
     for run_us in [vec![2; 1001], vec![20_000]].concat() {
