@@ -90,6 +90,7 @@ impl<T> Caller<T> {
             // It is avoided like a dead server, until it answers a ping without saying this.
             Frame::Leaving {} => session.route.note_silence(now),
             Frame::Cutoff { service, calls, partial_pages } => {
+                session.origin.note_cutoff(now);
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
             Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),

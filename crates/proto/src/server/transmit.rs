@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::request::{Request, Stage};
 use super::{Drain, Server};
-use crate::credit::{Clearance, Cutoffs, Message, prefix_budget};
+use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
 use crate::wire::{Announce, Frame, Packer, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
@@ -111,12 +111,8 @@ impl Server {
             pack_notice(now, request, &mut packer);
             if let Stage::Answered(answered) = &mut request.stage {
                 let service = request.target.map(|target| target.service as u32);
-                let message = Message {
-                    key,
-                    service,
-                    bytes: answered.outbound.ready_bytes(),
-                    ahead_bytes: 0,
-                };
+                let bytes = answered.outbound.ready_bytes();
+                let message = Message { key, service, bytes, ahead_bytes: 0 };
                 let was_waiting = answered.clearance == Clearance::Waiting;
                 let may_wait = was_waiting || self.send_queue.len() < WAITING_RESPONSES_MAX;
                 if may_wait
@@ -136,7 +132,9 @@ impl Server {
                 }
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
-                    request.target.inspect(|&it| link.service(it).overload.note_served());
+                    if let Some(target) = request.target {
+                        link.service(target).overload.count((link, self.lane), Event::Served, 1);
+                    }
                     self.tallies.count(request.target, |tally| tally.latency.record(latency));
                 }
             }
