@@ -63,9 +63,6 @@ pub use server::disk::{Export, import, read_set_aside};
 #[doc(hidden)]
 pub use server::disk::{Log, snapshots};
 pub use server::{MapHook, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
-/// For the benchmark, which plays servers. It may change in any release.
-#[doc(hidden)]
-pub use wire::add_notice;
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

@@ -2,15 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use oncue::{Buffer, CallError, ErrorKind, MESSAGE_BYTES_MAX, Method, RawMethod};
-use oncue_store::gate::Notice;
 use oncue_store::wire::PART_BYTES_MAX;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::{U16, U32};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::{CacheEntry, ShardMap};
 
@@ -96,27 +92,4 @@ pub(crate) fn call_error(kind: ErrorKind, message: impl ToString) -> CallError {
 
 pub(crate) fn undecodable() -> CallError {
     call_error(ErrorKind::Undecodable, oncue_store::Malformed)
-}
-
-/// Ends the response to a write or a barrier with its server's word to the caller's gate.
-pub fn add_notice(response: &mut Vec<u8>, Notice { held, places, rest }: Notice) {
-    let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
-    let (held_us, rest_us) = (micros(held).into(), micros(rest).into());
-    response.extend(NoticeBytes { held_us, rest_us, places: places.into() }.as_bytes());
-}
-
-/// Undoes [`add_notice`].
-pub(crate) fn split_notice(response: &[u8]) -> (&[u8], Notice) {
-    let time = |micros: U32| Duration::from_micros(micros.get().into());
-    NoticeBytes::read_from_suffix(response).map_or((&[], Notice::default()), |(start, it)| {
-        (start, Notice { held: time(it.held_us), places: it.places.get(), rest: time(it.rest_us) })
-    })
-}
-
-#[derive(FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct NoticeBytes {
-    held_us: U32,
-    rest_us: U32,
-    places: U16,
 }

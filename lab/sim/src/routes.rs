@@ -31,6 +31,11 @@ impl Routes {
         self.origin.credit_held_bytes()
     }
 
+    pub(crate) fn is_away(&self, server: usize, now: Time) -> bool {
+        let alone = |route| Replicas::new(Arc::clone(&self.origin), [Arc::clone(route)]);
+        self.servers[server].as_ref().is_some_and(|route| alone(route).are_away(now))
+    }
+
     /// All of a shard's replicas; on a slice, the one that is measured.
     pub(crate) fn shard(&mut self, shard: usize, context: &mut Context) -> Arc<Replicas> {
         if let Some(replicas) = &self.shards[shard] {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue::{Buffer, Outcome, Time};
-use oncue_store::gate::{Sample, Sign, Verdict, Want};
+use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::{Answer, Refusal};
 use zerocopy::IntoBytes;
 
@@ -16,7 +16,6 @@ use super::read::{ReadSink, Reader};
 use super::routes::Routes;
 use super::strangers::Strangers;
 use super::write::as_if_by_replica;
-use crate::wire::split_notice;
 
 /// Leaves time to find the new leader when the old one is dead. Each silence adds as much again.
 const ATTEMPT_TIME: Duration = Duration::from_millis(10);
@@ -104,7 +103,7 @@ impl Barrier {
         let (answer, sign) = match outcome {
             Outcome::Response(Ok(bytes)) => {
                 let answer = place.read_answer(&bytes);
-                let sign = Sign::of(&answer, split_notice(&bytes).1);
+                let sign = Sign::of(&answer, Notice::split_from(&bytes).1);
                 (answer, Some(sign))
             }
             Outcome::Response(Err(it)) if self.strangers.passes_over(&it, rank, place.replicas) => {

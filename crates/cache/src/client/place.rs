@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use oncue_store::gate::Notice;
 use oncue_store::wire::Known;
 use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
 
-use crate::wire::{Whereabouts, split_notice};
+use crate::wire::Whereabouts;
 
 /// Shared by all the sessions of a [`Cache`](crate::Cache).
 pub(super) struct ShardPlace {
@@ -122,7 +123,7 @@ impl ShardPlace {
 
     /// Decodes the response to a write or a barrier, and the founding or whereabouts that follow.
     pub(super) fn read_answer(&self, response: &[u8]) -> Answer {
-        let (response, _) = split_notice(response);
+        let (response, _) = Notice::split_from(response);
         let answer = decode(response).unwrap_or(Answer::Unknown);
         if let Answer::Done(_, progress) = answer {
             self.hear_of_epoch(Epoch::of_position(progress.position));

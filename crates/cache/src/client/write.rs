@@ -23,7 +23,7 @@ use super::routes::Routes;
 use super::strangers::Strangers;
 use super::writers::Writers;
 use crate::unique::unique;
-use crate::wire::{join, split_notice};
+use crate::wire::join;
 use crate::{Reply, Write};
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
@@ -332,7 +332,7 @@ impl ShardWriter {
                     if let Answer::Done(..) = answer {
                         this.routes.seen(this.shard).confirm(&header.seen);
                     }
-                    Input::Answer(answer, Some(split_notice(&bytes).1))
+                    Input::Answer(answer, Some(Notice::split_from(&bytes).1))
                 }
                 Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
                     Input::Error(error)

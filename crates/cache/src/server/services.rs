@@ -20,8 +20,7 @@ use super::turned_away::Bound;
 use super::{ReadHook, exchange, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, add_notice,
-    join,
+    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, join,
 };
 
 /// More than the end of the largest request.
@@ -269,7 +268,7 @@ fn ask_engine(
         } else if matches!(answer, Answer::Done(..)) && known.founding == 0 {
             response.extend(encode(&shared.slot(slot).latest().epoch.founding));
         }
-        add_notice(&mut response, notice);
+        notice.add_to(&mut response);
         Ok(response.into())
     }
 }

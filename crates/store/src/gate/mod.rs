@@ -5,6 +5,7 @@
 //! has a line of its own and they take turns, so one that is stuck holds up no other. The server's
 //! [`Usher`] says with each answer what may be sent.
 
+mod notice;
 mod pace;
 mod slope;
 mod spacing;
@@ -14,10 +15,11 @@ mod usher;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+pub use self::notice::Notice;
 use self::pace::Pace;
 pub use self::pace::{Sample, Sign};
 use self::spacing::is_large;
-pub use self::usher::{Notice, Usher, Visit};
+pub use self::usher::{Usher, Visit};
 use crate::{PAUSE, Time};
 
 /// A writer needs this much of its timeout for each that already waits in its process, which must

@@ -8,9 +8,10 @@
 
 use std::time::Duration;
 
+use super::notice::Notice;
 use super::spacing::{Spacing, is_large};
 use super::stuck::Shards;
-use super::usher::{Notice, REST_MAX};
+use super::usher::REST_MAX;
 use crate::{Answer, Refusal, Time};
 
 const WINDOW_FIRST: f32 = 64.0;

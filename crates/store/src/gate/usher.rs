@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::notice::Notice;
 use super::slope::Slope;
 use crate::{PAUSE, Time};
 
@@ -33,6 +34,10 @@ const ONSET_REST_MAX: Duration = Duration::from_millis(200);
 /// No turn is further off, or a caller would be slow to hear that a flood is over.
 pub(super) const REST_MAX: Duration = Duration::from_millis(500);
 
+/// A flooded server answers all the time. One that has answered nothing for this long has stalled,
+/// and the attempts that sat through that say nothing of its load.
+const STALL_MIN: Duration = Duration::from_millis(50);
+
 /// An attempt that has reached its server.
 #[derive(Clone, Copy, Debug)]
 pub struct Visit {
@@ -44,17 +49,6 @@ pub struct Visit {
     pub taken_at: Time,
     /// When its caller stops waiting.
     pub deadline: Time,
-}
-
-/// What goes back with each answer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Notice {
-    /// The time for which the replica held the attempt.
-    pub held: Duration,
-    /// The caller may keep this many places, since fewer would make no attempt quicker.
-    pub places: u16,
-    /// If this is not zero the caller has one place, and its next turn is this far off.
-    pub rest: Duration,
 }
 
 /// Watches the attempts that one server answers, and gives each its [`Notice`].
@@ -70,6 +64,8 @@ pub struct Usher {
     /// Attempts a second.
     rate: f32,
     answered_at: Time,
+    /// When the last stall ended.
+    resumed_at: Time,
     slow_in_a_row: u32,
     slope: Slope,
     /// When there was last a flood, and the rate that was served then.
@@ -80,6 +76,17 @@ pub struct Usher {
 impl Usher {
     /// Call it as each attempt is answered.
     pub fn answer(&mut self, visit: Visit, now: Time) -> Notice {
+        let held = now.saturating_sub(visit.taken_at);
+        if self.answered_at.max(self.resumed_at) + STALL_MIN < now {
+            self.resumed_at = now;
+        }
+        if visit.arrived_at < self.resumed_at {
+            return Notice {
+                held,
+                places: visit.places.min(PLACES_FEW as u16),
+                ..Notice::default()
+            };
+        }
         self.measure(visit, now);
         let open = self.open();
         let is_standing = self.slow_in_a_row >= STANDING_ATTEMPTS;
@@ -96,7 +103,7 @@ impl Usher {
         let share = (f32::from(visit.places) / open).min(1.0);
         let harmless = self.slope.open_within(KEPT_DELAY_SHARE * self.allowed / self.count);
         Notice {
-            held: now.saturating_sub(visit.taken_at),
+            held,
             places: if is_standing { 0 } else { (share * harmless.min(PLACES_FEW)) as u16 },
             rest: if visit.places <= 1 { self.next_turn(now) - now } else { Duration::ZERO },
         }
@@ -159,6 +166,25 @@ mod tests {
         assert!(among_light[100..].iter().all(|it| it.rest > 10 * MS && it.rest <= REST_MAX));
         let beside_heavy = notices(|number| (if number % 10 == 0 { 1 } else { 50 }, 10 * MS));
         assert!(beside_heavy.iter().all(|it| it.rest.is_zero()));
+    }
+
+    /// Some attempts were with their replicas when it stopped, and others in its socket.
+    #[test]
+    fn a_stall_is_not_taken_for_a_flood() {
+        for stall in [60, 300, 2_000].map(|it| it * MS) {
+            let mut usher = Usher::default();
+            let mut rest_after = |arrived_at: Time, taken_at, now| {
+                let deadline = arrived_at + 22 * MS;
+                usher.answer(Visit { places: 1, arrived_at, taken_at, deadline }, now).rest
+            };
+            let (stopped_at, resumed_at) = (1_000 * MS, 1_000 * MS + stall);
+            let before = (0..1_000).map(|it| (it * MS, it * MS, (it + 1) * MS));
+            let held = (0..30).map(|_| (stopped_at, stopped_at, resumed_at));
+            let unread = (1..30).map(|it| (resumed_at - it * MS / 2, resumed_at, resumed_at + MS));
+            let after = (1..1_000).map(|it| resumed_at + it * MS).map(|it| (it, it, it + MS));
+            let mut visits = before.chain(held).chain(unread).chain(after);
+            assert!(visits.all(|(arrived, taken, now)| rest_after(arrived, taken, now).is_zero()));
+        }
     }
 
     #[test]

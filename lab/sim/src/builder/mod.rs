@@ -16,7 +16,7 @@ use slab::Slab;
 
 use self::burst::BurstCalls;
 use self::ledger::{Expected, Page, Pending};
-use self::writes::{Probe, WriteLane};
+use self::writes::{GateKey, Gates, Probe, WriteLane};
 use crate::Balance;
 use crate::NEVER;
 use crate::host::{Context, Token};
@@ -33,6 +33,10 @@ pub(crate) enum Errand {
     Read(usize),
     /// A client's writes to the shard with this number.
     Write { client: usize, shard_id: u32 },
+    /// The timer of those that wait behind an attempt or at a gate.
+    HeldWrites { client: usize, shard_id: u32 },
+    /// The timer of a client's gate.
+    Gate { client: usize, to: GateKey },
     /// The open call of a lone burst with this key.
     Burst(usize),
 }
@@ -43,6 +47,8 @@ struct Client {
     routes: Routes,
     /// How far it has seen each shard come.
     positions: Vec<oncue_store::Seen>,
+    /// By service.
+    gates: BTreeMap<usize, Gates>,
     writers: BTreeMap<u32, WriteLane>,
 }
 
@@ -118,6 +124,10 @@ impl Builder {
             match errand {
                 Errand::Read(key) => self.send_read(key, context),
                 Errand::Write { client, shard_id } => self.resume_writes(client, shard_id, context),
+                Errand::HeldWrites { client, shard_id } => {
+                    self.review_writes(client, shard_id, context)
+                }
+                Errand::Gate { client, to } => self.review_gate(client, to, context),
                 Errand::Burst(_) => unreachable!("a burst's calls never pause"),
             }
         }
@@ -221,6 +231,7 @@ impl Builder {
     pub(crate) fn hear(&mut self, errand: Errand, ending: Ending, context: &mut Context) {
         match errand {
             Errand::Read(key) => self.hear_read(key, ending, context),
+            Errand::HeldWrites { .. } | Errand::Gate { .. } => unreachable!("it is only a timer"),
             Errand::Burst(key) => self.hear_burst_call(key, ending, context),
             Errand::Write { client, shard_id } => {
                 self.hear_write(client, shard_id, ending, context)
@@ -269,6 +280,7 @@ impl Builder {
             };
             self.clients[client] = Some(Client {
                 id: self.new_id(context),
+                gates: BTreeMap::new(),
                 routes: Routes::new(world, link, context.random),
                 positions: vec![Default::default(); world.services.len() * world.plan.size.servers],
                 writers: BTreeMap::new(),

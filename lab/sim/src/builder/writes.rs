@@ -1,5 +1,6 @@
-//! Writes: the store's own `Writer`, put on the transport.
+//! Writes: the store's own `Writer`s and `Gate`s, put on the transport.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use oncue_bench::measure::Ending as Verdict;
@@ -7,13 +8,16 @@ use oncue_bench::plan::{Key, REPLICAS};
 use oncue_bench::workload::Effect;
 use oncue_history::{Ending as Outcome, Event, Record};
 use oncue_proto::{Call, Ending, Time};
+use oncue_store::gate::{self, Gate, Notice, Sample, Sign, Want};
 use oncue_store::wire::Addressed;
-use oncue_store::{Answer, Change, Refusal, Reply, Step, Value, Write, Writer, decode, encode};
+use oncue_store::{
+    Answer, Attempt, Change, Refusal, Reply, Step, Value, Write, Writer, decode, encode,
+};
 use rand::Rng;
 use zerocopy::IntoBytes;
 
 use super::ledger::{Expected, Pending};
-use super::{Builder, Errand};
+use super::{Builder, Client, Errand};
 use crate::NEVER;
 use crate::host::{Context, Token};
 use crate::routes::{join, plain_call};
@@ -26,13 +30,34 @@ const PROBE_EVERY_NS: u64 = 10_000_000;
 pub(super) struct WriteLane {
     shard: Key,
     writer: Writer<usize>,
-    /// The number of the call that is on the transport, and when it started.
-    call: Option<(u32, u64)>,
+    call: Option<Sent>,
+    has_timer: bool,
+}
+
+/// The call that is on the transport. It has a place at its server's gate.
+struct Sent {
+    id: u32,
+    start_ns: u64,
+    server: usize,
+    sent_at: oncue_store::Time,
+    size_time: Duration,
+}
+
+/// A cache's service, and a server.
+pub(super) type GateKey = (usize, usize);
+
+/// One client's gates for one cache.
+#[derive(Default)]
+pub(super) struct Gates {
+    /// By server, each with whether its timer is set. A writer waits there as its shard's number.
+    by_server: BTreeMap<usize, (Gate<u32>, bool)>,
+    /// The writers that wait at any of them.
+    crowd: usize,
 }
 
 impl WriteLane {
     pub(super) fn record_call(&mut self, ending: Outcome, context: &mut Context) {
-        let Some((id, start_ns)) = self.call.take() else { return };
+        let Some(Sent { id, start_ns, .. }) = self.call.take() else { return };
         let (event, end_ns) = (Event::Write { id, ending }, context.now_ns);
         let record = Record { client: 0, shard: 0, key: self.shard.0, start_ns, end_ns, event };
         context.books.write_calls.push(record);
@@ -108,16 +133,23 @@ impl Builder {
                     shard: key,
                     writer: Writer::new(context.random.random(), REPLICAS),
                     call: None,
+                    has_timer: false,
                 }
             });
         let write = Write::new(key.name(), Change::Set(value));
         lane.writer.push(write, context.store_now() + TIMEOUT, tag);
-        self.drive_writer(pending.client, shard_id, context);
+        self.drive_writer(pending.client, shard_id, None, context);
     }
 
     pub(super) fn resume_writes(&mut self, client: usize, shard_id: u32, context: &mut Context) {
         self.lane(client, shard_id).writer.resume();
-        self.drive_writer(client, shard_id, context);
+        self.drive_writer(client, shard_id, None, context);
+    }
+
+    /// Ends the writes that have fallen due while they were held up.
+    pub(super) fn review_writes(&mut self, client: usize, shard_id: u32, context: &mut Context) {
+        self.lane(client, shard_id).has_timer = false;
+        self.drive_writer(client, shard_id, None, context);
     }
 
     pub(super) fn hear_write(
@@ -127,53 +159,133 @@ impl Builder {
         ending: Ending,
         context: &mut Context,
     ) {
-        let (outcome, answer) = match ending {
+        use oncue_proto::Refusal::{CallerOverloaded, Deadline, Overloaded, Unreachable};
+        let refused = |refusal, sign| (Outcome::Busy, Answer::Refused(refusal), sign);
+        let (outcome, answer, sign) = match ending {
             Ending::Response(_, body) => {
-                (Outcome::Saved { version: 0 }, decode(&body).expect("a write gets an answer"))
+                let (body, notice) = Notice::split_from(&body);
+                let answer = decode(body).expect("a write gets an answer");
+                let sign = Sign::of(&answer, notice);
+                (Outcome::Saved { version: 0 }, answer, Some(sign))
             }
-            Ending::Busy(_) => (Outcome::Busy, Answer::Refused(Refusal::NotLeader(None))),
-            Ending::Timeout => (Outcome::Timeout, Answer::Unknown),
+            Ending::Busy(Deadline) => refused(Refusal::Late, Some(Sign::Unstarted)),
+            Ending::Busy(Overloaded | CallerOverloaded) => {
+                refused(Refusal::Overloaded, Some(Sign::Unstarted))
+            }
+            Ending::Busy(why) => {
+                refused(Refusal::NotLeader(None), (why == Unreachable).then_some(Sign::Silence))
+            }
+            Ending::Timeout => (Outcome::Timeout, Answer::Unknown, Some(Sign::Silence)),
         };
         let lane = self.lane(client, shard_id);
+        let Some(Sent { server, sent_at, size_time, .. }) = lane.call else { unreachable!() };
+        let (shard, is_silence) = (lane.shard, outcome == Outcome::Timeout);
         lane.record_call(outcome, context);
-        lane.writer.handle_answer(answer);
-        let seen = lane.writer.progress().seen();
-        let position = &mut self.client(client, context).positions[shard_id as usize];
-        *position = seen.max(*position);
-        self.drive_writer(client, shard_id, context);
+        let sample = sign.map(|sign| Sample { sign, sent_at, size_time, timeout: TIMEOUT });
+        let (gate, _) = self.gate(client, (shard.service(), server));
+        gate.leave(shard.shard(), sample, context.store_now());
+        let stays = is_silence && gate.excuses_silence(sent_at);
+        self.open_gate(client, (shard.service(), server), context);
+
+        let Client { routes, writers, positions, .. } = self.client(client, context);
+        let servers = context.world.placement.replicas(shard.shard());
+        let after = |rank: usize| {
+            let mut others = (1..REPLICAS).map(|step| (rank + step) % REPLICAS);
+            let present = others.find(|&other| !routes.is_away(servers[other], context.now()));
+            if stays { rank } else { present.unwrap_or((rank + 1) % REPLICAS) }
+        };
+        let writer = &mut writers.get_mut(&shard_id).expect("it made the call").writer;
+        writer.handle_answer_choosing(answer, after);
+        positions[shard_id as usize] = writer.progress().seen().max(positions[shard_id as usize]);
+        self.drive_writer(client, shard_id, None, context);
     }
 
-    fn drive_writer(&mut self, client: usize, shard_id: u32, context: &mut Context) {
-        let errand = Errand::Write { client, shard_id };
-        let lane = self.lane(client, shard_id);
-        let shard = lane.shard;
-        match lane.writer.poll(context.store_now()) {
-            Step::Wait => {}
+    pub(super) fn review_gate(&mut self, client: usize, to: GateKey, context: &mut Context) {
+        let is_away = self.client(client, context).routes.is_away(to.1, context.now());
+        let (gate, has_timer) = self.gate(client, to);
+        gate.set_away(is_away);
+        *has_timer = false;
+        self.open_gate(client, to, context);
+    }
+
+    /// Hands out a gate's verdicts, and keeps its timer going while any writer waits.
+    fn open_gate(&mut self, client: usize, to: GateKey, context: &mut Context) {
+        while let Some((shard_id, verdict)) = self.gate(client, to).0.poll(context.store_now()) {
+            self.gates(client, to.0).crowd -= 1;
+            self.lane(client, shard_id).writer.handle_verdict(verdict);
+            let place = matches!(verdict, gate::Verdict::Go { .. }).then_some(to.1);
+            self.drive_writer(client, shard_id, place, context);
+        }
+        self.watch_gate(client, to, context);
+    }
+
+    fn watch_gate(&mut self, client: usize, to: GateKey, context: &Context) {
+        let (gate, has_timer) = self.gate(client, to);
+        if gate.has_waiters() && !std::mem::replace(has_timer, true) {
+            self.pause(Errand::Gate { client, to }, context);
+        }
+    }
+
+    /// `place` is the server whose gate has just admitted the writer, if any has.
+    fn drive_writer(
+        &mut self,
+        client: usize,
+        shard_id: u32,
+        mut place: Option<usize>,
+        context: &mut Context,
+    ) {
+        let (errand, now) = (Errand::Write { client, shard_id }, context.store_now());
+        let Client { routes, writers, gates, .. } = self.client(client, context);
+        let lane = writers.get_mut(&shard_id).expect("a lane outlives its calls");
+        let (service, shard) = (lane.shard.service(), lane.shard.shard());
+        let (servers, mut awaited) = (context.world.placement.replicas(shard), None);
+        let Gates { by_server, crowd } = gates.entry(service).or_default();
+        let step = lane.writer.poll_through(now, |rank, deadline, size_time| {
+            let (gate, _) = by_server.entry(servers[rank]).or_default();
+            gate.set_away(routes.is_away(servers[rank], context.now()));
+            let want = Want { shard, deadline, timeout: TIMEOUT, crowd: *crowd, size_time };
+            let verdict = gate.enter(want, now, || shard_id);
+            match verdict {
+                Some(gate::Verdict::Go { .. }) => place = Some(servers[rank]),
+                Some(gate::Verdict::Refuse { .. }) => {}
+                None => (*crowd, awaited) = (*crowd + 1, Some(servers[rank])),
+            }
+            verdict
+        });
+        match step {
+            Step::Wait => awaited.into_iter().for_each(|it| {
+                self.watch_gate(client, (service, it), context);
+            }),
             Step::Pause => self.pause(errand, context),
-            Step::Send(attempt) => {
-                let server = context.world.placement.replicas(shard.shard())[attempt.replica];
-                let (request, deadline) = (encode(attempt.request), Time::ZERO + attempt.deadline);
-                let number = self.new_id(context);
-                self.lane(client, shard_id).call = Some((number, context.now_ns));
+            Step::Send(Attempt { request, deadline, size_time, places, .. }) => {
+                let server = place.take().expect("it sends only with a place");
+                let (request, route) = (encode(request), routes.to([server], context.random));
+                let (id, start_ns) = (self.new_id(context), context.now_ns);
+                self.lane(client, shard_id).call =
+                    Some(Sent { id, start_ns, server, sent_at: now, size_time });
                 // Nothing is staged here, so that field carries the call's number, which is unique
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {
                     shard_id: u64::from(shard_id).into(),
                     known: Default::default(),
                     seen: Default::default(),
-                    staged: u64::from(number).into(),
-                    places: 1.into(),
+                    staged: u64::from(id).into(),
+                    places: places.into(),
                 };
-                let payload = join(&[header.as_bytes(), &request]);
-                let route = self.client(client, context).routes.to([server], context.random);
                 let call = plain_call(
                     route,
-                    context.world.method(shard.service(), true),
-                    payload,
-                    (context.now(), deadline),
+                    context.world.method(service, true),
+                    join(&[header.as_bytes(), &request]),
+                    (context.now(), Time::ZERO + deadline),
                 );
                 context.calls.push((Call { is_write: true, ..call }, Token::Builder(errand)));
             }
+        }
+        // Only a waiter can be left with an unused place, and its gate is being opened.
+        place.inspect(|&server| self.gate(client, (service, server)).0.leave(shard, None, now));
+        let lane = self.lane(client, shard_id);
+        if lane.writer.needs_timer() && !std::mem::replace(&mut lane.has_timer, true) {
+            self.pause(Errand::HeldWrites { client, shard_id }, context);
         }
         for (pending, ending) in self.lane(client, shard_id).writer.take_ended() {
             self.end_write(pending, ending, context);
@@ -207,6 +319,15 @@ impl Builder {
         }
         self.record(pending, key, Event::Write { id: write_id, ending }, context);
         self.close(pending, verdict, context);
+    }
+
+    fn gates(&mut self, client: usize, service: usize) -> &mut Gates {
+        let client = self.clients[client].as_mut().expect("a client outlives its calls");
+        client.gates.entry(service).or_default()
+    }
+
+    fn gate(&mut self, client: usize, (service, server): GateKey) -> &mut (Gate<u32>, bool) {
+        self.gates(client, service).by_server.entry(server).or_default()
     }
 
     fn lane(&mut self, client: usize, shard_id: u32) -> &mut WriteLane {

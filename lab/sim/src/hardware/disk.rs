@@ -12,6 +12,9 @@ use crate::NEVER;
 /// The 99.9th percentile of the standard normal distribution.
 const NORMAL_P999: f64 = 3.09;
 
+/// A larger batch outruns the log's filler, and then waits for the stamp's flush too.
+const FILLED_BYTES_MAX: usize = 256 << 10;
+
 /// Snapshots are written at 500 MB a second.
 const SNAPSHOT_NS_PER_BYTE: u64 = 2;
 
@@ -69,7 +72,11 @@ impl Disk {
             let [median, slow] =
                 [hardware.flush_ns, hardware.slow_flush_ns].map(|ns| (ns as f64).ln());
             let times = LogNormal::new(median, (slow - median) / NORMAL_P999);
-            let took_ns = random.sample(times.expect("the spread is finite")) as u64;
+            let times = times.expect("the spread is finite");
+            let entries = self.unflushed.iter().flat_map(|(_, save)| &save.entries);
+            let is_large = entries.map(|entry| entry.data.len()).sum::<usize>() > FILLED_BYTES_MAX;
+            let took_ns =
+                (0..=u8::from(is_large)).map(|_| random.sample(times) as u64).sum::<u64>();
             self.flush = Some((now_ns + hardware.wake_ns + took_ns, self.unflushed.len()));
         }
     }

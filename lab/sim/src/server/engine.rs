@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
+use oncue_store::gate::{Usher, Visit};
 use oncue_store::link::{CALL_TIMEOUT, Link, SnapshotPace};
 use oncue_store::wire::Addressed;
 use oncue_store::{
@@ -26,9 +27,12 @@ const CONDITIONS: Conditions = Conditions {
 
 pub(super) enum Input {
     Frame(Buffer),
-    Write(Ticket, Buffer),
+    Write(Ticket, Buffer, Time),
     Receipt { link: usize, token: u64, is_delivered: bool },
 }
+
+/// A write that a replica has taken.
+type Waiter = (Ticket, Visit);
 
 /// What the cores may know of one replica.
 pub(super) struct Member {
@@ -58,7 +62,8 @@ pub(super) struct Engine {
     peers: Vec<Peer>,
     snapshot_pace: SnapshotPace,
     inbox: Vec<Input>,
-    replicas: oncue_store::Engine<Ticket>,
+    usher: Usher,
+    replicas: oncue_store::Engine<Waiter>,
 }
 
 impl Engine {
@@ -110,7 +115,16 @@ impl Engine {
             }
         }
         let (snapshot_pace, inbox) = Default::default();
-        Self { due_ns: 0, members, shard_ids, peers, snapshot_pace, inbox, replicas: engine }
+        Self {
+            due_ns: 0,
+            members,
+            shard_ids,
+            peers,
+            snapshot_pace,
+            inbox,
+            usher: Usher::default(),
+            replicas: engine,
+        }
     }
 
     pub(super) fn member(&self, shard_id: u32) -> &Member {
@@ -130,8 +144,9 @@ impl Engine {
         while let Some(slot) = disk.take_snapshot(context.now_ns) {
             self.replicas.handle_snapshot_saved(slot, true, now);
         }
-        let Self { members, shard_ids, peers, .. } = self;
-        let mut outlets = Outlets { members, shard_ids, peers, disk, context, answers: Vec::new() };
+        let Self { members, shard_ids, peers, usher, .. } = self;
+        let mut outlets =
+            Outlets { members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
         for input in self.inbox.drain(..) {
             outlets.handle(input, &mut self.replicas, now);
         }
@@ -175,6 +190,7 @@ struct Outlets<'a> {
     members: &'a mut [Member],
     shard_ids: &'a [u32],
     peers: &'a mut [Peer],
+    usher: &'a mut Usher,
     disk: &'a mut Disk,
     context: &'a Context<'a>,
     answers: Vec<(Ticket, Answer)>,
@@ -184,7 +200,7 @@ impl Outlets<'_> {
     fn handle(
         &mut self,
         input: Input,
-        replicas: &mut oncue_store::Engine<Ticket>,
+        replicas: &mut oncue_store::Engine<Waiter>,
         now: oncue_store::Time,
     ) {
         match input {
@@ -192,12 +208,19 @@ impl Outlets<'_> {
                 self.peers[link].link.handle_receipt(token, is_delivered, now)
             }
             Input::Frame(frame) => replicas.handle_frame(&frame, now, self, now),
-            Input::Write(ticket, payload) => {
+            Input::Write(ticket, payload, arrived_at) => {
                 let (header, body) = Addressed::ref_from_prefix(&payload).expect("it was checked");
                 let slot = slot_of(self.shard_ids, header.shard_id.get());
                 let request = decode(body).expect("the transport delivers what was sent");
-                let deadline = oncue_store::Time::from_nanos(ticket.deadline.as_nanos());
-                replicas.ask((slot, ticket), self, |it, ticket| {
+                let [arrived_at, deadline] =
+                    [arrived_at, ticket.deadline].map(|it| it - Time::ZERO);
+                let places = header.places.get();
+                let waiter = (ticket, Visit { places, arrived_at, taken_at: now, deadline });
+                if arrived_at + self.context.world.settings.core_wait_max < now {
+                    let refusal = oncue_store::Answer::Refused(oncue_store::Refusal::Overloaded);
+                    return self.answer([(waiter, refusal)].into_iter());
+                }
+                replicas.ask((slot, waiter), self, |it, ticket| {
                     it.handle_write(ticket, request, deadline, now)
                 });
             }
@@ -206,7 +229,7 @@ impl Outlets<'_> {
 }
 
 impl Surroundings for Outlets<'_> {
-    type Waiter = Ticket;
+    type Waiter = Waiter;
 
     fn slot_of(&self, shard_id: u64) -> Option<usize> {
         Some(slot_of(self.shard_ids, shard_id))
@@ -234,9 +257,12 @@ impl Surroundings for Outlets<'_> {
         self.disk.write_snapshot(self.context.now_ns + flush_ns, slot, snapshot);
     }
 
-    fn answer(&mut self, answers: impl Iterator<Item = (Ticket, oncue_store::Answer)>) {
-        let response = |answer| Answer::Response(Status::Ok, encode(&answer).into());
-        self.answers.extend(answers.map(|(ticket, answer)| (ticket, response(answer))));
+    fn answer(&mut self, answers: impl Iterator<Item = (Waiter, oncue_store::Answer)>) {
+        for ((ticket, visit), answer) in answers {
+            let mut response = encode(&answer);
+            self.usher.answer(visit, self.context.store_now()).add_to(&mut response);
+            self.answers.push((ticket, Answer::Response(Status::Ok, response.into())));
+        }
     }
 }
 

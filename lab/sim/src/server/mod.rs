@@ -87,7 +87,7 @@ impl Server {
                 let (header, _) =
                     Addressed::ref_from_prefix(&request).expect("a write has a header");
                 context.books.write_calls_run.push(header.staged.get() as u32);
-                self.engine().submit(Input::Write(ticket, request), context);
+                self.engine().submit(Input::Write(ticket, request, arrived_at), context);
                 return (look_up_ns, None);
             }
             Some(spec) => match spec.kind {

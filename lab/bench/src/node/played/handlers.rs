@@ -119,7 +119,7 @@ impl Handlers {
         let is_saved = matches!(answer, oncue_store::Answer::Done(..));
         let wait = if is_saved { SAVE_TIME } else { Duration::ZERO };
         let mut response = encode(&answer);
-        oncue_cache::add_notice(&mut response, Notice { held: wait, ..Notice::default() });
+        Notice { held: wait, ..Notice::default() }.add_to(&mut response);
         Some(Handled { wait, ..Handled::after(0, response.into()) })
     }
 
