@@ -104,7 +104,7 @@ impl World {
     fn poll(&mut self, health: Health) {
         let gate = |_, until, _| match health {
             Health::Crowded => Some(gate::Verdict::Refuse { until }),
-            _ => Some(gate::Verdict::Go { patience: Duration::ZERO, places: 1 }),
+            _ => Some(gate::Verdict::UNHINDERED),
         };
         let (request, deadline) = match self.writer.poll_through(self.now, gate) {
             Step::Send(attempt) => (attempt.request.clone(), attempt.deadline),

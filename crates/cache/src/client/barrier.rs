@@ -71,7 +71,7 @@ impl Barrier {
 
     pub(super) fn take_verdict(mut self, verdict: Verdict, gate: &Arc<ServerGate>) {
         self.routes.cache.barrier_gates.crowd.fetch_sub(1, Relaxed);
-        let Verdict::Go { patience, places } = verdict else {
+        let Verdict::Go { patience, places, .. } = verdict else {
             return self.give_up(oncue::Refusal::Overloaded);
         };
         self.attempts += 1;

@@ -5,6 +5,9 @@
 //! it is their turn. A turn comes when a thread has nothing else to do. What has been started then
 //! ends promptly, and what cannot be started in time is refused with no work done on its keys.
 //!
+//! A line that stands would leave each request too little time for the store. So a connection that
+//! has waited long steps back into a second line, whose head alone competes with newer ones.
+//!
 //! A turn is over once its requests have left, so a slow or dead shard holds none.
 
 use std::collections::VecDeque;
@@ -32,10 +35,14 @@ const PASSES_MAX: usize = 64;
 
 pub(crate) type Turn<'a> = SemaphorePermit<'a>;
 
-/// The gateway's one line of connections, first come first served.
+/// The gateway's lines of connections.
 pub(crate) struct Turns {
     free: Semaphore,
     count: usize,
+    /// Held by the head of the second line.
+    second_line: Semaphore,
+    /// The longest wait in the first.
+    prompt_time: Duration,
     /// What a request must have left to be worth starting, since the store needs time too.
     reserve: Duration,
     /// A request has lately waited in vain.
@@ -48,7 +55,8 @@ impl Turns {
     pub(crate) fn new(timeout: Duration) -> Self {
         let count = TURNS_PER_THREAD * tokio::runtime::Handle::current().metrics().num_workers();
         let (free, (full_until_ns, started_steps)) = (Semaphore::new(count), Default::default());
-        Self { free, count, reserve: timeout / 4, full_until_ns, started_steps }
+        let (second_line, prompt_time, reserve) = (Semaphore::new(1), timeout / 8, timeout / 4);
+        Self { free, count, second_line, prompt_time, reserve, full_until_ns, started_steps }
     }
 
     /// Whether a connection that has just waited `lag` for its thread needs a turn.
@@ -73,7 +81,13 @@ impl Turns {
     /// A turn, unless none comes in time for a request with this deadline.
     async fn wait(&self, deadline: Time) -> Option<Turn<'_>> {
         let turn = async {
-            let turn = self.free.acquire().await.ok();
+            let turn = match tokio::time::timeout(self.prompt_time, self.free.acquire()).await {
+                Ok(turn) => turn.ok(),
+                Err(_) => {
+                    let _head = self.second_line.acquire().await;
+                    self.free.acquire().await.ok()
+                }
+            };
             // tokio comes back to this once the thread has run the tasks that were ready, and has
             // looked at the sockets and the timers.
             tokio::task::yield_now().await;

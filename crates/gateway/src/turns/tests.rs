@@ -101,6 +101,27 @@ async fn a_crowd_that_can_be_served_in_time_is_served_whole() {
     assert!(ask_all(crowd, "get slow\r\n").await.iter().all(|reply| reply == "END"));
 }
 
+/// Each turn takes a hundredth of the timeout, and four requests come in that time.
+#[tokio::test(start_paused = true)]
+async fn in_a_lasting_flood_most_turns_go_to_requests_that_have_most_of_their_time_left() {
+    let timeout = Duration::from_secs(40);
+    let (turns, mut requests) = (Arc::new(Turns::new(timeout)), tokio::task::JoinSet::new());
+    for _ in 0..2_000 {
+        let turns = Arc::clone(&turns);
+        requests.spawn(async move {
+            let read_at = tokio::time::Instant::now();
+            let _turn = turns.wait(oncue::now() + timeout).await?;
+            let waited = read_at.elapsed();
+            tokio::time::sleep(timeout / 100).await;
+            Some(waited)
+        });
+        tokio::time::sleep(timeout / 400).await;
+    }
+    let waits = Vec::from_iter(requests.join_all().await.into_iter().flatten());
+    let prompt = waits.iter().filter(|&&it| it <= timeout / 4).count();
+    assert!(waits.len() >= 1_000 && prompt >= waits.len() * 8 / 10, "{prompt} of {}", waits.len());
+}
+
 #[tokio::test]
 async fn a_request_to_a_dead_shard_keeps_no_turn() {
     let mut crowd = connect(&Costly::default(), Duration::from_secs(20), 100).await;

@@ -60,12 +60,20 @@ pub enum Verdict {
         patience: Duration,
         /// How many places are in use, which its attempt tells the server.
         places: u16,
+        /// A write that came while it waited, and needs an answer this soon, is not to be sent.
+        needed: Duration,
     },
     /// Its writes that must end by then are not to be sent.
     Refuse {
         /// It is never before the deadline that it came with.
         until: Time,
     },
+}
+
+impl Verdict {
+    /// For a writer that has no gate.
+    pub const UNHINDERED: Self =
+        Self::Go { patience: Duration::ZERO, places: 1, needed: Duration::ZERO };
 }
 
 /// Large attempts may have to wait while small ones go, so a shard has a line for each.
@@ -132,7 +140,7 @@ impl<Waiter> Gate<Waiter> {
         let gathers = self.pace.is_slow(want.timeout) && now + 2 * PAUSE < send_by;
         // An idle gate always tries, or it would never learn that attempts are quick again.
         if (may_go && !gathers || is_exempt) && (now < send_by || self.pace.is_idle(now)) {
-            return Some(self.admit(kind, want.deadline, now));
+            return Some(self.admit(kind, (want.deadline, needed), now));
         }
         if send_by <= now {
             self.pace.heed(None);
@@ -193,7 +201,7 @@ impl<Waiter> Gate<Waiter> {
                     self.behind_until = self.overloaded_until;
                 }
                 self.pace.heed(None);
-                let (until, waiter) = self.take(place, false);
+                let (_, (until, waiter)) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));
             }
         }
@@ -207,8 +215,8 @@ impl<Waiter> Gate<Waiter> {
         self.turn_taken += 1;
         let kind = self.lines[0].kind;
         // If some must be refused, it is those that are the most likely to time out.
-        let (deadline, waiter) = self.take(0, now < self.overloaded_until);
-        Some((waiter, self.admit(kind, deadline, now)))
+        let (send_by, (deadline, waiter)) = self.take(0, now < self.overloaded_until);
+        Some((waiter, self.admit(kind, (deadline, deadline.saturating_sub(send_by)), now)))
     }
 
     fn has_room(&self, kind: Kind, now: Time) -> bool {
@@ -219,17 +227,18 @@ impl<Waiter> Gate<Waiter> {
         !kind.is_large || self.is_away || self.pace.spacing.is_due(now)
     }
 
-    fn take(&mut self, place: usize, wants_last: bool) -> (Time, Waiter) {
+    fn take(&mut self, place: usize, wants_last: bool) -> (Time, (Time, Waiter)) {
         let waiters = &mut self.lines[place].waiters;
         let taken = if wants_last { waiters.pop_last() } else { waiters.pop_first() };
         if waiters.is_empty() {
             self.lines.remove(place);
             self.turn_taken *= usize::from(place > 0);
         }
-        taken.expect("no line is empty").1
+        let ((send_by, _), waiter) = taken.expect("no line is empty");
+        (send_by, waiter)
     }
 
-    fn admit(&mut self, kind: Kind, deadline: Time, now: Time) -> Verdict {
+    fn admit(&mut self, kind: Kind, (deadline, needed): (Time, Duration), now: Time) -> Verdict {
         if kind.is_large {
             self.pace.spacing.note_sent(now);
         }
@@ -238,6 +247,7 @@ impl<Waiter> Gate<Waiter> {
         Verdict::Go {
             patience: self.pace.patience().max(self.pace.patience_with(time_left)),
             places,
+            needed,
         }
     }
 }

@@ -242,7 +242,7 @@ impl<Tag> Writer<Tag> {
 
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
     pub fn poll(&mut self, now: Time) -> Step<'_> {
-        self.poll_through(now, |_, _, _| Some(Verdict::Go { patience: Duration::ZERO, places: 1 }))
+        self.poll_through(now, |_, _, _| Some(Verdict::UNHINDERED))
     }
 
     /// The same, but each attempt must pass a gate, which is told its replica, its deadline and the
@@ -263,6 +263,12 @@ impl<Tag> Writer<Tag> {
                 return Step::Wait;
             }
             Phase::Admitted(verdict) => {
+                // One write with little time would give the whole attempt as little.
+                if let Verdict::Go { needed, .. } = verdict {
+                    let admitted = self.phase_ends_at.saturating_sub(Duration::from_nanos(1));
+                    let due = Due::unless_patient(admitted.min(now + needed));
+                    self.waiting.end_due(due, &mut self.ended);
+                }
                 self.phase = Phase::Ready;
                 Some(verdict)
             }
@@ -276,7 +282,7 @@ impl<Tag> Writer<Tag> {
         let mut must_pause = self.phase == Phase::MustPause || is_held;
         while !must_pause && let Some((deadline, bytes)) = self.first() {
             match verdict.take().or_else(|| gate(self.leader, deadline, size_time(bytes))) {
-                Some(Verdict::Go { patience, places }) => {
+                Some(Verdict::Go { patience, places, .. }) => {
                     self.shed_oldest_if_crowded();
                     if self.first().is_none() {
                         break;

@@ -99,3 +99,17 @@ fn a_write_outlasts_an_earlier_one_of_its_request() {
         assert_eq!(writer.take_ended(), [(0, first_ending), (1, Ending::Saved(Reply::Deleted))]);
     }
 }
+
+#[test]
+fn a_write_that_comes_too_late_at_a_gate_does_not_shorten_the_others_attempt() {
+    let (mut writer, ms) = (Writer::new(1, 3), Time::from_millis);
+    writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });
+    writer.push(Write::delete([0]), ms(40), 0);
+    assert!(matches!(writer.poll_through(Time::ZERO, |_, _, _| None), Step::Wait));
+    writer.push(Write::delete([1]), ms(10), 1);
+    writer.push(Write::delete([2]), ms(39), 2);
+    writer.handle_verdict(Verdict::Go { patience: ms(33), places: 1, needed: ms(15) });
+    let Step::Send(attempt) = writer.poll(ms(1)) else { panic!("it should send") };
+    assert_eq!((attempt.request.writes.len(), attempt.deadline), (2, ms(39)));
+    assert_eq!(writer.take_ended(), [(1, Ending::Busy)]);
+}
