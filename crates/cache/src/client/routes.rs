@@ -12,6 +12,7 @@ use oncue_store::wire::{Addressed, Place};
 use parking_lot::Mutex;
 
 use super::gates::ServerGate;
+use super::hot::Hot;
 use super::room::Room;
 use super::seen::Sightings;
 use super::{Cache, ShardPlace};
@@ -28,9 +29,12 @@ pub(super) struct Routes {
     shards: Box<[ShardRoutes]>,
 }
 
+// A usual read needs two cache lines of it, and the one that answers change has only `seen`.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct ShardRoutes {
     seen: Sightings,
+    hot: Hot,
     /// For as long as the shard stays where it was when the cache was made.
     first: Ways,
     later: ArcSwapOption<(Arc<Whereabouts>, Ways)>,
@@ -38,6 +42,7 @@ struct ShardRoutes {
 
 /// Made when first used: most sessions use few of a large cache's shards.
 #[derive(Default)]
+#[repr(C)]
 struct Ways {
     /// For a read's first call.
     usual: OnceLock<Shard>,
@@ -62,12 +67,18 @@ impl Routes {
 
     /// Starts to fetch what a call to the shard will read.
     pub(super) fn prefetch(&self, shard: usize) {
-        oncue_sync::prefetch(self.place(shard));
-        oncue_sync::prefetch(&self.shards[shard]);
+        let ShardRoutes { seen, first, .. } = &self.shards[shard];
+        oncue_sync::prefetch(&self.place(shard).id);
+        oncue_sync::prefetch(seen);
+        oncue_sync::prefetch(&first.usual);
     }
 
     pub(super) fn seen(&self, shard: usize) -> &Sightings {
         &self.shards[shard].seen
+    }
+
+    pub(super) fn hot(&self, shard: usize) -> &Hot {
+        &self.shards[shard].hot
     }
 
     /// The start of a request for the shard's engine.

@@ -1,6 +1,7 @@
 //! A host's share of the load: what is due, and whose calls those are.
 
 mod burst;
+mod hot;
 mod ledger;
 mod reads;
 mod writes;
@@ -17,11 +18,10 @@ use slab::Slab;
 use self::burst::BurstCalls;
 use self::ledger::{Expected, Page, Pending};
 use self::writes::{GateKey, Gates, Probe, WriteLane};
-use crate::Balance;
-use crate::NEVER;
 use crate::host::{Context, Token};
 use crate::routes::{Routes, written};
 use crate::world::World;
+use crate::{Balance, HotKeys, NEVER};
 
 /// As on the real rigs, a busy core still keeps up with its load, by making calls for this long.
 const TURN_NS_MAX: u64 = 100_000;
@@ -50,6 +50,8 @@ struct Client {
     /// By service.
     gates: BTreeMap<usize, Gates>,
     writers: BTreeMap<u32, WriteLane>,
+    /// By shard.
+    hot_keys: BTreeMap<u32, hot::ShardsHotKeys>,
 }
 
 enum Source {
@@ -69,6 +71,8 @@ pub(crate) struct Builder {
     pauses: VecDeque<(u64, Errand)>,
     /// The few reads that are past their first call, by their keys in `pending`.
     rereads: BTreeMap<usize, reads::Reread>,
+    /// Those that other reads of a hot key may wait for, by the same keys.
+    fetches: BTreeMap<usize, (hot::Fetch, reads::Read)>,
     /// One, or on a slice thousands. Each is made when it is first used.
     clients: Vec<Option<Client>>,
     pending: Slab<Pending>,
@@ -105,6 +109,7 @@ impl Builder {
             probes_due_ns,
             pauses: VecDeque::new(),
             rereads: BTreeMap::new(),
+            fetches: BTreeMap::new(),
             clients: (0..clients).map(|_| None).collect(),
             pending: Slab::new(),
             pages: Slab::new(),
@@ -169,6 +174,9 @@ impl Builder {
         }
         let (client, priority) =
             (random.random_range(0..self.clients.len()), random.random_range(..u8::MAX));
+        if context.world.options.hot_keys == HotKeys::Shared {
+            self.survey(client, &calls, context);
+        }
         let first_call = context.calls.len();
         for call in calls {
             let is_write = matches!(call.operation, Operation::Write(_));
@@ -218,7 +226,7 @@ impl Builder {
             Operation::Read(key, _) => {
                 let read = reads::Read::new(key, context.now());
                 let key = self.pending.insert(pending(Expected::Value(read)));
-                self.send_read(key, context);
+                self.start_read(key, read, context);
             }
             Operation::Write(key) => {
                 let write_id = self.new_id(context);
@@ -256,6 +264,7 @@ impl Builder {
             }
         }
         self.pauses.clear();
+        self.fetches.clear();
     }
 
     pub(crate) fn holds_credit(&self) -> bool {
@@ -284,6 +293,7 @@ impl Builder {
                 routes: Routes::new(world, link, context.random),
                 positions: vec![Default::default(); world.services.len() * world.plan.size.servers],
                 writers: BTreeMap::new(),
+                hot_keys: BTreeMap::new(),
             });
         }
         self.clients[client].as_mut().expect("it has just been made")

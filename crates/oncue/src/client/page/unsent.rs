@@ -81,6 +81,12 @@ impl Unsent {
         let shards = Vec::from_iter(drafts.iter().map(|draft| {
             drafters[draft.drafter].shard(draft.subject).inspect(|shard| shard.0.prefetch())
         }));
+        for (place, drafter) in drafters.iter().enumerate() {
+            let mut own = Vec::with_capacity(drafts.len());
+            let drafts = drafts.iter().filter(|draft| draft.drafter == place);
+            own.extend(drafts.map(|draft| (draft.subject, &draft.request[..])));
+            drafter.survey(own);
+        }
         with_room(calls, &SPARE_CALLS).reserve(drafts.len());
         for (draft, shard) in drafts.drain(..).zip(shards) {
             let Draft { mut request, subject, drafter, number } = draft;
@@ -92,7 +98,7 @@ impl Unsent {
                     continue;
                 }
             };
-            match drafters[drafter].complete(subject, &mut request, deadline) {
+            match drafters[drafter].complete((subject, &mut request), client, deadline) {
                 Some(step) => steps.push((step, number)),
                 None => calls.push((
                     client.describe(&shard, &methods[drafter], request, deadline),
