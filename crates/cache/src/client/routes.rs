@@ -11,6 +11,7 @@ use oncue_store::Target;
 use oncue_store::wire::{Addressed, Place};
 use parking_lot::Mutex;
 
+use super::attempts::Attempts;
 use super::gates::ServerGate;
 use super::hot::Hot;
 use super::room::Room;
@@ -26,6 +27,7 @@ pub(super) struct Routes {
     pub(super) client: Client,
     pub(super) writes_turned_away: AtomicU64,
     pub(super) room: Mutex<Room>,
+    pub(super) attempts: Mutex<Attempts>,
     shards: Box<[ShardRoutes]>,
 }
 
@@ -57,8 +59,15 @@ impl Routes {
         let shards = cache.shards.iter().map(|_| ShardRoutes::default()).collect();
         // Deadlines are what limit a call; the timeout only has to allow the longest.
         let client = client.with_timeout(oncue::TIMEOUT_MAX);
-        let room = Mutex::new(Room::new());
-        Arc::new(Self { cache, client, writes_turned_away: AtomicU64::new(0), room, shards })
+        let (room, attempts) = (Mutex::new(Room::new()), Mutex::default());
+        Arc::new(Self {
+            cache,
+            client,
+            writes_turned_away: AtomicU64::new(0),
+            room,
+            attempts,
+            shards,
+        })
     }
 
     pub(super) fn place(&self, shard: usize) -> &ShardPlace {
@@ -154,23 +163,22 @@ impl Routes {
         self.cache.gates.to(self.place(shard).whereabouts.load().addresses[rank])
     }
 
-    /// Makes exactly one attempt, on one replica.
-    pub(super) fn attempt(
+    /// Starts a call to one replica, which is neither hedged nor retried.
+    pub(super) fn call_once(
         &self,
         (shard, rank): (usize, usize),
         (method, payload): (RawMethod, Buffer),
         deadline: Time,
-        then: impl FnOnce(Outcome<Buffer>) + Send + 'static,
+        (sink, token): (Arc<dyn Sink>, u64),
     ) {
         match self.to(shard, Target::Only(rank), None) {
             Ok(route) => {
                 // One call carries the writes of many pages.
                 let client =
                     self.client.with_top_rank().with_deadline(deadline).with_hedging(false);
-                let sink = Arc::new(Once(Mutex::new(Some(then))));
-                client.with_retries(false).start(&route, method, payload, sink, 0);
+                client.with_retries(false).start(&route, method, payload, sink, token);
             }
-            Err(error) => then(Outcome::Response(Err(error))),
+            Err(error) => sink.finish(token, Outcome::Response(Err(error))),
         }
     }
 }

@@ -43,6 +43,12 @@ impl Shard {
     pub fn is_away(&self) -> bool {
         self.0.are_away(crate::now())
     }
+
+    /// Whether all its hosts have left a call overdue, and have said nothing since. A stall of a
+    /// millisecond is enough for that.
+    pub fn is_silent(&self) -> bool {
+        self.0.are_silent()
+    }
 }
 
 impl fmt::Debug for Shard {

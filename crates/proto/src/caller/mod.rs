@@ -5,12 +5,13 @@
 //!
 //! | modules | their job |
 //! |---|---|
+//! | `batch` | the calls that leave together, for as long as all goes well |
 //! | `call`, `attempt` | when to make another attempt; opening and closing one |
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
-//! | `origin` | what all lanes have learned of each method |
+//! | `origin`, `lessons` | what all lanes have learned of each method, and what one has yet to pass on |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
@@ -18,12 +19,14 @@
 //! | `unasked` | limiting what is sent unasked by what comes back |
 
 mod attempt;
+mod batch;
 mod call;
 mod cancel;
 mod cover;
 mod cutoffs;
 mod grant;
 mod hold;
+mod lessons;
 mod notes;
 mod origin;
 mod path_mtu;
@@ -43,11 +46,14 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 use self::attempt::Attempt;
+use self::batch::Batches;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
 pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::Line;
+use self::hold::Hold;
+use self::lessons::Lessons;
 pub use self::origin::Origin;
 pub use self::proxy::Proxy;
 pub use self::replicas::{REPLICAS_MAX, Replicas};
@@ -56,6 +62,9 @@ use self::session::Sessions;
 use crate::credit::{SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
 use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time, Transmit};
+
+/// Of a request. The processor follows a longer copy by itself.
+const PREFETCHED_BYTES: usize = 128;
 
 /// A call to make.
 pub struct Call {
@@ -147,13 +156,17 @@ pub struct Caller<T> {
     random: StdRng,
     sessions: Sessions,
     calls: Slab<OpenCall<T>>,
+    batches: Batches,
     attempts: Slab<Attempt>,
     backlog: Backlog,
-    /// One for each call, never later than the first thing that it has due.
+    /// One for each call that is not in a batch, never later than the first thing that it has due.
     timers: Timers,
+    hold: Hold,
     line: Line,
     send_queue: SendQueue,
     unbooked_sent: Unbooked,
+    unbooked_received: Unbooked,
+    lessons: Lessons,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -170,16 +183,36 @@ impl<T> Caller<T> {
             random: StdRng::from_seed(seed),
             sessions: Sessions::default(),
             calls: Slab::new(),
+            batches: Batches::default(),
             attempts: Slab::new(),
             backlog: Backlog::default(),
             timers: Timers::default(),
+            hold: Hold::default(),
             line: Line::default(),
             send_queue: SendQueue::default(),
             unbooked_sent: Unbooked::default(),
+            unbooked_received: Unbooked::default(),
+            lessons: Lessons::default(),
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,
             counters: Counters::default(),
+        }
+    }
+
+    /// Starts to fetch all that [starting](Self::start) these calls will read. They were made on
+    /// another core, and a lane meets each server only now and then, so each is many cache misses.
+    pub fn prefetch(&self, calls: &[Call]) {
+        oncue_sync::prefetch(calls);
+        for call in calls {
+            call.replicas.prefetch();
+            oncue_sync::prefetch(&call.payload[..call.payload.len().min(PREFETCHED_BYTES)]);
+        }
+        for Call { replicas, first_replica, .. } in calls {
+            replicas.routes.iter().for_each(|route| oncue_sync::prefetch(&route.lane));
+            if let Some(session) = self.sessions.of_route(&replicas.routes[*first_replica]) {
+                oncue_sync::prefetch(&self.sessions[session]);
+            }
         }
     }
 
@@ -203,6 +236,10 @@ impl<T> Machine for Caller<T> {
     }
 
     fn handle_timers(&mut self, now: Time) {
+        self.open_held(now);
+        while let Some(key) = self.batches.timers.pop_due(now) {
+            self.on_batch_timer(now, key);
+        }
         while let Some(key) = self.timers.pop_due(now) {
             self.on_call_timer(now, key);
         }
@@ -210,6 +247,7 @@ impl<T> Machine for Caller<T> {
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
+        self.open_held(now);
         self.grant(now);
         self.pack(now, transmit) || {
             self.release_requests(now);
@@ -224,6 +262,8 @@ impl<T> Machine for Caller<T> {
         }
         self.timers
             .next()
+            .min(self.batches.timers.next())
+            .min(self.hold.due_at())
             .min(self.line.reconsider_at)
             .min(self.sessions.due_at())
             .min(self.send_queue.reconsider_at)
