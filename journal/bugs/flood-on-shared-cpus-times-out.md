@@ -10,6 +10,8 @@
 - With values of 500 KB, four servers on two CPUs and 64 connections, 7 to 9% timed out and 25 to 55 were saved a second. Some steps of 1.5 s had elections.
   `98c567c` saved one a second there, and half timed out. [That case now has 0.1 to 0.6%](large-floods-pass-the-gates.md), and had no election in five steps. With fewer connections, or four CPUs, up to 8% still time out.
 - With such values, 100 callers and three servers in one process, 5 to 65 were saved in 2 s, where eight writers saved over 1,000. Another caller's small writes were mostly refused meanwhile. That was not traced either.
+- With 256 connections that rest for only 5 ms after a failure, and a gateway whose four CPUs other programs also want, 800 to 1,600 are saved a second, where 32 connections save 8,000 to 18,000.
+  The gateway refuses about 180,000 a second then, and starts a request only when a thread has nothing else to do. [Two causes are mended](../one-controller-for-writes.md#what-the-gates-gained-instead).
 
 **Who found it.** Not recorded.
 

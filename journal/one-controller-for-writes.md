@@ -1,0 +1,53 @@
+# Grants in place of the gates
+
+**Problem.** A write's handler only hands it on, so the transport cannot see its queue. A second controller, the [gates and their ushers](../docs/control.md#gates), holds writes back instead.
+It is 1,100 lines with 58 constants, and it [refuses part of a light load](bugs/gates-close-on-servers-that-wait-for-cpus.md) where servers wait for CPUs. Simply removing it left a tenth of the saved writes in a flood.
+
+**Outcome.** The design below lost, and the gates stay. Commit `13521c5a` has it, with `NO_GATE=0` to run the gates in the same program.
+
+## The design
+
+- The write method has a line, a controller and a cutoff of its own. Its predicted start is `open writes × time between saves − an allowance`, which by Little's law is what a new write would wait beyond that allowance. Some places are always free.
+- Writes draw a priority like other calls, so callers shed them under the cutoff. No attempt passes a gate.
+- A second form also refuses a write that has less time left than the mean save and some mean deviations, both in the deferred line and in the handler.
+
+## On shared CPUs
+
+Four servers on two CPUs, 40 shards, one gateway, and connections that send pipelines of 32 small writes and rest for 5 ms after a failure. Other programs kept the machine at a load of 80 to 160, and the builds had debug assertions. Each cell is one run of 1.5 s.
+
+| allowance, free places, deviations | 4 connections: refused; timeouts | 32 connections: saved a second | their timeouts |
+|---|---|---|---|
+| the gates, in four runs | 7 to 43%; 0.02 to 0.6% | 6,200 to 18,000 | 0.09 to 0.5% |
+| 4 ms, 16, none, in two runs | 4%; 2.6 and 3.1% | 10,200 and 6,200 | 19 and 16% |
+| 2 ms, 8, none | 3.6%; 2.0% | 9,300 | 18% |
+| 8 ms, 64, none | **0.01%; 0.07%** | 14,900 | 18% |
+| 8 ms, 64, five | 18%; 3.2% | 6,600 | 11% |
+| 5 ms, 32, eight | 27%; 2.2% | 12,800 | 2.4% |
+
+The promise is 0.4%. The median pipeline took its whole 40 ms. We read that as the deferred line's doing, but did not trace it: it is eldest first, and grants until an eighth of the timeout is left, where a save took a quarter.
+A write that waits at its gate has not been announced, so giving it up is free and certain. A deferred one becomes `Busy` only if a starved server's refusal arrives in time.
+The margin cut the timeouts, and brought back the refusals of a light load. So those come from the margin, whoever keeps it.
+
+## On CPUs of their own
+
+The audit's flood of four servers, with the last row's settings, in three alternating runs on a machine that ran nothing else but lost 2 to 10% to its hypervisor at times. These are thousands saved a second.
+
+| connections | 4 | 16 | 32 | 64 | 128 | 256 |
+|---|---|---|---|---|---|---|
+| gates | 12, 12, 12 | 31, 30, 32 | 45, 47, 53 | 40, 58, 52 | 63, 66, 31 | 59, 87, 41 |
+| grants | 7, 11, 11 | 12, 31, 30 | 27, 56, 48 | 39, 51, 50 | 43, 56, 27 | 50, 37, 35 |
+
+Both had 0.1% of timeouts or fewer, and no election. The gates kept 80% of their best rate in two runs, and the grants in one. So there was no collapse, and a further try is worth making: grant the newest first in an overload, and keep a write's credit until it is answered.
+The simulated floods in `crates/store/tests/flood` play the transport, so they could not judge this design. They would have to be moved onto the real one first.
+
+## What the gates gained instead
+
+- **A stall is no flood.** A server that woke from a pause answered attempts that had taken hundreds of milliseconds, and its usher gave their callers a rest. One caller then refused that server's writes for 303 ms, with no attempt to learn that the lead had moved.
+  Attempts that sat through 50 ms without any answer are no longer counted. Its gain was not timed by itself.
+- **A late write no longer shortens an attempt.** One that joined a waiting writer with 10 ms left gave the whole attempt that deadline, and the silence closed the gate.
+- **A full gateway starts its newer requests.** Its line stood at 30 ms, so all that it started had 10 ms left, and the gates, which needed 15 to 25, refused it all.
+  With 256 connections on the shared CPUs above, `67ca83f` saved 1,074 a second. These two changes together took 137, 231 and 371 to 1,595, 818 and 1,393, and changed nothing that stood out with 4 or 32 connections.
+  That is [still a collapse](bugs/flood-on-shared-cpus-times-out.md).
+- **Wrong guesses.** Letting an idle gate always try gained nothing. A margin of half the timeout at most, or of three deviations, saved about half as much again at 256 connections, and had 1.3 and 1.5% of timeouts at 32.
+
+The simulator now runs the gates, the ushers and the engine's limit. It does not charge the engine's work to a core, or end an attempt early when its server has been replaced.
