@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use oncue_proto::{Call, Ending, MethodId, PageCutoffs, Refusal, Replicas, Route, Settings};
+use oncue_proto::{
+    Call, Ending, MethodId, PageClass, PageCutoffs, Refusal, Replicas, Route, Settings,
+};
 use rand::Rng;
 
 use crate::workers::{OTHER_READ, READ, WRITE};
@@ -306,6 +308,32 @@ fn all_callers_shed_the_lowest_pages_and_none_of_a_healthy_service() {
         assert!(priority > 128 || world.is_refused(call), "{priority}");
         assert!(priority < 220 || world.is_answered(call), "{priority}");
     }
+}
+
+/// Offers `percent` of what the core can do, in turn from these classes. Returns the share of each
+/// that was answered in the second half of a second.
+fn answered_by_class<const N: usize>(percent: u64, classes: [PageClass; N]) -> [f64; N] {
+    let (mut world, mut calls) = (world(), classes.map(|_| Vec::new()));
+    for number in 0..100 * percent as usize {
+        world.run_for(micros(COST_US * 100 / percent));
+        let priority = classes[number % N].priority(world.random.random());
+        let call = world.call_with(number % CALLERS, READ, (50, 8), |it| Call { priority, ..it });
+        calls[number % N].push(call);
+    }
+    world.assert_drains();
+    calls.map(|calls| {
+        let late = &calls[calls.len() / 2..];
+        late.iter().filter(|&&call| world.is_answered(call)).count() as f64 / late.len() as f64
+    })
+}
+
+#[test]
+fn an_overload_sheds_background_pages_first_and_critical_ones_last() {
+    let [background, normal] = answered_by_class(170, [PageClass::Background, PageClass::Normal]);
+    assert!(background > 0.05 && normal >= 0.99, "{background} and {normal}");
+    let [background, normal, critical] =
+        answered_by_class(210, [PageClass::Background, PageClass::Normal, PageClass::Critical]);
+    assert!(background < 0.01 && normal > 0.3 && critical == 1.0, "{normal} and {critical}");
 }
 
 #[test]
