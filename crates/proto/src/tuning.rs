@@ -55,7 +55,7 @@ pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
 pub(crate) const FULL: f32 = 0.9;
 
 /// A cutoff leaves room to work a queue off in this time, but no more than this much.
-pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(8);
+pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
 pub(crate) const DRAIN_SHARE_MAX: f32 = 0.2;
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use super::Downlink;
-use super::overload::{LEVELS, Overload, Reading, cutoff_at};
+use super::overload::{LEVEL_MAX, Overload, Reading, cutoff_at};
 use crate::support::Gauge;
 use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, NEWS_MEMORY};
 use crate::{Target, Time};
@@ -57,14 +57,14 @@ impl Downlink {
         let state = self.service(target);
         let Some((cores, gap)) = state.overload.sample(now, self, read) else { return };
         // Beside an overload, a service has only its fair share for pages that cannot be whole.
-        let level = if state.overload.is_present() {
-            LEVELS.1
+        let level = if state.overload.cutoff(now) > 0 {
+            LEVEL_MAX
         } else if self.listed().any(|it| it.overload.cutoff(now) > 0) {
             state.partial_level.get() + (cores - FULL) * gap / CUTOFF_LAG.as_secs_f32()
         } else {
             0.0
         };
-        state.partial_level.set(level.clamp(0.0, LEVELS.1));
+        state.partial_level.set(level.clamp(0.0, LEVEL_MAX));
         let bit = 1 << (target.service % self.services.len());
         if level > 0.0 {
             state.id.store(id, Relaxed);
@@ -83,8 +83,8 @@ impl Downlink {
         indexes.map(|index| &*self.services[index as usize])
     }
 
-    /// The services that have a cutoff. A caller believes the last that it heard, so an end is named
-    /// for as long.
+    /// The services that have a cutoff. A caller believes the last that it heard, so an end is
+    /// named for as long.
     pub(crate) fn cutoffs(&self, now: Time) -> impl Iterator<Item = (u32, Cutoffs)> {
         let news = self.listed().filter(move |it| now.as_nanos() < it.news_until_ns.load(Relaxed));
         news.map(move |it| {
