@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::request::{Request, Stage};
 use super::{Drain, Server};
-use crate::credit::{Clearance, Cutoffs, Message, prefix_budget};
+use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
 use crate::wire::{Announce, Frame, Packer, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
@@ -134,7 +134,9 @@ impl Server {
                 }
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
-                    request.target.inspect(|&it| link.service(it).overload.note_served());
+                    if let Some(target) = request.target {
+                        link.service(target).overload.count((link, self.lane), Event::Served, 1);
+                    }
                     self.tallies.count(request.target, |tally| tally.latency.record(latency));
                 }
             }
