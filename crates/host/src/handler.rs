@@ -45,6 +45,8 @@ pub struct Hosted {
     pub handlers: Vec<Handler>,
     /// What runs its requests, if it has no methods of its own.
     pub guest: Option<Arc<dyn Guest>>,
+    /// The methods that have a queue beyond the cores, by their place in `spec`.
+    pub backlogs: Vec<(usize, Arc<oncue_sched::Backlog>)>,
 }
 
 /// Work that keeps time itself and runs on the host's cores, such as a load generator.

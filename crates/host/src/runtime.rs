@@ -80,6 +80,10 @@ impl Runtime {
         let mut scheduler =
             Scheduler::new(&specs, config.cores.count(), config.lending, config.core_wait_max);
         for (service, hosted) in services.iter().enumerate() {
+            let first: usize = specs[..service].iter().map(|it| it.methods.len()).sum();
+            for (method, backlog) in &hosted.backlogs {
+                scheduler.watch_backlog(first + method, Arc::clone(backlog));
+            }
             if let Some(guest) = hosted.guest.clone() {
                 scheduler.watch_version(service, guest.version());
                 scheduler.open(service, Box::new(move || guest.describe()));

@@ -54,7 +54,7 @@ pub use oncue_proto::{
 };
 #[doc(hidden)]
 pub use oncue_proto::{NOTE_BYTES_MAX, Note};
-pub use oncue_sched::Lending;
+pub use oncue_sched::{Backlog, Lending};
 pub use part::{Part, Serving};
 pub use placement::scatter;
 pub use service::{Context, Failure, Service};

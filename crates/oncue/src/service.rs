@@ -111,6 +111,7 @@ type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
 pub struct Service {
     spec: ServiceSpec,
     handlers: Vec<Unbound>,
+    backlogs: Vec<(usize, Arc<crate::Backlog>)>,
     /// A method that was declared for another service, to report at the start.
     stray: Option<String>,
 }
@@ -119,7 +120,7 @@ impl Service {
     /// A service with no methods, and an even share of whatever cores are not guaranteed.
     pub fn new(name: &'static str) -> Self {
         let spec = ServiceSpec { name, guaranteed_cores: 0.0, methods: Vec::new() };
-        Self { spec, handlers: Vec::new(), stray: None }
+        Self { spec, handlers: Vec::new(), backlogs: Vec::new(), stray: None }
     }
 
     // None by default. A guarantee keeps cores from a neighbour's long handlers: in simulation a
@@ -130,6 +131,12 @@ impl Service {
     /// idle. If a host's guarantees add up to more than its cores, they shrink in proportion.
     pub fn guaranteed_cores(mut self, cores: f64) -> Self {
         self.spec.guaranteed_cores = cores;
+        self
+    }
+
+    /// Says that the method which was added last only hands its requests on to this queue.
+    pub fn with_backlog(mut self, backlog: Arc<crate::Backlog>) -> Self {
+        self.backlogs.push((self.handlers.len() - 1, backlog));
         self
     }
 
@@ -241,7 +248,7 @@ impl Service {
             )
         };
         let handlers = self.handlers.into_iter().map(bind).collect();
-        Ok(Hosted { spec: self.spec, handlers, guest: None })
+        Ok(Hosted { spec: self.spec, handlers, guest: None, backlogs: self.backlogs })
     }
 }
 

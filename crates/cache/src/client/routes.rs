@@ -154,8 +154,12 @@ impl Routes {
         match self.to(shard, Target::Only(rank), None) {
             Ok(route) => {
                 // One call carries the writes of many pages.
-                let client =
-                    self.client.with_top_rank().with_deadline(deadline).with_hedging(false);
+                let client = if *crate::server::load::IS_ON {
+                    self.client.clone()
+                } else {
+                    self.client.with_top_rank()
+                };
+                let client = client.with_deadline(deadline).with_hedging(false);
                 let sink = Arc::new(Once(Mutex::new(Some(then))));
                 client.with_retries(false).start(&route, method, payload, sink, 0);
             }

@@ -371,6 +371,7 @@ impl ShardWriter {
 pub(super) fn as_if_by_replica(why: oncue::Refusal) -> Refusal {
     match why {
         oncue::Refusal::Deadline => Refusal::Late,
+        oncue::Refusal::Overloaded if *crate::server::load::IS_ON => Refusal::Shed,
         oncue::Refusal::Overloaded | oncue::Refusal::CallerOverloaded => Refusal::Overloaded,
         _ => Refusal::NotLeader(None),
     }

@@ -46,6 +46,7 @@ mod housekeeper;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod links;
+pub(crate) mod load;
 mod map_saver;
 mod outlets;
 mod pruner;

@@ -36,7 +36,9 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             get_batch(&shared, first_slot, hook.as_ref(), context, request)
         }
     });
-    Service::new(methods.service)
+    let load = Arc::<super::load::Load>::default();
+    let backlog = Arc::clone(&load.backlog);
+    let service = Service::new(methods.service)
         .handle(methods.get, move |context, request| {
             get(&for_get, first_slot, hook.as_ref(), context, &request)
         })
@@ -44,14 +46,23 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         .handle(methods.get_large, move |context, request| for_large(context, &request))
         .handle_async(methods.write, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_write, payload, &|slot, header, payload, answer| {
+            let mut open = load.open();
+            let asked = ask_engine(&for_write, payload, &|slot, header, payload, answer| {
                 if for_write.with_slot(slot, |it| it.admits(payload.len())) == Some(false) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
                 }
                 Ok(Input::Write { slot, header, payload, arrived_at, deadline, answer })
-            })
-        })
+            });
+            async move {
+                let response = asked.await;
+                open.1 = response.as_ref().is_ok_and(|it| it.first() == Some(&0));
+                drop(open);
+                response
+            }
+        });
+    let service = if *super::load::IS_ON { service.with_backlog(backlog) } else { service };
+    service
         .handle(methods.stage, move |_, payload| match payload.len() {
             ..=STAGED_BYTES_MAX => for_stage.submit(Input::Stage(payload)).map(|()| Buffer::new()),
             _ => Err(malformed(())),
