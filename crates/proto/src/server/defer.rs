@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Server, Target};
 use crate::Time;
-use crate::credit::{Class, Clearance};
+use crate::credit::{Class, Clearance, Event};
 use crate::message::Inbound;
 use crate::tuning::{
     ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
@@ -67,12 +67,14 @@ impl Server {
         let is_new =
             matches!(self.requests[key].stage, Stage::Arriving(Arriving { place: None, .. }));
         let reason = if is_new && self.is_excluded(now, key) {
+            let is_free = !self.is_brief(key) && announce.priority < u8::MAX;
+            self.count(target, Event::Shed, is_free.into());
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
-            self.note_loss(target, announce.timeout);
+            self.note_loss(now, target, announce.timeout);
             Reason::Busy
         } else {
             return false;
@@ -83,8 +85,8 @@ impl Server {
         true
     }
 
-    pub(super) fn note_loss(&self, target: Target, timeout: Duration) {
-        self.link.service(target).overload.note_loss((&self.link, self.lane), timeout);
+    pub(super) fn note_loss(&self, now: Time, target: Target, timeout: Duration) {
+        self.link.service(target).overload.note_loss(now, (&self.link, self.lane), timeout);
     }
 
     /// The soonest that a request which is being deferred could start. A forecast rests on a mean
@@ -188,7 +190,7 @@ impl Server {
     pub(super) fn review(&mut self, now: Time, key: usize) {
         if now >= self.requests[key].deadline() {
             // Its caller has stopped waiting, and needs no word.
-            self.note_loss(self.requests[key].target(), self.requests[key].announce.timeout);
+            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
             return self.discard(key, Reason::Forgotten);
         }
         let request = &self.requests[key];
