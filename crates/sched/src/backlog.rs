@@ -14,6 +14,7 @@ use crate::ledger::COMMITMENTS;
 pub struct Backlog {
     wait_ns: AtomicU64,
     interval_ns: AtomicU64,
+    needed_ns: AtomicU64,
     /// The requests that have yet to be handed on, by commitment.
     coming: [AtomicI64; COMMITMENTS.len()],
 }
@@ -24,6 +25,15 @@ impl Backlog {
     pub fn set(&self, wait: Duration, interval: Duration) {
         self.wait_ns.store(wait.as_nanos() as u64, Relaxed);
         self.interval_ns.store(interval.as_nanos() as u64, Relaxed);
+    }
+
+    /// A request needs this much of its time left when it is handed on.
+    pub fn set_needed(&self, needed: Duration) {
+        self.needed_ns.store(needed.as_nanos() as u64, Relaxed);
+    }
+
+    pub(crate) fn needed(&self) -> Duration {
+        Duration::from_nanos(self.needed_ns.load(Relaxed))
     }
 
     pub(crate) fn interval(&self) -> Duration {

@@ -297,6 +297,10 @@ impl Workers for Scheduler {
             && self.is_brief(target)
     }
 
+    fn time_beyond(&self, target: Target) -> Duration {
+        self.backlog(target).map(Backlog::needed).unwrap_or_default()
+    }
+
     fn interval(&self, target: Target) -> Duration {
         let beyond = self.backlog(target).map(Backlog::interval);
         self.cost(target).div_f32(self.cores[target.service].get()).max(beyond.unwrap_or_default())

@@ -17,6 +17,7 @@ fn knob(name: &str, default: f32) -> f32 {
 pub(crate) static IS_ON: LazyLock<bool> = LazyLock::new(|| knob("NO_GATE", 0.0) > 0.0);
 static ALLOWED_SECONDS: LazyLock<f32> = LazyLock::new(|| knob("ALLOWED_MS", 4.0) / 1e3);
 static FREE_WRITES: LazyLock<f32> = LazyLock::new(|| knob("FREE", 16.0));
+static DEVIATIONS: LazyLock<f32> = LazyLock::new(|| knob("DEVIATIONS", 5.0));
 const MEMORY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -32,25 +33,42 @@ struct State {
     /// Fading sums of the saves, and of the seconds in which any write was open.
     saves: f32,
     busy: f32,
+    /// The mean and the mean deviation of the seconds that a save takes.
+    took: f32,
+    deviation: f32,
 }
 
 /// A write that has been handed on.
-pub(super) struct Open(Arc<Load>, pub(super) bool);
+pub(super) struct Open(Arc<Load>, pub(super) bool, Time);
 
 impl Load {
     pub(super) fn open(self: &Arc<Self>) -> Open {
-        self.change(1.0, false);
-        Open(Arc::clone(self), false)
+        self.change(1.0, None);
+        Open(Arc::clone(self), false, crate::now())
     }
 
-    fn change(&self, open: f32, is_saved: bool) {
+    /// Whether a write with this deadline would be likely to time out.
+    pub(super) fn is_late(&self, deadline: Time) -> bool {
+        let state = self.state.lock();
+        let needed = Duration::from_secs_f32(state.took + (*DEVIATIONS - 1.0) * state.deviation);
+        *IS_ON && state.open > *FREE_WRITES / 4.0 && crate::now() + needed > deadline
+    }
+
+    fn change(&self, open: f32, saved_since: Option<Time>) {
         let (now, state) = (crate::now(), &mut *self.state.lock());
         let gap = now.saturating_sub(std::mem::replace(&mut state.changed_at, now));
         let busy = if state.open > 0.0 { gap.min(MEMORY) } else { Duration::ZERO };
         let kept = (-busy.div_duration_f32(MEMORY)).exp();
-        state.saves = state.saves * kept + f32::from(is_saved);
+        state.saves = state.saves * kept + f32::from(saved_since.is_some());
         state.busy = state.busy * kept + busy.as_secs_f32();
         state.open += open;
+        if let Some(since) = saved_since {
+            let error = now.saturating_sub(since).as_secs_f32() - state.took;
+            state.deviation += (error.abs() - state.deviation) / 64.0;
+            state.took += error / 64.0;
+            let needed = state.took + *DEVIATIONS * state.deviation;
+            self.backlog.set_needed(Duration::from_secs_f32(needed));
+        }
         // The free places make the most that a write may count for.
         let interval = (state.busy / state.saves.max(1.0)).min(*ALLOWED_SECONDS / *FREE_WRITES);
         let wait = (state.open * interval - *ALLOWED_SECONDS).max(0.0);
@@ -60,6 +78,6 @@ impl Load {
 
 impl Drop for Open {
     fn drop(&mut self) {
-        self.0.change(-1.0, self.1);
+        self.0.change(-1.0, self.1.then_some(self.2));
     }
 }

@@ -48,6 +48,9 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
             let (arrived_at, deadline) = times_of(&context);
             let mut open = load.open();
             let asked = ask_engine(&for_write, payload, &|slot, header, payload, answer| {
+                if load.is_late(deadline) {
+                    return Err(Refusal::Late);
+                }
                 if for_write.with_slot(slot, |it| it.admits(payload.len())) == Some(false) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);

@@ -152,6 +152,7 @@ impl Server {
             - request.announce.round_trip()
             - (request.announce.timeout / REFUSAL_MARGIN_PARTS).mul_f32(load)
             - cost
+            - self.workers.time_beyond(target).min(request.announce.timeout * 3 / 4)
     }
 
     /// Tells the caller not to probe for a while, if anything else is sent to it. A notice of its

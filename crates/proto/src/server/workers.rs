@@ -72,6 +72,11 @@ pub trait Workers: Send + Sync {
         false
     }
 
+    /// How long a request goes on after its handler has handed it on.
+    fn time_beyond(&self, _target: Target) -> Duration {
+        Duration::ZERO
+    }
+
     /// The time from one start to the next, when the service has all the cores that it can get.
     fn interval(&self, target: Target) -> Duration;
 
