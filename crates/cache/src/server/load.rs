@@ -14,10 +14,10 @@ fn knob(name: &str, default: f32) -> f32 {
     std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
 }
 
-pub(crate) static IS_ON: LazyLock<bool> = LazyLock::new(|| knob("NO_GATE", 0.0) > 0.0);
-static ALLOWED_SECONDS: LazyLock<f32> = LazyLock::new(|| knob("ALLOWED_MS", 4.0) / 1e3);
-static FREE_WRITES: LazyLock<f32> = LazyLock::new(|| knob("FREE", 16.0));
-static DEVIATIONS: LazyLock<f32> = LazyLock::new(|| knob("DEVIATIONS", 5.0));
+pub(crate) static IS_ON: LazyLock<bool> = LazyLock::new(|| knob("NO_GATE", 1.0) > 0.0);
+static ALLOWED_SECONDS: LazyLock<f32> = LazyLock::new(|| knob("ALLOWED_MS", 5.0) / 1e3);
+static FREE_WRITES: LazyLock<f32> = LazyLock::new(|| knob("FREE", 32.0));
+static DEVIATIONS: LazyLock<f32> = LazyLock::new(|| knob("DEVIATIONS", 8.0));
 const MEMORY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
