@@ -317,12 +317,13 @@ impl Pace {
 
     /// A gate of one place rests until the turn that its server gives it. Without an answer it has
     /// no turn, and rests for twice as long each time.
-    fn rest(&mut self, Sample { sign, timeout, .. }: Sample, now: Time) {
+    fn rest(&mut self, Sample { sign, sent_at, timeout, .. }: Sample, now: Time) {
         self.rest = match sign {
             // A write that was only sent on or told the time has not had its turn.
             Sign::SentBack(_) | Sign::Answered(_) => return,
             Sign::Saved(notice) | Sign::Crowded(notice) => notice.rest,
-            _ if self.window > 1.0 => return,
+            // Attempts that were open together fail together, and count as one.
+            _ if self.window > 1.0 || sent_at < self.rests_until => return,
             _ => (2 * self.rest).clamp(self.usual_target(timeout), REST_MAX),
         }
         .min(REST_MAX);

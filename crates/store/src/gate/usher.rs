@@ -36,7 +36,7 @@ pub(super) const REST_MAX: Duration = Duration::from_millis(500);
 
 /// A flooded server answers all the time. One that has answered nothing for this long has stalled,
 /// and the attempts that sat through that say nothing of its load.
-const STALL_MIN: Duration = Duration::from_millis(50);
+const STALL_MIN: Duration = Duration::from_millis(20);
 
 /// An attempt that has reached its server.
 #[derive(Clone, Copy, Debug)]
@@ -171,7 +171,7 @@ mod tests {
     /// Some attempts were with their replicas when it stopped, and others in its socket.
     #[test]
     fn a_stall_is_not_taken_for_a_flood() {
-        for stall in [60, 300, 2_000].map(|it| it * MS) {
+        for stall in [25, 300, 2_000].map(|it| it * MS) {
             let mut usher = Usher::default();
             let mut rest_after = |arrived_at: Time, taken_at, now| {
                 let deadline = arrived_at + 22 * MS;

@@ -124,6 +124,20 @@ fn a_caller_that_was_late_with_its_refusals_keeps_fewer_writers_waiting_for_a_wh
     assert!(crowd_at(SECOND + 12 * timeout, prompt) > full / 2, "it has been prompt again");
 }
 
+/// The stall is too short for its server to count as away, which would open the gate.
+#[test]
+fn one_stall_that_fails_every_open_attempt_shuts_a_gate_only_briefly() {
+    let (mut gate, timeout, size_time) = (Gate::default(), USUAL.timeout, Duration::ZERO);
+    let goes = |gate: &mut Gate<()>, shard, now| {
+        let want = Want { shard, deadline: now + timeout, timeout, crowd: 0, size_time };
+        matches!(gate.enter(want, now, || ()), Some(Verdict::Go { .. }))
+    };
+    assert!((0..SHARDS).all(|shard| goes(&mut gate, shard, SECOND)));
+    let sample = Sample { sign: Sign::Silence, sent_at: SECOND, size_time, timeout };
+    (0..SHARDS).for_each(|shard| gate.leave(shard, Some(sample), SECOND + timeout));
+    assert!(goes(&mut gate, 0, SECOND + timeout + Duration::from_millis(10)));
+}
+
 #[test]
 fn disks_that_turn_slow_close_no_gate() {
     let mut world = World::new(USUAL);
