@@ -30,4 +30,14 @@ one slot in a slab that stays in the cache. Afterwards it has nothing. Whatever 
 | before | 19.8 | 8.9 |
 | brief reads | 15.6, 15.8 | 8.4, 8.5 |
 
+On a full slice, three runs in turn, as percent of the cores in handlers and transport. Bare UDP used 40, 38 and 38.
+
+| | before | brief reads, and the lean wire |
+|---|---|---|
+| `steady` at 1,200 | 18 + 59, 17 + 51, 18 + 53 | 18 + 48, 18 + 50, 17 + 44 |
+| at 1,700: within 2 ms, with the generator nearly full | 76.1, 91.5, 87.8% | 90.8, 88.2, 98.9% |
+| `peak` at 1,200, each core losing a tenth of its time: within 2 ms | 92.2, 97.8, 94.5% | 98.1, 97.4, 98.5% |
+
+At first a batch's reads ran before its grants were sent, which kept a ranking call waiting for up to 100 µs more. Grants now go first. We did not time that by itself.
+
 The simulator's costs are unchanged, so there it saves only one step of 0.4 µs.

@@ -23,4 +23,16 @@ for a stuck lane cost the core that stood in a whole wait.
 
 Writes still wait for the lane, since a second attempt at one is never safe.
 
+## What it gains
+
+`steady` at 1,000 on a full slice, with that noise, three runs in turn. The guest also had real steal, which is in brackets.
+
+| | calls within 2 ms, % |
+|---|---|
+| before | 95.96 (3.3%), 84.2 (1.4%), 98.48 (0.1%) |
+| both ends go round | 99.79, 99.83, 99.73 |
+
+Only the third run before is a fair comparison. We did not time the two halves apart on a full slice. On five cores, with noise at the server alone and no `Stalled`, 0.75% of calls were late,
+which is why we built the second half. A third of what is left is writes. Six to fourteen calls in 10,000 are still admitted and then found late, which is over the SLO's limit for a quiet machine. They come again, and none is refused.
+
 The simulator has no locks, so it says nothing of this.

@@ -41,6 +41,11 @@ impl Workers for Service {
         (1..=30).contains(&self.cost(target).as_micros())
     }
 
+    /// So the input chooses that too.
+    fn runs_at_once(&self, _: Target) -> bool {
+        self.start_us.load(Relaxed) % 2 == 1
+    }
+
     fn interval(&self, target: Target) -> Duration {
         self.cost(target)
     }

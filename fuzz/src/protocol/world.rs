@@ -68,7 +68,8 @@ impl World {
         });
         let headers = [2, 1].map(|direction| [&[WIRE_VERSION, direction][..], &[0; 42]].concat());
         Self {
-            server: Server::new(settings, 0, service.clone(), link.clone(), [0; 32]),
+            server: Server::new(settings, 0, service.clone(), link.clone(), [0; 32])
+                .with_brief_reads(),
             now: Time::from_nanos(1_000_000_000),
             life: 0,
             is_behind: false,
@@ -130,7 +131,8 @@ impl World {
         self.settings.versions = Versions { oldest, newest };
         (self.link, self.service) = (Downlink::new(&self.settings, 1).into(), Arc::default());
         let (service, link) = (self.service.clone(), self.link.clone());
-        self.server = Server::new(self.settings, 0, service, link, [self.life; 32]);
+        self.server =
+            Server::new(self.settings, 0, service, link, [self.life; 32]).with_brief_reads();
         self.jobs.clear();
     }
 
@@ -172,7 +174,26 @@ impl World {
             }
             _ => self.server.handle_datagram(self.now, arrival, datagram),
         }
+        self.take_brief_reads(caller);
         self.jobs.extend(std::iter::from_fn(|| Some((caller, self.server.poll_job()?))));
+    }
+
+    /// Gives some back, and treats the rest as jobs.
+    fn take_brief_reads(&mut self, caller: usize) {
+        let mut reads = Vec::new();
+        self.server.take_brief_reads(Duration::MAX, &mut reads);
+        for read in reads {
+            if read.priority % 4 == 0 {
+                self.server.queue_brief_read(self.now, read);
+                continue;
+            }
+            let BriefRead { handle, target, payload, is_traced, arrived_at, deadline, priority } =
+                read;
+            let (claim, method) = (self.service.claim(0, target, Commitment::Committed), 0);
+            let job =
+                Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority };
+            self.jobs.push((caller, job));
+        }
     }
 
     /// Runs a job, or finds it too late to start, or declines it.

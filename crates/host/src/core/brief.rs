@@ -21,6 +21,10 @@ impl Core<'_> {
                 self.network.reads = reads;
                 break;
             }
+            // Other cores may be asleep, and one of these reads may turn out to be slow.
+            if station.has_reads_to_run() || self.planner.needs_company(&&**self.shared) {
+                self.shared.dialer.sleep.wake_one();
+            }
             // After the first turn, the clock has just been read.
             let now = if had_work { self.meter.now() } else { self.meter.lap(Spent::Network) };
             self.keep_home(now);

@@ -1,0 +1,49 @@
+# What is left of a server's cost
+
+## The problem
+
+The aim is a server whose whole CPU is at most 1.3 times bare UDP's on sockets, and 1.1 on the direct path. **Both are missed: it is about 1.7 and 1.3,** from 1.83 and 1.5.
+
+At 1,200 pages a second on a full slice, bare UDP takes 39% of the cores, of which 12 are its handlers. 1.3 times that is 51. Our handlers take 18, with their look-ups and the store's writes, so the transport could have 33. It has 48 on sockets, and 33 on the direct path.
+
+## Where it goes
+
+One profile of `steady` with [brief reads](brief-reads.md), on five cores of an Intel guest, in µs a call. Receiving and the loop are what is left of the meter's total, since a profile cannot tell them from polling.
+
+| | µs | could it go? |
+|---|---|---|
+| the kernel's send, 1.12 times a call | 7.2 | Only the tenth that is grants, and [those keep an incast out](prefix.md). Bare UDP sends once. |
+| receiving, the loop and the scheduler | 3.0 | Bare UDP pays about half. |
+| taking a datagram in | 2.7 | Two fifths is cache misses on a session that was last used 15 ms ago. A quarter is ranking calls. |
+| packing and granting | 1.5 | A little. |
+| encryption | 1.2 | No. |
+| **transport** | **15.6** | |
+| the workload's own work | 5.0 | No. |
+| the look-up, and the copy of its value | 2.3 | Five cache misses in a row, and the value's. |
+| the store's engine, for 0.3% of calls | 0.9 | |
+
+On 16 cores the same calls cost more, mostly in the kernel's send. The direct path saves 15 points of the cores, or 7 µs a call, and still pays for the shaper, the switch and the far end. So our own code is about 7 µs of the 21, and sockets would reach 1.3 only if nearly all of it went.
+
+## Small steps
+
+None shows by itself in a run, which varies by 1 µs. The figures are from profiles before and after, which were not taken at one load, so they are rough.
+
+| step | µs a call |
+|---|---|
+| Prefetch the whole session once its key is known. | its two functions, 1.0 to 0.7 |
+| Prefetch a node's lines together, and an item's first ten before its length is known. | the look-up and the copy, 1.6 to 0.9 |
+| `sendto` for a lone datagram, and system calls without the C library's cancellation points. | about 0.1 |
+| Read both clocks before a poll only every 100 µs. | two of an empty poll's readings are gone |
+| Walk the trie for all of a `get_batch`'s keys at once. | not timed |
+| No task for an async handler that has not lately waited. | not timed |
+
+The first four together, on a full slice at 1,500, took the transport from 62, 63 and 60% of the cores to 57 and 59, which is about 1.2 µs. The third run met a bout of steal.
+
+## Not built
+
+- **Prefetching the keys of a whole read of the socket.** In a fleet a read brings one or two calls, for different caches, so there is nothing to overlap. In a small cluster's batch it might save 0.4 µs a call, which is 13 µs of a page's 700.
+- **A table of hints from a key's hash to its leaf and item.** It would make five misses two, for about 0.9 µs. It costs 8 bytes a key, and a second structure for every write to keep.
+- **`sendmmsg`.** A system call's entry is 0.5 µs of a send's 6.5, and [io_uring showed no gain](datapath.md). It would also hold answers back.
+- **A connected socket for each caller**, to keep its route. The route is 0.25 µs, and there are 2,000 callers.
+- **Keeping no record of a ranking call's answer either.** It would save 0.2 µs, and a lost answer would cost 11 KB and 50 µs again.
+- **A faster hand-over to attached services.** Two thirds of it is [two context switches](isolation.md).
