@@ -15,6 +15,7 @@ use slab::Slab;
 
 use super::request::{Arriving, Stage};
 use super::{Answer, BriefRead, Drain, RequestHandle, Server, Target};
+use crate::credit::Event;
 use crate::message::Inbound;
 use crate::settings::CALL_WIRE_BYTES;
 use crate::tuning::{ADMISSION_SHARE, UPLINK_LEAD};
@@ -238,7 +239,7 @@ impl Server {
     fn send_and_forget(&mut self, now: Time, open: &Open, body: Buffer) {
         let &Open { session, announce, target, arrived_at, wait, .. } = open;
         let overload = &self.link.service(target).overload;
-        overload.note_served();
+        overload.count((&self.link, self.lane), Event::Served, 1);
         let load = (overload.load() * 255.0) as u8;
         let report = Some(self.reporter(now).report((&announce, arrived_at), wait, load));
         self.answers_saved = self.answers_saved.saturating_add(1);
