@@ -11,7 +11,7 @@ use super::{Call, Caller, Origin, Refusal};
 use crate::Time;
 use crate::credit::{Cutoffs, Event, Overload, Reading};
 use crate::support::Dated;
-use crate::tuning::NEWS_MEMORY;
+use crate::tuning::{CUTOFF_LAG, NEWS_MEMORY};
 
 /// The lowest priority that is taken. It expires, since whoever named it may never be heard again.
 #[derive(Default)]
@@ -22,11 +22,12 @@ impl Cutoff {
         self.0.set(now, priority.into());
     }
 
-    /// It hardly moves at first, so that it holds from one word of a server's to the next.
+    /// It moves slowly at first, so that it holds from one word of a server's to the next. But a
+    /// caller that sheds all its calls hears nothing until one passes.
     pub(super) fn get(&self, now: Time) -> Option<u8> {
         let (priority, age) = self.0.get(now);
-        let faded = || (priority * (1.0 - age.div_duration_f32(NEWS_MEMORY).powi(4))).round();
-        (age < NEWS_MEMORY).then(|| faded() as u8)
+        let kept = || priority * (1.0 - age.div_duration_f32(NEWS_MEMORY).powi(4));
+        (age < NEWS_MEMORY).then(|| (kept() - age.div_duration_f32(CUTOFF_LAG)).round() as u8)
     }
 }
 

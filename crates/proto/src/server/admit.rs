@@ -11,7 +11,7 @@ use crate::credit::{Class, Event, Reading};
 use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
-use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
+use crate::tuning::{ADMISSION_SHARE, FULL, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -115,9 +115,17 @@ impl Server {
     pub(super) fn watch(&self, now: Time, target: Target, announce: &Announce) {
         self.link.watch(now, (target, announce.method.service), || Reading {
             wait: self.queue_wait(now, target, announce),
-            is_held_up: self.uplink_wait(now, target) > self.settings.queue_target(),
+            is_held_up: self.is_held_up(now, target),
             cores: self.workers.fullness(target),
         });
+    }
+
+    /// Whether there is a queue for the link, or for grants although cores are idle. Callers that
+    /// are slow to use their grants then set the pace.
+    fn is_held_up(&self, now: Time, target: Target) -> bool {
+        self.uplink_wait(now, target) > self.settings.queue_target()
+            || self.link.busy_cores.get() < FULL
+                && self.workers.start_in(target, Commitment::Deferred) > self.settings.core_wait_max
     }
 
     /// How long a new request would wait in the socket, behind all the others, and for the link.
