@@ -54,16 +54,18 @@ pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
 
-/// A cutoff leaves room to work a queue off in this time, but no more than this much.
+/// A cutoff leaves room to work a queue off in this time.
 pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
-pub(crate) const DRAIN_SHARE_MAX: f32 = 0.2;
+
+/// For calls that are not brief it leaves no more than this, since a page's burst is no excess.
+pub(crate) const HEADROOM: f32 = 0.06;
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that
 /// callers take to hear of it.
 pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 
-/// Callers that try again at once keep any cutoff up, so one that has stood for this long is lifted
-/// until a deadline is in danger again.
+/// Callers that try again at once keep any cutoff up, so a high one that has stood for this long is
+/// lifted until a deadline is in danger again.
 pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
 /// How long a caller believes a server's load or cutoff. It is a few times the gap between two

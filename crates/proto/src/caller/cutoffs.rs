@@ -94,6 +94,7 @@ impl Call {
             // A page takes nearly this long to leave an idle host.
             wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max),
             is_held_up: !self.replicas.routes[self.first_replica].is_silent(),
+            is_brief: false,
             cores: Some(origin.link.busy_cores.get()),
         };
         if overload.sample(now, &origin.link, read).is_some() && overload.is_present() {

@@ -116,6 +116,7 @@ impl Server {
         self.link.watch(now, (target, announce.method.service), || Reading {
             wait: self.queue_wait(now, target, announce),
             is_held_up: self.is_held_up(now, target),
+            is_brief: self.workers.is_brief(target),
             cores: self.workers.fullness(target),
         });
     }
