@@ -43,8 +43,8 @@ The simulated floods in `crates/store/tests/flood` play the transport, so they c
 ## What the gates gained instead
 
 - **A stall is no flood.** A server that woke from a pause answered attempts that had taken hundreds of milliseconds, and its usher gave their callers a rest. One caller then refused that server's writes for 303 ms, with no attempt to learn that the lead had moved.
-  Attempts that sat through 20 ms without any answer are no longer counted. A caller could also reach a rest of 500 ms from one stall, by doubling it for each attempt that was open; those now count as one.
-  Neither gain was timed by itself.
+  Attempts that sat through 20 ms without any answer are no longer counted, and a flood needs a slow attempt that came after the first was answered. A caller could also reach a rest of 500 ms from one stall, by doubling it for each attempt that was open; those now count as one.
+  None of these gains was timed by itself.
 - **A late write no longer shortens an attempt.** One that joined a waiting writer with 10 ms left gave the whole attempt that deadline, and the silence closed the gate.
 - **A full gateway starts its newer requests.** Its line stood at 30 ms, so all that it started had 10 ms left, and the gates, which needed 15 to 25, refused it all.
   With 256 connections on the shared CPUs above, `67ca83f` saved 1,074 a second. These two changes together took 137, 231 and 371 to 1,595, 818 and 1,393, and changed nothing that stood out with 4 or 32 connections.
@@ -52,3 +52,4 @@ The simulated floods in `crates/store/tests/flood` play the transport, so they c
 - **Wrong guesses.** Letting an idle gate always try gained nothing. A margin of half the timeout at most, or of three deviations, saved about half as much again at 256 connections, and had 1.3 and 1.5% of timeouts at 32.
 
 The simulator now runs the gates, the ushers and the engine's limit. It does not charge the engine's work to a core, or end an attempt early when its server has been replaced.
+On `faults` with eight servers at a fiftieth of the load, before the last of the changes above, its longest gaps were 26 and 27 ms in two seeds.

@@ -67,6 +67,8 @@ pub struct Usher {
     /// When the last stall ended.
     resumed_at: Time,
     slow_in_a_row: u32,
+    /// When the first of those was answered.
+    slow_since: Time,
     slope: Slope,
     /// When there was last a flood, and the rate that was served then.
     flood: Option<(Time, f32)>,
@@ -78,7 +80,7 @@ impl Usher {
     pub fn answer(&mut self, visit: Visit, now: Time) -> Notice {
         let held = now.saturating_sub(visit.taken_at);
         if self.answered_at.max(self.resumed_at) + STALL_MIN < now {
-            self.resumed_at = now;
+            (self.resumed_at, self.slow_since, self.slow_in_a_row) = (now, now, 1);
         }
         if visit.arrived_at < self.resumed_at {
             return Notice {
@@ -95,7 +97,9 @@ impl Usher {
         let excess = (self.took - FLOODED_SHARE * self.allowed) / self.count;
         // Heavier callers' windows end their own flood, and a light one beside them does not pay.
         let needs_turns = 2.0 * self.lone > self.count;
-        if needs_turns && is_crowded && excess > 0.0 && self.slow_in_a_row > 0 {
+        // One burst of slow answers may be all that a short stall held up.
+        let is_lasting = self.slow_in_a_row > 0 && visit.arrived_at > self.slow_since;
+        if needs_turns && is_crowded && excess > 0.0 && is_lasting {
             self.flood = Some((now, self.rate.max(self.count / MEMORY.as_secs_f32())));
             let rest = Duration::from_secs_f32(ONSET_FACTOR * excess);
             self.last_turn_at = self.last_turn_at.max(now + rest.min(ONSET_REST_MAX));
@@ -128,6 +132,9 @@ impl Usher {
         self.allowed = self.allowed * kept + since_arrival(deadline);
         let is_prompt = wait < WAIT_PROMPT.as_secs_f32().max(self.waited / self.count / 4.0);
         self.slow_in_a_row = if is_prompt { 0 } else { self.slow_in_a_row.saturating_add(1) };
+        if self.slow_in_a_row == 1 {
+            self.slow_since = now;
+        }
     }
 
     /// Callers that are down to one place can send less only by resting. Each is given the next
@@ -171,7 +178,7 @@ mod tests {
     /// Some attempts were with their replicas when it stopped, and others in its socket.
     #[test]
     fn a_stall_is_not_taken_for_a_flood() {
-        for stall in [25, 300, 2_000].map(|it| it * MS) {
+        for stall in [15, 25, 45, 300, 2_000].map(|it| it * MS) {
             let mut usher = Usher::default();
             let mut rest_after = |arrived_at: Time, taken_at, now| {
                 let deadline = arrived_at + 22 * MS;
