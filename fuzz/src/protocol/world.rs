@@ -93,7 +93,7 @@ impl World {
             replicas: self.callers[caller].2.clone(),
             first_replica: 0,
             stripe: 0,
-            siblings: 0,
+            siblings: 8,
             started_at: self.now,
             method: if is_write { WRITE } else { READ },
             is_write,

@@ -23,6 +23,7 @@ pub(super) struct Terms {
     pub(super) number: u64,
     /// The wait at which its server should send it on to another replica. The maximum if none.
     moves_after_us: u16,
+    kind: Kind,
     pub(super) prefix_bytes: u32,
     pub(super) first_grant_bytes: u32,
     /// What it has set aside in the port, until its response begins.
@@ -40,7 +41,7 @@ impl Terms {
         Announce {
             attempt: self.number,
             method: call.method,
-            kind: if call.is_write { Kind::Write } else { Kind::Read },
+            kind: self.kind,
             is_traced: call.is_traced,
             priority: call.priority,
             size: call.payload.len() as u32,
@@ -62,6 +63,8 @@ pub(super) struct Attempt {
     pub(super) terms: Terms,
     /// An earlier attempt may yet answer, so this one asks only for spare capacity.
     pub(super) is_hedge: bool,
+    /// The keys of the calls that wait behind it.
+    pub(super) followers: Vec<usize>,
 
     pub(super) request: Outbound,
     pub(super) clearance: Clearance,
@@ -179,6 +182,11 @@ impl<T> Caller<T> {
             number: session.next_attempt - 1,
             moves_after_us: moves_after
                 .map_or(u16::MAX, |it| short_micros(it * open.attempts_made)),
+            kind: match (call.is_write, open.is_again && open.attempts_made == 1) {
+                (true, _) => Kind::Write,
+                (false, true) => Kind::Again,
+                (false, false) => Kind::Read,
+            },
             prefix_bytes,
             first_grant_bytes,
             reserved_bytes,
@@ -195,6 +203,7 @@ impl<T> Caller<T> {
             call: call_key,
             terms,
             is_hedge: !open.attempts.is_empty(),
+            followers: Vec::new(),
             request: Outbound::new(open.call.payload.len() as u32, terms.prefix_bytes),
             clearance: Clearance::Unasked,
             response: None,
@@ -222,6 +231,7 @@ impl<T> Caller<T> {
 
     /// Removes an attempt and gives back its credit.
     pub(super) fn close_attempt(&mut self, key: usize) -> Attempt {
+        self.release_followers(key);
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);

@@ -188,6 +188,15 @@ impl<T> Caller<T> {
         self.set_timer(call_key);
     }
 
+    /// Closes a call's attempt, of which its server has no record.
+    pub(super) fn take_out_of_batch(&mut self, call_key: usize) {
+        let open = &mut self.calls[call_key];
+        let (key, terms) = open.batched.as_mut().expect("it has a place");
+        open.call.replicas.origin.estimate(open.call.method).release(&mut terms.reserved_bytes);
+        self.batches.slab[*key].partial.take_if(|it| it.number == terms.number);
+        self.leave_batch(call_key);
+    }
+
     fn leave_batch(&mut self, call_key: usize) {
         let (key, terms) = self.calls[call_key].batched.take().expect("it has a place");
         let batch = &mut self.batches.slab[key];
@@ -204,7 +213,7 @@ impl<T> Caller<T> {
     }
 
     /// The batch and the call that have this attempt, if it has been sent.
-    fn find_batched(&self, session: usize, number: u64) -> Option<(usize, usize)> {
+    pub(super) fn find_batched(&self, session: usize, number: u64) -> Option<(usize, usize)> {
         let key = self.sessions[session].batches.last_up_to(number)?;
         let batch = &self.batches.slab[key];
         let place = *batch.places[..batch.sent].get(usize::try_from(number - batch.first).ok()?)?;

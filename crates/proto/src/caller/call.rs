@@ -26,6 +26,9 @@ pub(super) struct OpenCall<T> {
     pub(super) token: T,
     /// Its batch and the terms of its first attempt, until that has a record of its own.
     pub(super) batched: Option<(usize, Terms)>,
+    /// The attempt that it waits behind, if it does, and whether it ever has.
+    pub(super) leader: Option<usize>,
+    pub(super) is_again: bool,
     /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
     pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
@@ -118,6 +121,8 @@ impl<T> Caller<T> {
             call,
             token,
             batched: None,
+            leader: None,
+            is_again: false,
             attempts: ArrayVec::new(),
             attempts_made: 0,
             declines: 0,
@@ -135,8 +140,12 @@ impl<T> Caller<T> {
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
-        let call = &self.calls[key].call;
-        let replica = if call.replicas.routes[call.first_replica].is_cut_off(now, call.rank()) {
+        let OpenCall { call, is_again, .. } = &self.calls[key];
+        let route = &call.replicas.routes[call.first_replica];
+        if *is_again && now >= call.deadline - call.margin() {
+            return self.end_unopened(key, Ending::Busy(Refusal::Deadline));
+        }
+        let replica = if route.is_cut_off(now, call.rank()) || *is_again && route.is_silent() {
             self.next_replica(now, key)
         } else {
             call.first_replica
@@ -164,8 +173,13 @@ impl<T> Caller<T> {
             self.abandon_attempt(attempt, false);
         }
         if self.calls[key].attempts_made == 0 {
-            self.hold.remove(key);
+            self.stop_waiting(key);
         }
+        self.end_unopened(key, ending);
+    }
+
+    /// For a call that has no attempt, and waits nowhere.
+    fn end_unopened(&mut self, key: usize, ending: Ending) {
         self.timers.cancel(key);
         let open = self.calls.remove(key);
         self.endings.push_back((open.token, ending));
@@ -218,6 +232,8 @@ impl<T> Caller<T> {
             Ending::Timeout
         } else if is_with_a_server {
             Ending::Busy(self.why_it_never_ran(now, open.attempts[0]))
+        } else if open.is_again && open.attempts_made == 0 {
+            Ending::Busy(Refusal::Deadline)
         } else if open.was_sent {
             Ending::Busy(Refusal::Declined)
         } else if open.attempts.first().is_some_and(is_silent) {

@@ -36,6 +36,12 @@ impl Hold {
         self.booked.front().map_or(Time::NEVER, |&(at, _)| at).min(retry_at)
     }
 
+    /// Lets a call that has booked before leave at once.
+    pub(super) fn release(&mut self, key: usize) {
+        let position = self.booked.partition_point(|&(at, _)| at == Time::ZERO);
+        self.booked.insert(position, (Time::ZERO, key));
+    }
+
     /// Calls mostly end in the order that they were held in, so the search is short.
     pub(super) fn remove(&mut self, key: usize) {
         if let Some(position) = self.fresh.iter().rposition(|&other| other == key) {

@@ -6,6 +6,7 @@
 //! | modules | their job |
 //! |---|---|
 //! | `batch` | the calls that leave together, for as long as all goes well |
+//! | `followers` | the rest of a batch, while its server has one call of it wait |
 //! | `call`, `attempt` | when to make another attempt; opening and closing one |
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
@@ -24,6 +25,7 @@ mod call;
 mod cancel;
 mod cover;
 mod cutoffs;
+mod followers;
 mod grant;
 mod hold;
 mod lessons;
@@ -164,6 +166,8 @@ pub struct Caller<T> {
     hold: Hold,
     line: Line,
     send_queue: SendQueue,
+    /// The attempt that left that first, of those that last did.
+    released: usize,
     unbooked_sent: Unbooked,
     unbooked_received: Unbooked,
     lessons: Lessons,
@@ -190,6 +194,7 @@ impl<T> Caller<T> {
             hold: Hold::default(),
             line: Line::default(),
             send_queue: SendQueue::default(),
+            released: 0,
             unbooked_sent: Unbooked::default(),
             unbooked_received: Unbooked::default(),
             lessons: Lessons::default(),
@@ -249,6 +254,7 @@ impl<T> Machine for Caller<T> {
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         self.open_held(now);
         self.grant(now);
+        self.release_requests(now);
         self.pack(now, transmit) || {
             self.release_requests(now);
             self.pack(now, transmit)

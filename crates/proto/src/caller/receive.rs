@@ -96,6 +96,7 @@ impl<T> Caller<T> {
                 let verdict = session.mtu.on_echo(now, round, datagram_bytes, lost);
                 self.on_mtu_verdict(now, key, verdict);
             }
+            Frame::Followers { attempt, count } => self.on_followers(now, key, attempt, count),
             // The server still holds memory for it, so the word of its end may have been lost.
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
                 if session.attempts.get(attempt).is_none() =>
@@ -153,6 +154,10 @@ impl<T> Caller<T> {
         let attempt = &mut self.attempts[key];
         let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
+        if matches!(frame, Frame::Grant { .. } | Frame::Running { .. } | Frame::Reply { .. }) {
+            self.release_followers(key);
+        }
+        let attempt = &mut self.attempts[key];
         match frame {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {

@@ -92,11 +92,21 @@ impl<T> Caller<T> {
         });
     }
 
+    /// They go ahead of new calls, which are mostly of later pages. The link's queue shows them only
+    /// once they have been sent, so until then no more follow.
     pub(super) fn release_requests(&mut self, now: Time) {
+        let is_unsent = |it: &Attempt| it.clearance == Clearance::Given && it.is_sending;
+        if now < self.send_queue.reconsider_at
+            || self.attempts.get(self.released).is_some_and(is_unsent)
+        {
+            return;
+        }
+        let mut first = None;
         let mut ahead = Duration::ZERO;
         while let Some(key) = self.send_queue.release(now, &mut ahead, |key| {
             &self.calls[self.attempts[key].call].call.replicas.origin.link.uplink
         }) {
+            self.released = *first.get_or_insert(key);
             self.attempts[key].clearance = Clearance::Given;
             self.note_progress(now, key);
             self.send(key);

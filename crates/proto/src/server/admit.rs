@@ -284,6 +284,7 @@ impl Server {
             notice_of_delay: None,
             probe_due_at: at + RETRANSMISSION_MARGIN,
             bar: Bar::default(),
+            followers: <_>::default(),
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);

@@ -148,8 +148,7 @@ impl Server {
             self.link.book(now, bytes.min(self.link.window_bytes()));
         }
         let this = &mut self.sessions[session];
-        this.gaps.fill(announce.attempt);
-        this.forgotten_before = this.forgotten_before.max(announce.attempt + 1);
+        this.close_without_record(announce.attempt);
         this.running += 1;
         self.next_serial += 1;
         let (serial, announce, wait) = (self.next_serial, *announce, now - at);

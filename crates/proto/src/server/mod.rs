@@ -8,7 +8,7 @@
 //! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
 //! | `brief` | reads that need no record |
 //! | `admit` | whether a request may go on now |
-//! | `defer` | what becomes of one that may not |
+//! | `defer`, `followers` | what becomes of one that may not, and of the rest of its batch |
 //! | `grant` | when its bytes may come |
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
@@ -22,6 +22,7 @@ mod brief;
 mod defer;
 mod drain;
 mod error_code;
+mod followers;
 mod gaps;
 mod grant;
 mod notes;

@@ -43,9 +43,10 @@ impl Server {
                 Frame::Announce { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
                 Frame::Announce { announce }
-                    if self.open_brief((now, arrival.at), session, &announce, bytes) => {}
+                    if self.follow((now, arrival.at), session, &announce)
+                        || self.open_brief((now, arrival.at), session, &announce, bytes) => {}
                 Frame::Announce { announce } => {
-                    self.on_announce(now, arrival, session, &announce, announce.is_traced);
+                    self.on_announce(now, arrival, session, &announce);
                     if !bytes.is_empty() {
                         let (attempt, length) = (announce.attempt, bytes.len() as u16);
                         let data = Frame::Data { attempt, offset: 0, length };
@@ -152,23 +153,18 @@ impl Server {
         }
     }
 
-    fn on_announce(
-        &mut self,
-        now: Time,
-        arrival: Arrival,
-        session: usize,
-        announce: &Announce,
-        is_traced: bool,
-    ) {
+    fn on_announce(&mut self, now: Time, arrival: Arrival, session: usize, announce: &Announce) {
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
+            None if self.remind_of_follower(session, announce.attempt) => {}
             None if announce.kind != Kind::Write
                 && self.sessions[session].has_forgotten(announce.attempt) =>
             {
                 self.on_probe_of_brief(now, session, announce)
             }
-            None => self.open(now, arrival.at, session, announce, is_traced),
+            None if self.open_recalled((now, arrival.at), session, announce) => {}
+            None => self.open(now, arrival.at, session, announce, announce.is_traced),
         }
     }
 

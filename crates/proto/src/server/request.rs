@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use super::followers::Followers;
 use super::peers::{Account, Table};
 use super::{Claim, Server, Target, Workers};
 use crate::credit::{Class, Clearance, Rank};
@@ -53,6 +54,7 @@ pub(super) struct Request {
     /// Its caller has no reason to probe before this.
     pub(super) probe_due_at: Time,
     pub(super) bar: Bar,
+    pub(super) followers: Followers,
     pub(super) stage: Stage,
 }
 
@@ -280,6 +282,7 @@ impl Server {
     pub(super) fn release_claim(&mut self, key: usize, claim: Claim) {
         self.sessions.peer(self.requests[key].session).claims -= 1;
         self.workers.release(claim);
+        self.requests[key].followers.release(&*self.workers);
     }
 
     pub(super) fn hold_bytes(&mut self, key: usize, bytes: usize) {

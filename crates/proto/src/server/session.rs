@@ -9,6 +9,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::followers::Recalled;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
@@ -47,6 +48,7 @@ pub(super) struct Session {
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
+    pub(super) recalled: Recalled,
     /// Until when even its brief reads' answers are kept, since it has lost one.
     pub(super) keeps_answers_until: Time,
     /// Attempts with something to send.
@@ -67,6 +69,12 @@ impl Session {
     /// Whether an attempt that has no record may have had one.
     pub(super) fn has_forgotten(&self, attempt: u64) -> bool {
         attempt < self.forgotten_before && !self.gaps.contains(attempt)
+    }
+
+    /// Makes sure that a new attempt is never taken again, although it gets no record.
+    pub(super) fn close_without_record(&mut self, attempt: u64) {
+        self.gaps.fill(attempt);
+        self.forgotten_before = self.forgotten_before.max(attempt + 1);
     }
 
     /// A caller that waits for anything says so several times in this long.
@@ -188,6 +196,7 @@ impl Sessions {
             gaps: Gaps::default(),
             swept_to: 0,
             running: 0,
+            recalled: Recalled::default(),
             keeps_answers_until: Time::ZERO,
             sending: VecDeque::new(),
             turned_away: Vec::new(),

@@ -191,6 +191,9 @@ fn pack_request(
     } else {
         Report::NONE
     };
+    if request.followers.count > 0 && !matches!(request.stage, Stage::Answered(_)) {
+        packer.frame(Frame::Followers { attempt, count: request.followers.count });
+    }
     match &mut request.stage {
         Stage::Arriving(arriving) => {
             request.bar.pack(packer, attempt);

@@ -52,6 +52,8 @@ code! {
         Write = 1,
         /// A second copy of a read that is late elsewhere. It runs only on spare capacity.
         Hedge = 2,
+        /// A read that has waited behind another, and comes for that one's grant.
+        Again = 3,
     }
 }
 
@@ -188,6 +190,7 @@ frames! {
     11 => Reset {},
     12 => Running { attempt: u64 },
     13 => Leaving {},
+    14 => Followers { attempt: u64, count: u8 },
     15 => Delayed { attempt: u64, by: Duration },
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
@@ -210,6 +213,7 @@ impl Frame {
             | Self::Resend { attempt, .. }
             | Self::Refuse { attempt, .. }
             | Self::Running { attempt }
+            | Self::Followers { attempt, .. }
             | Self::Delayed { attempt, .. }
             | Self::Barred { attempt, .. }
             | Self::Unbar { attempt, .. }

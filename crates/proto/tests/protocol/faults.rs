@@ -30,7 +30,7 @@ fn random_call(world: &mut World) -> usize {
     world.call(client, method, sizes)
 }
 
-fn assert_promises(world: &mut World) {
+pub(crate) fn assert_promises(world: &mut World) {
     world.assert_drains();
     for record in &world.records {
         let (ended_at, ending) = record.ending.as_ref().unwrap();
@@ -128,7 +128,7 @@ fn promises_hold_when_reads_are_hedged_and_moved_between_replicas_of_one_core() 
     assert!(seeds(2).count() == 1 || !reached.contains(&0), "some path was never taken: {total:?}");
 }
 
-fn assert_promises_through_everything(prepare: fn(&mut World)) -> Counters {
+pub(crate) fn assert_promises_through_everything(prepare: fn(&mut World)) -> Counters {
     let mut counters = Vec::new();
     for seed in seeds(300) {
         let mut world = world(seed);

@@ -1,0 +1,66 @@
+//! Reads that their server has sent back, to wait behind an earlier one of their batch.
+//!
+//! They have no attempt meanwhile. Their leader's is probed, hedged and granted for them all, and
+//! when it stops waiting, for any reason, they leave again as a batch.
+
+use super::Caller;
+use crate::Time;
+use crate::wire::{Reason, Report};
+
+impl<T> Caller<T> {
+    /// The `count` attempts after `leader` are over, and have not run.
+    pub(super) fn on_followers(&mut self, now: Time, session: usize, leader: u64, count: u8) {
+        for number in (1..=count).filter_map(|it| leader.checked_add(it.into())) {
+            let Some(key) = self.take_back(now, session, number) else { continue };
+            self.sessions[session].credit.earn(1);
+            let open = &mut self.calls[key];
+            (open.attempts_made, open.tried, open.is_again) = (0, 0, true);
+            let Some(leader) = self.sessions[session].attempts.get(leader) else {
+                self.hold.release(key);
+                continue;
+            };
+            open.leader = Some(leader);
+            self.attempts[leader].followers.push(key);
+            // Otherwise its leader's end comes first.
+            if self.calls[key].call.deadline < self.calls[self.attempts[leader].call].call.deadline
+            {
+                self.set_timer(key);
+            }
+        }
+    }
+
+    /// Closes a read's attempt. Returns its call, if that is now as it was before it had any.
+    fn take_back(&mut self, now: Time, session: usize, number: u64) -> Option<usize> {
+        if let Some((_, key)) = self.find_batched(session, number) {
+            let is_read = !self.calls[key].call.is_write;
+            return is_read.then_some(key).inspect(|&key| self.take_out_of_batch(key));
+        }
+        let attempt = self.sessions[session].attempts.get(number)?;
+        let key = self.attempts[attempt].call;
+        if self.calls[key].call.is_write || !self.attempts[attempt].was_announced {
+            return None;
+        }
+        if self.calls[key].attempts_made > 1 {
+            self.on_refusal(now, attempt, Reason::Forgotten, Report::NONE);
+            return None;
+        }
+        self.close_attempt(attempt);
+        self.timers.cancel(key);
+        Some(key)
+    }
+
+    pub(super) fn release_followers(&mut self, attempt: usize) {
+        for key in std::mem::take(&mut self.attempts[attempt].followers) {
+            self.calls[key].leader = None;
+            self.hold.release(key);
+        }
+    }
+
+    /// For a call that ends with no attempt.
+    pub(super) fn stop_waiting(&mut self, key: usize) {
+        match self.calls[key].leader {
+            Some(leader) => self.attempts[leader].followers.retain(|&other| other != key),
+            None => self.hold.remove(key),
+        }
+    }
+}

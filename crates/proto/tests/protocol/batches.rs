@@ -1,0 +1,146 @@
+//! A page's calls to one server: they share datagrams, and those that must wait share a record.
+
+use oncue_proto::{Call, Ending, MethodId, Refusal, Server, Settings};
+use rand::Rng;
+
+use crate::faults::{assert_promises, seeds};
+use crate::workers::{OTHER_READ, READ, WRITE};
+use crate::world::{TIMEOUT, Weather, World, micros};
+
+const COST_US: u64 = 50;
+
+/// Two callers, and a server of one core.
+fn world(seed: u64) -> World {
+    let mut world = World::new(seed, Settings::default(), 2);
+    world.warm_up();
+    world.host.workers.set_cost_us(COST_US);
+    world
+}
+
+fn page(world: &mut World, client: usize, method: MethodId, calls: usize) -> Vec<usize> {
+    let siblings = u8::try_from(calls - 1).unwrap_or(u8::MAX);
+    let call = |_| world.call_with(client, method, (50, 64), |it| Call { siblings, ..it });
+    (0..calls).map(call).collect()
+}
+
+#[test]
+fn a_batch_takes_little_more_than_its_messages() {
+    for method in [READ, WRITE] {
+        let mut world = world(1);
+        world.host.workers.set_cost_us(0);
+        let (before, calls) = (world.sent, page(&mut world, 0, method, 100));
+        world.assert_drains();
+        assert!(calls.iter().all(|&call| world.is_answered(call)));
+        let [out, back] = [0, 1].map(|way| world.sent[way].1 - before[way].1);
+        assert!(out < 100 * (50 + 12) && back < 100 * (64 + 12), "{out} and {back} bytes");
+    }
+}
+
+#[test]
+fn a_long_page_keeps_the_core_busy_with_few_records() {
+    let mut world = world(1);
+    let (calls, mut records_max) = (page(&mut world, 0, READ, 250), 0);
+    for _ in 0..2000 {
+        world.run_for(micros(10));
+        records_max = records_max.max(world.host.lanes.iter().map(Server::open_requests).sum());
+    }
+    world.assert_drains();
+    for &call in &calls {
+        assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+        assert!(world.latency(call) < micros(250 * COST_US + 400), "the core idled");
+    }
+    let counters = world.counters();
+    assert!(
+        records_max < 60 && counters.grants < 40 && counters.deferred < 250,
+        "{records_max} records, {counters:?}"
+    );
+    assert_eq!(counters.probes + counters.retries + counters.refused, 0);
+}
+
+#[test]
+fn a_page_that_waits_keeps_its_place_before_a_later_one() {
+    let mut world = world(1);
+    let first = page(&mut world, 0, READ, 60);
+    world.run_for(micros(100));
+    let second = page(&mut world, 1, READ, 60);
+    world.assert_drains();
+    assert!(first.iter().chain(&second).all(|&call| world.is_answered(call)));
+    let slowest = first.iter().map(|&call| world.latency(call)).max().unwrap();
+    assert!(slowest < micros(80 * COST_US), "{slowest:?}");
+}
+
+#[test]
+fn what_a_page_has_too_many_is_refused_and_has_not_run() {
+    let mut world = world(1);
+    world.host.workers.set_cost_us(100);
+    let calls = page(&mut world, 0, READ, 250);
+    world.assert_drains();
+    let answered = calls.iter().filter(|&&call| world.is_answered(call)).count();
+    assert!((165..250).contains(&answered), "{answered}");
+    for record in calls.iter().map(|&call| &world.records[call]) {
+        let (ended_at, ending) = record.ending.as_ref().unwrap();
+        assert!(*ended_at <= record.started_at + TIMEOUT && *ending != Ending::Timeout);
+        assert_eq!(record.runs.len(), usize::from(matches!(ending, Ending::Response(..))));
+    }
+}
+
+#[test]
+fn a_call_that_is_given_up_takes_none_of_its_batch_along() {
+    for given_up in 0..40 {
+        let mut world = world(1);
+        let mut calls = page(&mut world, 0, READ, 40);
+        world.run_for(micros(60));
+        world.cancel(0, calls.remove(given_up));
+        world.assert_drains();
+        assert!(calls.iter().all(|&call| world.is_answered(call)));
+    }
+}
+
+#[test]
+fn a_call_that_waits_behind_another_keeps_its_own_deadline() {
+    let mut world = world(1);
+    world.host.workers.set_start_us(READ, 5000);
+    page(&mut world, 0, READ, 20);
+    let deadline = world.now + micros(3000);
+    let hasty = world.call_with(0, READ, (50, 64), |it| Call { siblings: 20, deadline, ..it });
+    world.run_for(micros(3000));
+    assert_eq!(world.records[hasty].ending, Some((deadline, Ending::Busy(Refusal::Deadline))));
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+}
+
+#[test]
+fn loss_duplication_and_reordering_fail_no_call_of_a_page() {
+    for seed in seeds(100) {
+        let mut world = world(seed);
+        world.weather = Weather { loss: 0.02, duplicate: 0.05, delay: 0.02, decline: 0.0 };
+        for round in 0..10 {
+            page(&mut world, round % 2, [READ, WRITE, OTHER_READ][round % 3], 40);
+            world.run_for(micros(4000));
+        }
+        assert_promises(&mut world);
+        assert!((0..world.records.len()).all(|call| world.is_answered(call)));
+    }
+}
+
+#[test]
+fn promises_hold_for_pages_through_restarts_stalls_and_cancellations() {
+    for seed in seeds(200) {
+        let mut world = world(seed);
+        world.weather = Weather { loss: 0.15, duplicate: 0.2, delay: 0.2, decline: 0.05 };
+        for round in 0..30 {
+            let size = world.random.random_range(1..150);
+            let calls = page(&mut world, round % 2, [READ, WRITE, OTHER_READ][round % 3], size);
+            let [pause, stall] = [(); 2].map(|()| micros(world.random.random_range(0..3000)));
+            world.run_for(pause);
+            match world.random.random_range(0..8) {
+                0 => world.restart_server(),
+                1 => world.stall_server(stall),
+                2 => calls.iter().step_by(3).for_each(|&call| world.cancel(round % 2, call)),
+                _ => {}
+            }
+            world.host.workers.set_cost_us(COST_US);
+        }
+        assert_promises(&mut world);
+    }
+}
