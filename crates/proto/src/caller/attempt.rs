@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
+use super::followers::Following;
 use super::origin::Estimate;
 use super::session::Session;
 use super::{Call, Caller};
@@ -155,7 +156,11 @@ impl<T> Caller<T> {
         self.sessions.keep_alive(now, session_key, time_left);
         let session = &mut self.sessions[session_key];
 
-        let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
+        let is_again = open.following != Following::Never && open.attempts_made == 0;
+        let prefix_bytes = match open.following {
+            Following::Recalled if is_again => call.payload.len() as u32,
+            _ => prefix_bytes(&self.settings, now, call, session),
+        };
         let estimate = origin.estimate(call.method);
         let (first_grant_bytes, expected_bytes) =
             first_grant(&self.settings, (call, estimate), session);
@@ -182,7 +187,7 @@ impl<T> Caller<T> {
             number: session.next_attempt - 1,
             moves_after_us: moves_after
                 .map_or(u16::MAX, |it| short_micros(it * open.attempts_made)),
-            kind: match (call.is_write, open.is_again && open.attempts_made == 1) {
+            kind: match (call.is_write, is_again) {
                 (true, _) => Kind::Write,
                 (false, true) => Kind::Again,
                 (false, false) => Kind::Read,
@@ -231,7 +236,7 @@ impl<T> Caller<T> {
 
     /// Removes an attempt and gives back its credit.
     pub(super) fn close_attempt(&mut self, key: usize) -> Attempt {
-        self.release_followers(key);
+        self.release_followers(key, Following::Left);
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);

@@ -10,6 +10,7 @@ use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::{Attempt, Terms};
+use super::followers::Following;
 use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Overload};
@@ -26,9 +27,7 @@ pub(super) struct OpenCall<T> {
     pub(super) token: T,
     /// Its batch and the terms of its first attempt, until that has a record of its own.
     pub(super) batched: Option<(usize, Terms)>,
-    /// The attempt that it waits behind, if it does, and whether it ever has.
-    pub(super) leader: Option<usize>,
-    pub(super) is_again: bool,
+    pub(super) following: Following,
     /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
     pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
@@ -121,8 +120,7 @@ impl<T> Caller<T> {
             call,
             token,
             batched: None,
-            leader: None,
-            is_again: false,
+            following: Following::Never,
             attempts: ArrayVec::new(),
             attempts_made: 0,
             declines: 0,
@@ -140,12 +138,14 @@ impl<T> Caller<T> {
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
-        let OpenCall { call, is_again, .. } = &self.calls[key];
+        let OpenCall { call, following, .. } = &self.calls[key];
         let route = &call.replicas.routes[call.first_replica];
-        if *is_again && now >= call.deadline - call.margin() {
+        if *following == Following::Left && now >= call.deadline - call.margin() {
             return self.end_unopened(key, Ending::Busy(Refusal::Deadline));
         }
-        let replica = if route.is_cut_off(now, call.rank()) || *is_again && route.is_silent() {
+        let replica = if route.is_cut_off(now, call.rank())
+            || *following == Following::Left && route.is_silent()
+        {
             self.next_replica(now, key)
         } else {
             call.first_replica
@@ -232,7 +232,7 @@ impl<T> Caller<T> {
             Ending::Timeout
         } else if is_with_a_server {
             Ending::Busy(self.why_it_never_ran(now, open.attempts[0]))
-        } else if open.is_again && open.attempts_made == 0 {
+        } else if open.following != Following::Never && open.attempts_made == 0 {
             Ending::Busy(Refusal::Deadline)
         } else if open.was_sent {
             Ending::Busy(Refusal::Declined)

@@ -7,6 +7,18 @@ use super::Caller;
 use crate::Time;
 use crate::wire::{Reason, Report};
 
+/// Where a call stands with the one that it has followed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Following {
+    Never,
+    /// It waits behind the attempt with this key.
+    Behind(usize),
+    /// Its server has asked for it.
+    Recalled,
+    /// Its leader has ended without that.
+    Left,
+}
+
 impl<T> Caller<T> {
     /// The `count` attempts after `leader` are over, and have not run.
     pub(super) fn on_followers(&mut self, now: Time, session: usize, leader: u64, count: u8) {
@@ -14,12 +26,12 @@ impl<T> Caller<T> {
             let Some(key) = self.take_back(now, session, number) else { continue };
             self.sessions[session].credit.earn(1);
             let open = &mut self.calls[key];
-            (open.attempts_made, open.tried, open.is_again) = (0, 0, true);
+            (open.attempts_made, open.tried, open.following) = (0, 0, Following::Left);
             let Some(leader) = self.sessions[session].attempts.get(leader) else {
                 self.hold.release(key);
                 continue;
             };
-            open.leader = Some(leader);
+            open.following = Following::Behind(leader);
             self.attempts[leader].followers.push(key);
             // Otherwise its leader's end comes first.
             if self.calls[key].call.deadline < self.calls[self.attempts[leader].call].call.deadline
@@ -49,18 +61,20 @@ impl<T> Caller<T> {
         Some(key)
     }
 
-    pub(super) fn release_followers(&mut self, attempt: usize) {
+    pub(super) fn release_followers(&mut self, attempt: usize, following: Following) {
         for key in std::mem::take(&mut self.attempts[attempt].followers) {
-            self.calls[key].leader = None;
+            self.calls[key].following = following;
             self.hold.release(key);
         }
     }
 
     /// For a call that ends with no attempt.
     pub(super) fn stop_waiting(&mut self, key: usize) {
-        match self.calls[key].leader {
-            Some(leader) => self.attempts[leader].followers.retain(|&other| other != key),
-            None => self.hold.remove(key),
+        match self.calls[key].following {
+            Following::Behind(leader) => {
+                self.attempts[leader].followers.retain(|&other| other != key)
+            }
+            _ => self.hold.remove(key),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Terms};
+use super::followers::Following;
 use super::lessons::Lesson;
 use super::path_mtu::Verdict;
 use super::{Caller, Ending};
@@ -155,7 +156,7 @@ impl<T> Caller<T> {
         let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
         if matches!(frame, Frame::Grant { .. } | Frame::Running { .. } | Frame::Reply { .. }) {
-            self.release_followers(key);
+            self.release_followers(key, Following::Recalled);
         }
         let attempt = &mut self.attempts[key];
         match frame {
