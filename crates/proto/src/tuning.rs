@@ -34,66 +34,41 @@ pub(crate) const LEASE_MARGIN: Duration = Duration::from_micros(400);
 /// The burst of simultaneous senders whose prefixes must fit in the switch port's buffer.
 pub(crate) const INCAST_SENDERS: usize = 500;
 
-// Load, which is the share of recent time in which a service's queue was over that target.
+// Overload.
 
-/// The time constant of that average. It is the default deadline, since a queue that is gone within
-/// a deadline has cost no call its answer.
+/// How often a queue's controller looks at it.
+pub(crate) const SAMPLE_EVERY: Duration = Duration::from_millis(1);
+
+/// How far back a queue's load counts. It is the default deadline, since a queue that is gone
+/// within a deadline has cost no call its answer.
 pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
-
-/// One sample counts for this much of that at most, or a stall would pass for an overload.
-pub(crate) const LOAD_SAMPLE_MAX: Duration = Duration::from_millis(5);
-
-/// While a queue costs calls, the gap between two samples that find it counts for up to this much.
-/// So it takes five pages in a row to show an overload, and no one stall or burst does.
-pub(crate) const LOAD_GAP_MAX: Duration = Duration::from_millis(10);
-
-/// Above this load a queue is lasting, and a deadline that it costs begins an overload. A queue
-/// that never empties reaches it in 46 ms.
-pub(crate) const LOAD_LASTING: f32 = 0.9;
 
 /// Above this load a request is refused on a forecast. A queue that never empties reaches it in
 /// 10 ms, which is half of the default deadline.
 pub(crate) const LOAD_FORECAST: f32 = 0.4;
 
-/// The load that a cutoff aims for. Above it too many calls are deferred to be prompt, and below it
-/// the cores idle between one page's burst and the next.
-pub(crate) const LOAD_TARGET: f32 = 0.55;
+/// An overload begins when the share of the capacity that has lately been lost is over the first of
+/// these, and the second times the share of the time without a queue.
+pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
 
-/// The time in which a cutoff follows a change in the offered load. It must be well over the time
-/// that callers take to hear of it.
-pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(15);
+/// Cores that are in use for this much of their time are full.
+pub(crate) const FULL: f32 = 0.9;
 
-/// How fast the limit on a service's calls moves in a second, for each unit of load off its target.
-pub(crate) const LIMIT_RATE: f32 = 1.25;
+/// A cutoff leaves room to work a queue off in this time, but no more than this much.
+pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
+pub(crate) const DRAIN_SHARE_MAX: f32 = 0.2;
 
-/// A limit that has left the load under its target for this long is doubted, and rises steeply.
-pub(crate) const LIMIT_MEMORY: Duration = Duration::from_secs(1);
+/// The time in which a cutoff follows a change in the offered load. It must be over the time that
+/// callers take to hear of it.
+pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 
-/// The longest that a cutoff outlasts the last missed deadline. Finding out whether it is still
-/// needed costs about a tenth of a second of late calls.
-pub(crate) const OVERLOAD_MEMORY: Duration = Duration::from_secs(3);
+/// Callers that try again at once keep any cutoff up, so one that has stood for this long is lifted
+/// until a deadline is in danger again.
+pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
-/// Until then it outlasts the last missed deadline by this many times the overload's length so far.
-pub(crate) const OVERLOAD_BACKOFF: u32 = 8;
-
-/// An overloaded service that has lately refused this many calls of the top rank for each call that
-/// it has served refuses them at once. With fewer, a line may still outlast what keeps it waiting.
-pub(crate) const TOP_RANK_LOSS_MAX: f32 = 0.125;
-
-/// A call with over this many times the timeout of those that were lost may outlast their flood,
-/// so it still waits.
-pub(crate) const PATIENT_TIMEOUTS: f32 = 2.0;
-
-/// The cutoff that a page's later round is expected to meet is the mean of about this many.
-pub(crate) const MEAN_ROUNDS: f32 = 8.0;
-
-/// Beside an overloaded service, a neighbour serves pages that have a hole until its use of the
-/// cores has grown by this factor.
-pub(crate) const GROWTH_MAX: f32 = 1.15;
-
-/// That does not hold beside a flood: a service whose calls have grown this many times as much as
-/// the neighbour's own. In a surge of whole pages the two grow alike.
-pub(crate) const FLOOD_GROWTH: f32 = 2.0;
+/// How long a caller believes a server's load or cutoff. It is a few times the gap between two
+/// calls from one caller to one server of a large fleet.
+pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
 // Choosing a replica.
 
@@ -107,10 +82,6 @@ pub(crate) const MOVED_SHARE_MAX: f32 = 0.125;
 
 /// A replica's chance of being chosen is (1 - load) to this power.
 pub(crate) const STEERING_POWER: i32 = 8;
-
-/// How long a caller believes a server's load or cutoff. It is a few times the gap between two
-/// calls from one caller to one server of a large fleet.
-pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
 /// The most of a page's calls to one server that go by one lane: as cache reads, about 100 µs of
 /// a core.
@@ -198,5 +169,5 @@ pub(crate) const UPLINK_LEAD: Duration = Duration::from_micros(40);
 pub(crate) const SEND_AGING_PARTS: u32 = 20;
 
 /// A wait of this many times the limit has missed any goal for latency. A message that has waited
-/// that long for the link lets the others pass, and a queue that long halves what a cutoff lets in.
+/// that long for the link lets the others pass.
 pub(crate) const LATE_AFTER_LIMITS: u32 = 3;

@@ -115,7 +115,7 @@ impl<T> Caller<T> {
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
         let round_trip_us = short_micros(self.sessions.round_trip(key));
-        let own_wait = self.answers_wait(now).max(self.send_queue.longest_wait(now));
+        let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
         let datagram_bytes = session.mtu.bytes();
@@ -139,7 +139,7 @@ impl<T> Caller<T> {
         }
         let note_sent = |open: &mut OpenCall<T>| {
             if !std::mem::replace(&mut open.was_sent, true) {
-                open.call.note_own_wait(now, own_wait, &self.settings).note_served();
+                open.call.note_own_wait(now, own_wait);
             }
         };
         session.unsent_batch.take_if(|&mut batch| {
