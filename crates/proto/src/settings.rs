@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::credit::{Grants, Prefix};
+use crate::support::scale;
 use crate::tuning::{INCAST_SENDERS, LATE_AFTER_LIMITS, QUEUE_TARGET_SHARE};
 use crate::wire::{DATAGRAM_BYTES_MIN, Versions};
 
@@ -120,7 +121,7 @@ impl Settings {
 
     /// The queue for a core that grants aim for.
     pub(crate) fn queue_target(&self) -> Duration {
-        self.core_wait_max.mul_f32(QUEUE_TARGET_SHARE)
+        scale(self.core_wait_max, QUEUE_TARGET_SHARE)
     }
 
     /// A wait that has missed any goal for latency.

@@ -11,6 +11,7 @@ use crate::credit::{Class, Event, Reading};
 use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
+use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
@@ -103,7 +104,7 @@ impl Server {
         }
         self.watch(now, target, announce);
         let event = if announce.priority == u8::MAX { Event::ArrivedAtTop } else { Event::Arrived };
-        self.count(target, event, 1);
+        self.count(target, event, (announce.kind != Kind::Again).into());
         false
     }
 
@@ -179,9 +180,9 @@ impl Server {
             self.answering_until = self.answering_until.max(now + start_in.min(limit));
         }
         let was_granted = self.requests[key].was_granted;
-        let margin = start_in.div_f32(self.trusted_share()).saturating_sub(start_in);
+        let margin = scale(start_in, self.trusted_share().recip()).saturating_sub(start_in);
         let limit =
-            if was_granted { limit } else { limit.mul_f32(ADMISSION_SHARE).saturating_sub(margin) };
+            if was_granted { limit } else { scale(limit, ADMISSION_SHARE).saturating_sub(margin) };
         let should_move = !was_granted && self.should_move(now, key, wait);
         let start_by =
             if was_granted { self.latest_start(key) } else { self.requests[key].deadline() };
@@ -219,7 +220,7 @@ impl Server {
 
     /// The longest queue that a request which came unasked, and was read at once, may join.
     pub(super) fn admissible_queue(&self) -> Duration {
-        self.settings.core_wait_max.mul_f32(ADMISSION_SHARE * self.trusted_share())
+        scale(self.settings.core_wait_max, ADMISSION_SHARE * self.trusted_share())
     }
 
     /// The most that a caller with these settings would send unasked. A longer prefix is asked for

@@ -17,6 +17,7 @@ use super::{Answer, BriefRead, Drain, RequestHandle, Server, Target};
 use crate::credit::Event;
 use crate::message::Inbound;
 use crate::settings::CALL_WIRE_BYTES;
+use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, TEND_EVERY, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Kind, Packer, Reason, Report};
 use crate::{Buffer, Status, Time};
@@ -182,7 +183,7 @@ impl Server {
             && announce.kind != Kind::Write
             && is_new
             && has_room
-            && wait + briefs.waiting_cost <= self.settings.core_wait_max.mul_f32(ADMISSION_SHARE)
+            && wait + briefs.waiting_cost <= scale(self.settings.core_wait_max, ADMISSION_SHARE)
             && self.drain != Drain::Closed
             // Under heavy loss the watermark might pass a lost attempt.
             && !session.gaps.are_many();

@@ -6,10 +6,10 @@
 //! their caller sends them as new ones. A long batch makes several such groups, each of as much work
 //! as one grant may bring.
 
-use super::request::{Arriving, Request, Stage};
-use super::{Claim, Commitment, Server, Workers};
+use super::peers::Table;
+use super::request::{Request, Stage};
+use super::{Claim, Commitment, Server};
 use crate::Time;
-use crate::credit::Class;
 use crate::wire::{Announce, Kind};
 
 /// A page with fewer other calls to the service here would gain less than the notice costs.
@@ -27,19 +27,6 @@ pub(super) struct Followers {
     pub(super) count: u8,
     /// One for each, for as long as their leader has its own.
     claims: Vec<Claim>,
-}
-
-impl Followers {
-    pub(super) fn commit(&mut self, workers: &dyn Workers, commitment: Commitment) {
-        for claim in &mut self.claims {
-            let surer = workers.claim(claim.lane, claim.target, commitment);
-            workers.release(std::mem::replace(claim, surer));
-        }
-    }
-
-    pub(super) fn release(&mut self, workers: &dyn Workers) {
-        std::mem::take(&mut self.claims).into_iter().for_each(|claim| workers.release(claim));
-    }
 }
 
 /// The followers of a session that are expected again.
@@ -68,11 +55,7 @@ impl Server {
         };
         let leader @ Request { announce, followers, .. } = &self.requests[key];
         // Until its caller is told of the wait, the bar is up.
-        let is_waiting = !leader.bar.is_down()
-            && matches!(
-                leader.stage,
-                Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. })
-            );
+        let is_waiting = leader.is_deferred() && !leader.bar.is_down();
         let is_next = announce.attempt + u64::from(followers.count) + 1 == new.attempt
             && followers.count < FOLLOWERS_MAX
             && announce.size as usize <= self.settings.tiny_bytes()
@@ -84,7 +67,9 @@ impl Server {
             let work = self.workers.interval(leader.target()) * (u32::from(followers.count) + 2);
             2 * work <= WORK_HALVES_MAX * self.settings.queue_target()
         };
-        if !(is_waiting && is_next && fits()) {
+        // Each counts as a record, or one caller could claim the workers' time without end.
+        let (account, peers) = (leader.account, &self.sessions.peers);
+        if !(is_waiting && is_next && fits() && peers.has_room(account, Table::Records, 1)) {
             return false;
         }
         let target = leader.target();
@@ -92,6 +77,7 @@ impl Server {
             return true;
         }
         self.sessions[session].close_without_record(new.attempt);
+        self.sessions.peers.charge(account, Table::Records, 0, 1);
         let followers = &mut self.requests[key].followers;
         followers.count += 1;
         followers.claims.push(self.workers.claim(self.lane, target, Commitment::Deferred));
@@ -120,10 +106,24 @@ impl Server {
     pub(super) fn recall_followers(&mut self, key: usize) {
         let Request { session, announced_at, followers, .. } = &mut self.requests[key];
         if !followers.claims.is_empty() {
-            followers.commit(&*self.workers, Commitment::Granted);
+            for claim in &mut followers.claims {
+                let granted = self.workers.claim(claim.lane, claim.target, Commitment::Granted);
+                self.workers.release(std::mem::replace(claim, granted));
+            }
             let recalled = &mut self.sessions[*session].recalled;
             let count = recalled.count.saturating_add(followers.count);
             *recalled = Recalled { announced_at: *announced_at, count };
+        }
+    }
+
+    /// Gives back what a request's followers hold.
+    pub(super) fn release_followers(&mut self, key: usize) {
+        let Request { account, followers, .. } = &mut self.requests[key];
+        if !followers.claims.is_empty() {
+            self.sessions.peers.charge(*account, Table::Records, followers.claims.len(), 0);
+            std::mem::take(&mut followers.claims)
+                .into_iter()
+                .for_each(|it| self.workers.release(it));
         }
     }
 
@@ -147,7 +147,8 @@ impl Server {
         let announce = Announce { timeout: new.timeout + age, sent_at, ..*new };
         self.open(now, at - age, session, &announce, new.is_traced);
         if let Some(key) = self.sessions[session].requests.get(new.attempt) {
-            (self.requests[key].was_granted, self.requests[key].wait) = (true, age);
+            let request = &mut self.requests[key];
+            (request.was_granted, request.was_let_in, request.wait) = (true, true, age);
         }
         true
     }

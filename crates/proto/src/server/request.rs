@@ -284,7 +284,7 @@ impl Server {
     pub(super) fn release_claim(&mut self, key: usize, claim: Claim) {
         self.sessions.peer(self.requests[key].session).claims -= 1;
         self.workers.release(claim);
-        self.requests[key].followers.release(&*self.workers);
+        self.release_followers(key);
     }
 
     pub(super) fn hold_bytes(&mut self, key: usize, bytes: usize) {

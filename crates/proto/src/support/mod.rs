@@ -19,5 +19,6 @@ pub(crate) use rota::Rota;
 pub(crate) use seen::Seen;
 pub(crate) use table::Table;
 pub use time::Time;
+pub(crate) use time::scale;
 pub(crate) use timers::Timers;
 pub(crate) use window::Window;

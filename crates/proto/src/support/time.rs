@@ -37,6 +37,13 @@ impl Time {
     }
 }
 
+/// `Duration`'s own multiplication rounds exactly, which takes ten times as long.
+#[inline]
+pub(crate) fn scale(duration: Duration, factor: f32) -> Duration {
+    Duration::from_nanos((nanos(duration) as f64 * f64::from(factor)) as u64)
+}
+
+#[inline]
 fn nanos(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
 }
