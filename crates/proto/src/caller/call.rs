@@ -32,7 +32,7 @@ pub(super) struct OpenCall<T> {
     pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
     /// How many of those were declined.
-    declines: u32,
+    pub(super) declines: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
     /// Those of them that refused it, and did not just send it on.

@@ -26,7 +26,8 @@ impl<T> Caller<T> {
             let Some(key) = self.take_back(now, session, number) else { continue };
             self.sessions[session].credit.earn(1);
             let open = &mut self.calls[key];
-            (open.attempts_made, open.tried, open.following) = (0, 0, Following::Left);
+            // It will wait for a grant, so its attempts so far need not count against it.
+            (open.attempts_made, open.declines, open.following) = (0, 0, Following::Left);
             let Some(leader) = self.sessions[session].attempts.get(leader) else {
                 self.hold.release(key);
                 continue;
@@ -41,7 +42,7 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Closes a read's attempt. Returns its call, if that is now as it was before it had any.
+    /// Closes a read's attempt. Returns its call, if that has no other.
     fn take_back(&mut self, now: Time, session: usize, number: u64) -> Option<usize> {
         if let Some((_, key)) = self.find_batched(session, number) {
             let is_read = !self.calls[key].call.is_write;
@@ -52,11 +53,11 @@ impl<T> Caller<T> {
         if self.calls[key].call.is_write || !self.attempts[attempt].was_announced {
             return None;
         }
-        if self.calls[key].attempts_made > 1 {
+        if self.calls[key].attempts.len() > 1 {
             self.on_refusal(now, attempt, Reason::Forgotten, Report::NONE);
             return None;
         }
-        self.close_attempt(attempt);
+        self.calls[key].call.first_replica = self.close_attempt(attempt).replica;
         self.timers.cancel(key);
         Some(key)
     }

@@ -119,7 +119,9 @@ fn loss_duplication_and_reordering_fail_no_call_of_a_page() {
             world.run_for(micros(4000));
         }
         assert_promises(&mut world);
-        assert!((0..world.records.len()).all(|call| world.is_answered(call)));
+        for (call, record) in world.records.iter().enumerate() {
+            assert!(world.is_answered(call), "call {call}: {:?}", record.ending);
+        }
     }
 }
 
