@@ -174,6 +174,12 @@ impl Scheduler {
         Duration::from_nanos(self.costs[target.method].mean_ns())
     }
 
+    /// Whether it is a linked method whose calls have lately neither waited nor been long.
+    #[inline]
+    pub fn ends_in_one_turn(&self, target: Target) -> bool {
+        target.method < self.directory.named.len() && self.costs[target.method].is_plain()
+    }
+
     /// Whether something else holds many of the host's cores, so that its queues are about to grow.
     #[inline]
     pub fn is_short_of_cores(&self) -> bool {
@@ -289,12 +295,9 @@ impl Workers for Scheduler {
         self.cost(target) <= MERGE_WINDOW && self.backlog(target).is_none()
     }
 
-    /// An attached service may have any core wait for it, and a fixed pool has cores of its own.
+    /// A fixed pool has cores of its own.
     fn runs_at_once(&self, target: Target) -> bool {
-        target.method < self.directory.named.len()
-            && self.lending == Lending::Lent
-            && self.costs[target.method].is_plain()
-            && self.is_brief(target)
+        self.lending == Lending::Lent && self.ends_in_one_turn(target) && self.is_brief(target)
     }
 
     fn interval(&self, target: Target) -> Duration {
@@ -303,8 +306,11 @@ impl Workers for Scheduler {
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
-        let is_full =
-            self.backlog(target).is_some_and(|it| !it.start_in(Commitment::Deferred).is_zero());
+        // Idle cores are of no use to a method that may not have them, or waits for something else.
+        let is_confined = self.backlog(target).is_some()
+            || self.lending == Lending::Fixed
+            || !self.long_turns.has_room(target.service);
+        let is_full = is_confined && !self.start_in(target, Commitment::Deferred).is_zero();
         let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
         (!self.is_stalling.load(Relaxed)).then_some(fullness)
     }

@@ -29,6 +29,24 @@ pub(super) struct Network {
     warn_of_mtu_at: Time,
 }
 
+impl Shared {
+    /// Has another lane tell the sender of a datagram if `lane` cannot take it. Returns that one's
+    /// bit, if so.
+    #[cold]
+    fn report_if_stuck(&self, lane: usize, home: usize, arrival: Arrival, datagram: &[u8]) -> u64 {
+        let other = if home == lane { (home + 1) % self.lanes.len() } else { home };
+        let station = &self.lanes[other].server;
+        if self.lanes[lane].server.is_stuck()
+            && let Some(mut server) = station.lock_briefly()
+        {
+            server.report_stalled(arrival, datagram);
+            station.due_by(Time::ZERO);
+            return 1 << other;
+        }
+        0
+    }
+}
+
 impl Core<'_> {
     /// Visits this core's lane and any that need a stand-in. Returns whether there was work.
     pub(super) fn attend_lanes(&mut self) -> bool {
@@ -60,10 +78,10 @@ impl Core<'_> {
         shared.lanes[lane].note_attended(began_at);
         let (mut visit, mut had_work) = (Visit::new(began_at, lane, self.home), false);
         loop {
-            let (count, addressed_lanes) = self.read(lane);
+            let (read_at, count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(lane, Visit::caller_sends(count));
+                had_work |= self.drive(read_at, lane, Visit::caller_sends(count));
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}
@@ -91,13 +109,13 @@ impl Core<'_> {
         self.shared.lanes[self.home].note_attended(now);
     }
 
-    /// Reads one batch into the machines. Returns its size and the lanes that it was for, which
-    /// are this one unless the kernel could not steer.
-    fn read(&mut self, index: usize) -> (usize, u64) {
+    /// Reads one batch into the machines. Returns the time, its size and the lanes that it was for,
+    /// which are this one unless the kernel could not steer.
+    fn read(&mut self, index: usize) -> (Time, usize, u64) {
         let (shared, lane) = (self.shared, &self.shared.lanes[index]);
         let is_home = index == self.home;
         let Some(batch) = self.port.receive(self.meter.now(), index, is_home) else {
-            return (0, 0);
+            return (self.meter.now(), 0, 0);
         };
         self.restore.exit_if_restored();
         let (now, mut addressed_lanes) = (batch.read_at, 0);
@@ -108,25 +126,26 @@ impl Core<'_> {
                 self.figures.socket_drops.add(drops.into());
                 shared.dialer.link.note_drops(now);
             }
-            for sealed in batch.datagrams(received) {
+            for (index, sealed) in batch.datagrams(received).enumerate() {
                 let opened = self.cipher.open(arrival, sealed, self.figures);
                 let Some((address, datagram)) = opened else { continue };
                 let lane = address.lane % shared.lanes.len();
                 addressed_lanes |= 1 << lane;
                 if address.direction == Direction::ToCaller {
                     shared.dialer.callers[lane].deliver(now, arrival, datagram);
-                } else {
-                    shared.lanes[lane].server.deliver(now, arrival, datagram);
+                } else if !shared.lanes[lane].server.deliver(now, arrival, datagram) && index == 0 {
+                    addressed_lanes |= shared.report_if_stuck(lane, self.home, arrival, datagram);
                 }
             }
         }
-        (batch.received.len(), addressed_lanes)
+        (now, batch.received.len(), addressed_lanes)
     }
 
-    fn drive(&mut self, lane: usize, caller_sends: usize) -> bool {
-        let ran = self.serve_brief_reads(lane);
-        let (shared, now) = (self.shared, self.meter.now());
+    /// Grants go before brief reads, so that the bytes travel while those run.
+    fn drive(&mut self, now: Time, lane: usize, caller_sends: usize) -> bool {
+        let shared = self.shared;
         let served = shared.lanes[lane].server.due_at() <= now && self.drive_server(lane);
+        let ran = self.serve_brief_reads(lane);
         let called =
             shared.dialer.callers[lane].due_at() <= now && self.drive_caller(lane, caller_sends);
         ran || served || called
@@ -152,7 +171,8 @@ impl Core<'_> {
             }
         };
         let (station, turn) = (&shared.lanes[lane].server, (now, lane, SENDS_A_VISIT));
-        let had_work = self.drive_station(turn, station, (&mut ends, &mut jobs), queue);
+        let had_work =
+            self.drive_station(turn, station, (&mut ends, &mut jobs), queue) == Some(true);
         for end in ends.drain(..) {
             shared.post_end(lane, end);
             self.urgent_lanes |= 1 << lane;
@@ -190,25 +210,27 @@ impl Core<'_> {
         let (station, turn) = (&shared.dialer.callers[lane], (os::now(), lane, sends_max));
         let had_work = self.drive_station(turn, station, (&mut Vec::new(), &mut endings), end);
         self.network.endings = endings;
-        had_work
+        shared.dialer.note_stuck(lane, had_work.is_none() && station.is_stuck());
+        had_work == Some(true)
     }
 
     /// Steps a machine while it is due. Its outputs go first, so that others can start on them.
+    /// Says whether there was work, unless the lock was busy from the start.
     fn drive_station<M: Half>(
         &mut self,
         (mut now, lane, sends_max): (Time, usize, usize),
         station: &Station<M>,
         (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
-    ) -> bool {
-        let mut had_work = false;
+    ) -> Option<bool> {
+        let mut had_work = None;
         for _ in 0..sends_max {
             self.keep_home(now);
             let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
             else {
                 break;
             };
-            had_work |= is_sending || !outputs.is_empty();
+            had_work = had_work.max(Some(is_sending || !outputs.is_empty()));
             if !outputs.is_empty() {
                 take(self, outputs);
             }

@@ -161,7 +161,7 @@ impl Server {
             None if announce.kind != Kind::Write
                 && self.sessions[session].has_forgotten(announce.attempt) =>
             {
-                self.on_probe_of_brief(now, session, announce)
+                self.on_probe_of_brief((now, arrival.at), session, announce)
             }
             None if self.open_recalled((now, arrival.at), session, announce) => {}
             None => self.open(now, arrival.at, session, announce, announce.is_traced),

@@ -5,10 +5,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use oncue_sync::prefetch;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::brief::Trace;
 use super::followers::Recalled;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
@@ -16,7 +18,7 @@ use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
-use crate::wire::{Header, Incarnation, Reason, new_incarnation};
+use crate::wire::{Frame, Header, Incarnation, Reason, new_incarnation};
 use crate::{Arrival, Time};
 
 const SESSIONS_MAX: usize = 1 << 16;
@@ -49,8 +51,7 @@ pub(super) struct Session {
     pub(super) swept_to: u64,
     pub(super) running: u32,
     pub(super) recalled: Recalled,
-    /// Until when even its brief reads' answers are kept, since it has lost one.
-    pub(super) keeps_answers_until: Time,
+    pub(super) brief: Trace,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
     /// Refusals of attempts that have no record.
@@ -100,8 +101,8 @@ pub(super) struct Sessions {
     pub(super) ready: Rota,
     /// Sessions with something to send when the lane has time to spare.
     pub(super) unhurried: Rota,
-    /// Answers to datagrams that were meant for another incarnation.
-    pub(super) resets: VecDeque<(Header, Path)>,
+    /// Answers to datagrams that were meant for another incarnation, or another lane.
+    pub(super) resets: VecDeque<(Header, Path, Frame)>,
 }
 
 /// What became of the search for a datagram's session.
@@ -126,7 +127,8 @@ impl Sessions {
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
         let keys = if header.is_short { &self.key_of_server } else { &self.key_of_caller };
-        match keys.get(&header.caller).copied() {
+        // In a fleet a session has left the cache by its next call, and a call touches most of it.
+        match keys.get(&header.caller).copied().inspect(|&key| prefetch(&self.slab[key])) {
             Some(key) if header.server == 0 || header.server == self[key].header.server => {
                 if !self[key].seen.is_first(header.number) {
                     return Lookup::Replayed;
@@ -154,7 +156,18 @@ impl Sessions {
     /// Queues a `Reset` in answer to a datagram. Says whether there was room for it.
     pub(super) fn reset(
         &mut self,
+        from: (&Header, Arrival),
+        lanes: u8,
+        random: &mut impl Rng,
+    ) -> bool {
+        self.answer_aside(from, Frame::Reset {}, lanes, random)
+    }
+
+    /// The same for any `frame` that is sent outside a session.
+    pub(super) fn answer_aside(
+        &mut self,
         (header, arrival): (&Header, Arrival),
+        frame: Frame,
         lanes: u8,
         random: &mut impl Rng,
     ) -> bool {
@@ -162,7 +175,7 @@ impl Sessions {
         if has_room {
             // Under the incarnation that was asked for, it would repeat that one's nonce.
             let answer = header.answer(new_incarnation(random), lanes);
-            self.resets.push_back((answer, (arrival.remote, arrival.local)));
+            self.resets.push_back((answer, (arrival.remote, arrival.local), frame));
         }
         has_room
     }
@@ -197,7 +210,7 @@ impl Sessions {
             swept_to: 0,
             running: 0,
             recalled: Recalled::default(),
-            keeps_answers_until: Time::ZERO,
+            brief: Trace::default(),
             sending: VecDeque::new(),
             turned_away: Vec::new(),
             owes_pong: None,
