@@ -39,6 +39,7 @@ impl<T> Caller<T> {
             self.on_reset(now, key);
             return Some(());
         }
+        let lost_before = session.lost();
         if !session.seen.is_first(header.number) {
             self.counters.replayed += 1;
             return Some(());
@@ -74,6 +75,10 @@ impl<T> Caller<T> {
         }
         let session = &mut self.sessions[key];
         let lost = session.lost();
+        if lost > lost_before {
+            // That may have been about any attempt, so none can be thought to wait for its turn.
+            session.newest_heard = session.next_attempt.saturating_sub(1);
+        }
         session.mtu.note_lost(now, lost);
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);

@@ -58,7 +58,7 @@ pub(super) struct Session {
     /// Whether its timer is set for that.
     has_long_attempts: bool,
     pub(super) heard_at: Time,
-    /// The highest attempt that the server has said anything about.
+    /// The highest attempt that the server has said anything about, or may have.
     pub(super) newest_heard: u64,
     pub(super) credit: Credit,
     /// Those of its attempts that wait for credit.

@@ -118,25 +118,18 @@ impl<T> Caller<T> {
         let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
-        let datagram_bytes = session.mtu.bytes();
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
-        let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
-
+        let (bytes, is_searching) = (session.mtu.bytes(), session.mtu.is_searching());
+        let mut packer = Packer::new(transmit, &mut session.header, path, bytes);
         packer.frame(Frame::Floor { attempt: floor });
         if offers_newer {
             packer.frame(Frame::MaxVersion { version: newest });
         }
-        if !is_bound && datagram_bytes != DATAGRAM_BYTES_DEFAULT || session.mtu.is_searching() {
-            packer.frame(Frame::MaxDatagram { bytes: datagram_bytes });
+        if !is_bound && bytes != DATAGRAM_BYTES_DEFAULT || is_searching {
+            packer.frame(Frame::MaxDatagram { bytes });
         }
-        session.owes_word = false;
-        session.cancels.retain(|&attempt| attempt >= floor);
-        while packer.has_room()
-            && let Some(attempt) = session.cancels.pop()
-        {
-            packer.frame(Frame::Cancel { attempt });
-        }
+        pack_cancels(&mut session.cancels, floor, &mut packer);
         let note_sent = |open: &mut OpenCall<T>| {
             if !std::mem::replace(&mut open.was_sent, true) {
                 open.call.note_own_wait(now, own_wait);
@@ -178,6 +171,12 @@ impl<T> Caller<T> {
             packer.frame(Frame::Ping { sent_at: now.stamp() });
         }
         packer.finish();
+        self.note_packed(now, key, transmit);
+    }
+
+    fn note_packed(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
+        let session = &mut self.sessions[key];
+        session.owes_word = false;
         if session.mtu.take_is_lowered() {
             transmit.is_mtu_lowered = true;
             self.counters.mtu_reductions += 1;
@@ -188,6 +187,15 @@ impl<T> Caller<T> {
         if session.has_something_to_say() || session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(key);
         }
+    }
+}
+
+fn pack_cancels(cancels: &mut Vec<u64>, floor: u64, packer: &mut Packer<'_>) {
+    cancels.retain(|&attempt| attempt >= floor);
+    while packer.has_room()
+        && let Some(attempt) = cancels.pop()
+    {
+        packer.frame(Frame::Cancel { attempt });
     }
 }
 

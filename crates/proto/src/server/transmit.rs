@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::request::{Request, Stage};
 use super::{Drain, Server};
 use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
-use crate::wire::{Announce, Frame, Packer, Report, short_micros};
+use crate::wire::{Announce, Frame, Packer, Reason, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
 /// More responses than this do not wait on one lane. The rest join the link's own queue.
@@ -93,12 +93,7 @@ impl Server {
         if self.drain != Drain::Staying {
             packer.frame(Frame::Leaving {});
         }
-        if let Some(echo) = session.owes_pong.take() {
-            packer.frame(Frame::Pong { echo });
-        }
-        for (attempt, reason) in session.turned_away.drain(..) {
-            packer.frame(Frame::Refuse { attempt, reason, report: Report::NONE });
-        }
+        pack_recordless(session.owes_pong.take(), &mut session.turned_away, &mut packer);
         self.briefs.pack(key, &mut packer);
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
@@ -154,6 +149,16 @@ impl Server {
             self.sessions.ready.join(key);
         }
         wrote
+    }
+}
+
+/// What is owed to a caller besides its requests' own frames.
+fn pack_recordless(pong: Option<u16>, refusals: &mut Vec<(u64, Reason)>, packer: &mut Packer<'_>) {
+    if let Some(echo) = pong {
+        packer.frame(Frame::Pong { echo });
+    }
+    for (attempt, reason) in refusals.drain(..) {
+        packer.frame(Frame::Refuse { attempt, reason, report: Report::NONE });
     }
 }
 

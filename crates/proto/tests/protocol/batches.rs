@@ -110,6 +110,27 @@ fn a_call_that_waits_behind_another_keeps_its_own_deadline() {
 }
 
 #[test]
+fn answers_that_were_lost_together_are_asked_for_together() {
+    let mut world = world(1);
+    world.host.workers.set_cost_us(0);
+    let mut calls = Vec::new();
+    for _ in 0..8 {
+        // They fall overdue one by one, and each answer shows that the server is there.
+        calls.extend(page(&mut world, 0, READ, 1));
+        world.run_for(micros(30));
+        world.clients[0].is_cut_off = true;
+        world.run_for(micros(45));
+        world.clients[0].is_cut_off = false;
+    }
+    world.assert_drains();
+    let slowest = calls.iter().map(|&call| world.latency(call)).max().unwrap();
+    assert!(
+        calls.iter().all(|&call| world.is_answered(call)) && slowest < micros(1200),
+        "{slowest:?}"
+    );
+}
+
+#[test]
 fn loss_duplication_and_reordering_fail_no_call_of_a_page() {
     for seed in seeds(100) {
         let mut world = world(seed);
