@@ -28,6 +28,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
 - [brief-reads](brief-reads.md): running a read on the core that read it, with no record.
+- [batches](batches.md): one record for the calls that leave together, and for those that wait together.
+- [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
