@@ -42,16 +42,8 @@ impl Server {
                 // A write must name this incarnation, or a copy could run again after a restart.
                 Frame::Announce { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
-                Frame::Announce { announce }
-                    if self.follow((now, arrival.at), session, &announce)
-                        || self.open_brief((now, arrival.at), session, &announce, bytes) => {}
                 Frame::Announce { announce } => {
-                    self.on_announce(now, arrival, session, &announce);
-                    if !bytes.is_empty() {
-                        let (attempt, length) = (announce.attempt, bytes.len() as u16);
-                        let data = Frame::Data { attempt, offset: 0, length };
-                        self.on_request_frame(now, arrival, session, data, bytes);
-                    }
+                    self.on_announce((now, arrival), session, &announce, bytes)
                 }
                 Frame::Note { size, offset, .. } => {
                     let place = (size.into(), offset.into());
@@ -153,7 +145,19 @@ impl Server {
         }
     }
 
-    fn on_announce(&mut self, now: Time, arrival: Arrival, session: usize, announce: &Announce) {
+    /// Takes an announcement, and the first `bytes` of its request.
+    fn on_announce(
+        &mut self,
+        (now, arrival): (Time, Arrival),
+        session: usize,
+        announce: &Announce,
+        bytes: &[u8],
+    ) {
+        if self.follow((now, arrival.at), session, announce)
+            || self.open_brief((now, arrival.at), session, announce, bytes)
+        {
+            return;
+        }
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
@@ -165,6 +169,11 @@ impl Server {
             }
             None if self.open_recalled((now, arrival.at), session, announce) => {}
             None => self.open(now, arrival.at, session, announce, announce.is_traced),
+        }
+        if !bytes.is_empty() {
+            let (attempt, length) = (announce.attempt, bytes.len() as u16);
+            let data = Frame::Data { attempt, offset: 0, length };
+            self.on_request_frame(now, arrival, session, data, bytes);
         }
     }
 
