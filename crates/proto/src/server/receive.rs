@@ -42,15 +42,8 @@ impl Server {
                 // A write must name this incarnation, or a copy could run again after a restart.
                 Frame::Announce { announce }
                     if announce.kind == Kind::Write && header.server == 0 => {}
-                Frame::Announce { announce }
-                    if self.open_brief((now, arrival.at), session, &announce, bytes) => {}
                 Frame::Announce { announce } => {
-                    self.on_announce(now, arrival, session, &announce, announce.is_traced);
-                    if !bytes.is_empty() {
-                        let (attempt, length) = (announce.attempt, bytes.len() as u16);
-                        let data = Frame::Data { attempt, offset: 0, length };
-                        self.on_request_frame(now, arrival, session, data, bytes);
-                    }
+                    self.on_announce((now, arrival), session, &announce, bytes)
                 }
                 Frame::Note { size, offset, .. } => {
                     let place = (size.into(), offset.into());
@@ -152,23 +145,35 @@ impl Server {
         }
     }
 
+    /// Takes an announcement, and the first `bytes` of its request.
     fn on_announce(
         &mut self,
-        now: Time,
-        arrival: Arrival,
+        (now, arrival): (Time, Arrival),
         session: usize,
         announce: &Announce,
-        is_traced: bool,
+        bytes: &[u8],
     ) {
+        if self.follow((now, arrival.at), session, announce)
+            || self.open_brief((now, arrival.at), session, announce, bytes)
+        {
+            return;
+        }
         match self.sessions[session].requests.get(announce.attempt) {
             Some(key) => self.on_probe(now, arrival.at, key),
             None if announce.attempt < self.sessions[session].floor => {}
+            None if self.remind_of_follower(session, announce.attempt) => {}
             None if announce.kind != Kind::Write
                 && self.sessions[session].has_forgotten(announce.attempt) =>
             {
                 self.on_probe_of_brief((now, arrival.at), session, announce)
             }
-            None => self.open(now, arrival.at, session, announce, is_traced),
+            None if self.open_recalled((now, arrival.at), session, announce) => {}
+            None => self.open(now, arrival.at, session, announce, announce.is_traced),
+        }
+        if !bytes.is_empty() {
+            let (attempt, length) = (announce.attempt, bytes.len() as u16);
+            let data = Frame::Data { attempt, offset: 0, length };
+            self.on_request_frame(now, arrival, session, data, bytes);
         }
     }
 
