@@ -242,3 +242,52 @@ fn long_handlers_at_three_times_their_load_leave_a_cache_its_latency() {
     );
     assert!(report.servers.cpu.handlers > 0.625, "the model is short of its own cores: {report}");
 }
+
+/// The flood alone would take twice the host's cores, and the heavy neighbour needs half of them.
+#[test]
+fn a_flood_of_brief_reads_leaves_its_neighbours_their_shares() {
+    let text = "
+        name = 'flood'
+        about = 'A flood of brief reads beside a heavy and a brief neighbour.'
+        seed = 1
+        warmup_seconds = 0.3
+        seconds = 0.4
+        [fleet]
+        servers = 3
+        builders = 200
+        cores = 4
+        link_gbit = 10
+        port_buffer_kb = 512
+        mtu = 1500
+        [pages]
+        per_server_per_second = 1000
+        [[service]]
+        name = 'flood'
+        kind = 'compute'
+        calls_per_page = 400
+        guaranteed_cores = 0.5
+        request_bytes = 50
+        response_bytes = 50
+        work_us = 8
+        [[service]]
+        name = 'heavy'
+        kind = 'compute'
+        calls_per_page = 18
+        guaranteed_cores = 3
+        request_bytes = 100
+        response_bytes = 100
+        work_us = 100
+        [[service]]
+        name = 'light'
+        kind = 'compute'
+        calls_per_page = 10
+        guaranteed_cores = 0.5
+        request_bytes = 50
+        response_bytes = 50
+        work_us = 2
+    ";
+    let report = run(&text.parse().unwrap(), &on(1));
+    let within_slo = |service: &str| report.calls.services[service].within_slo;
+    assert!(within_slo("flood") < 0.5, "{report}");
+    assert!(within_slo("heavy") > 0.99 && within_slo("light") > 0.99, "{report}");
+}
