@@ -11,7 +11,8 @@
 | A second pipeline. | Not built. Order, pacing and memory would be written twice. |
 | **A second parser, whose requests carry a frame for their reply.** | Chosen. A read is an `mg`, and a counter is an `ma`, so the store needed nothing new. |
 
-A quiet write could have been taken for `noreply`, and tried for a minute. But it has a reply if it fails, so it is like the meta commands' `q`.
+A quiet write could have been taken for `noreply`, and tried for a minute. We first held that it has a reply if it fails, and so is like the meta commands' `q`. That lost writes in silence: libmemcached sends quiet writes for its `noreply` option and discards their errors, and 326 of 3,000 were missing after a pause of 0.2 s.
+Other clients do read those errors, and take the no-op after them as proof. So a quiet write is now tried for a minute, and also replies `timeout` at the usual time.
 
 memcached closes a connection after a request of the wrong shape. Its header says where it ends, so the gateway skips it. A test gives both 2,000 random requests.
 That test first hung, and we suspected the gateway. It was waiting for memcached 1.6.18, which did not answer the no-op after an unknown opcode that had a key, so unknown opcodes are tested apart.
@@ -47,3 +48,6 @@ Those that are the gateway's own now do. `object too large for cache`, `out of m
 Prometheus's `memcached_exporter` could not be installed here, so it has not been tried.
 
 The binary protocol's fuzzer has run 16,503 inputs in 46 s, and found nothing. Its corpus is only its first input.
+
+**TLS 1.3 lost writes on a healthy cluster.** pymemcache sent 2,000 `noreply` sets and closed, and 1,445 were missing. The gateway had sent session tickets, which a client that only writes never reads, so its `close` reset the connection and dropped what was unsent.
+Neither gateway sends tickets now. Connections are long-lived, so resumption gained little.

@@ -8,6 +8,7 @@
 //!
 //! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it
 //! goes on in the [background](crate::background). If it is dropped after all, the connection ends.
+//! A quiet binary write does the same, since stock clients discard its errors. It still has them.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -292,20 +293,21 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             command => command,
         };
         self.is_large |= self.requests_read > 1 && self.bytes_read > SHORT_PIPELINE_BYTES_MAX;
-        if self.steps_in(&command) > 0 {
-            self.last_write = command.is_write().then_some(noreply);
+        let request = Request { command, noreply, frame };
+        let (steps, is_unheeded) = (self.steps_in(&request.command), request.is_unheeded());
+        if steps > 0 {
+            self.last_write = request.command.is_write().then_some(is_unheeded);
         }
         let is_first = self.waiting.is_empty();
-        if is_first && noreply {
-            self.start(Request { command, noreply, frame }, self.deadline, now);
+        if is_first && is_unheeded {
+            self.start(request, self.deadline, now);
         } else if is_first && self.is_refusing(now) {
-            self.refuse(Request { command, noreply, frame }, self.deadline, now);
-        } else if is_first
-            && (self.turn.is_some() || !self.is_crowded() || self.steps_in(&command) == 0)
-        {
-            self.start(Request { command, noreply, frame }, self.deadline, now);
+            self.refuse(request, self.deadline, now);
+        } else if is_first && (self.turn.is_some() || !self.is_crowded() || steps == 0) {
+            self.start(request, self.deadline, now);
         } else {
-            let (command, charge) = self.pay_for(command, noreply, 0);
+            let Request { command, frame, .. } = request;
+            let (command, charge) = self.pay_for(command, is_unheeded, 0);
             let (steps, request) = (self.steps_in(&command), Request { command, noreply, frame });
             let held = Held { request, steps, deadline: self.deadline, charge };
             self.waiting.push(held, &self.shared.turns);
@@ -336,7 +338,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Says `busy`, unless the request needs nothing of the store, or nobody would hear it.
     fn refuse(&mut self, request: Request, deadline: Time, now: Time) {
-        if request.noreply || self.steps_in(&request.command) == 0 {
+        if request.is_unheeded() || self.steps_in(&request.command) == 0 {
             return self.start(request, deadline, now);
         }
         self.count(&request.command);
@@ -348,11 +350,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Starts as much of a request as may start.
-    fn start(&mut self, Request { command, noreply, frame }: Request, deadline: Time, now: Time) {
-        let (command, mut charge) = self.pay_for(command, noreply, STEP_COST_BYTES);
+    fn start(&mut self, request: Request, deadline: Time, now: Time) {
+        let is_unheeded = request.is_unheeded();
+        let Request { command, noreply, frame } = request;
+        let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
         self.count(&command);
         let dropped_for = match command {
-            Command::Rejected(why) if noreply && why.is_for_size() => Some(why),
+            Command::Rejected(why) if is_unheeded && why.is_for_size() => Some(why),
             _ => None,
         };
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
@@ -363,13 +367,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         };
         let (reads, writes) = (count_if(Action::reads), count_if(Action::writes));
         let load = Load { steps, reads, writes, write_bytes };
-        if noreply {
+        if is_unheeded {
             // Its steps' permits pay for the rest.
             charge.set(STEP_COST_BYTES);
         }
         let request = self.queue.push((form, frame), noreply, load, (now, deadline), charge);
         if let Some(why) = dropped_for {
-            self.shared.stats.add(Counter::UnreportedFailures, 1);
             self.drop_write(request, &reply::rejection(why));
         }
         let Some((keys, action)) = work else { return };
@@ -379,7 +382,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
             let shard = if is_flush { index } else { shard_of(&key, shards) };
-            let permit = noreply.then(|| {
+            let permit = is_unheeded.then(|| {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
                 Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
             });
@@ -391,10 +394,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             };
             blocked.into_iter().for_each(|step| self.order.wait_last(step));
         }
-        if noreply {
-            // It has left by the time that it would stop the reading.
-            let wait = self.shared.timeout / 2 - self.shared.timeout / REVIEWS_PER_TIMEOUT;
-            is_worth_waiting &= !self.shared.is_stopping();
+        if is_unheeded {
+            // One with no reply has left by the time that it would stop the reading.
+            let timeout = self.shared.timeout;
+            let wait = if noreply { timeout / 2 } else { timeout } - timeout / REVIEWS_PER_TIMEOUT;
+            is_worth_waiting &= !(noreply && self.shared.is_stopping());
             let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
             self.queue.await_last_until(until);
         }
@@ -415,16 +419,16 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if !self.queue.is_cut() {
             tracing::warn!("closing a connection, since its noreply write ended as {why}");
         }
-        self.queue.cut(request);
+        self.queue.cut_after(request);
     }
 
     /// Charges for a command, or for its rejection if there is no memory for it.
-    fn pay_for(&self, command: Command, noreply: bool, step_bytes: usize) -> (Command, Charge) {
+    fn pay_for(&self, command: Command, is_unheeded: bool, step_bytes: usize) -> (Command, Charge) {
         let (steps, bytes) = (self.steps_in(&command), command.value_bytes());
         let mut charge = Charge::new(&self.account);
         let cost = (steps * step_bytes).max(STEP_COST_BYTES) + command.key_bytes() + bytes;
         // Room for a `noreply` write's value was found before that was read.
-        if charge.set(cost) || steps == 0 || noreply && steps == 1 {
+        if charge.set(cost) || steps == 0 || is_unheeded && steps == 1 {
             return (command, charge);
         }
         charge.set(STEP_COST_BYTES);

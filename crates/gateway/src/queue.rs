@@ -112,13 +112,15 @@ impl Queue {
         }
     }
 
-    /// Has the newest request, a `noreply` write, hold up no reply after this time.
+    /// Has the newest request, a write that may go on for long, hold up no reply after this time.
+    /// If it has a reply of its own, that is then a timeout.
     pub(crate) fn await_last_until(&mut self, time: Time) {
         self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
     }
 
-    /// Gives no reply to this request or any later one.
-    pub(crate) fn cut(&mut self, request: usize) {
+    /// Gives no reply to any request after this one.
+    pub(crate) fn cut_after(&mut self, request: usize) {
+        let request = request + 1;
         self.cut_at = Some(self.cut_at.map_or(request, |first| first.min(request)));
     }
 
@@ -151,8 +153,14 @@ impl Queue {
             && let Some(slot) = self.slots.front_mut().filter(is_done)
         {
             has_put = true;
+            if slot.open_steps > 0 {
+                slot.failure = Some(Failure::Timeout);
+            }
             let is_cut = self.cut_at.is_some_and(|first| first <= self.first_request);
-            if is_cut || slot.is_in_background() || slot.put(output, bytes_max, shared) {
+            if is_cut
+                || slot.noreply && slot.is_in_background()
+                || slot.put(output, bytes_max, shared)
+            {
                 if slot.load.steps > 0 && !slot.noreply {
                     let Stats { read_times, write_times, .. } = &*shared.stats;
                     let times = if slot.load.writes > 0 { write_times } else { read_times };

@@ -53,6 +53,9 @@ impl Tls {
     /// What makes handshakes, offering these application protocols.
     pub fn acceptor(mut self, protocols: &[&str]) -> TlsAcceptor {
         self.0.alpn_protocols = protocols.iter().map(|it| it.as_bytes().into()).collect();
+        // A client that only writes would leave these unread. Its kernel then takes its close for
+        // an abort, and drops the writes that it has yet to send.
+        self.0.send_tls13_tickets = 0;
         Arc::new(self.0).into()
     }
 }

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::hostile::{Gateway, free_address};
-use crate::support::{Memcached, is_gone, signal};
+use crate::support::{Memcached, is_frozen, is_gone, signal};
 
 const GET: u8 = 0x00;
 const SET: u8 = 0x01;
@@ -126,4 +126,35 @@ fn a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss(
         wait_until("it is dead", || is_gone(server.pid));
     }
     assert!(matches!(status(0x0d, [b"", b"absent", b""]), Some(0x85 | 0x86)));
+}
+
+#[test]
+fn quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection() {
+    const SET_QUIETLY: u8 = 0x11;
+    let gateway = Gateway::start(&[]);
+    let (mut client, servers) =
+        (Client::connect(gateway.address), &gateway.cluster.0.nodes.servers);
+    servers.iter().for_each(|server| signal(server.pid, Signal::SIGSTOP));
+    wait_until("they stop", || servers.iter().all(|server| is_frozen(server.pid)));
+    for key in [b"a", b"b", b"c"] {
+        let reply = client.ask(SET_QUIETLY, [&[0; 8], key, b"v"], 0);
+        assert_eq!(reply.map(|it| it.status), Some(0x86));
+    }
+    servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
+    for key in [b"a", b"b", b"c"] {
+        let mut status = 0x85;
+        wait_until("the store answers", || {
+            status = client.ask(GET, [b"", key, b""], 0).unwrap().status;
+            !matches!(status, 0x85 | 0x86)
+        });
+        assert_eq!(status, 0);
+    }
+
+    let (mut header, length) = ([0; 24], 8 + 1 + (2 << 20));
+    (header[0], header[1], header[3], header[4]) = (0x80, SET_QUIETLY, 1, 8);
+    header[8..12].copy_from_slice(&(length as u32).to_be_bytes());
+    client.stream.get_ref().write_all(&header).unwrap();
+    let mut reply = Vec::new();
+    client.stream.read_to_end(&mut reply).unwrap();
+    assert_eq!(reply[6..8], [0, 0x03], "it is too large");
 }

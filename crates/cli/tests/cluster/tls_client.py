@@ -1,6 +1,7 @@
 """Stock pymemcache over TLS. It is given the port, and finds the certificates in its folder."""
 import ssl
 import sys
+import time
 
 from pymemcache.client.base import Client
 from pymemcache.exceptions import MemcacheError
@@ -20,6 +21,15 @@ values = {f"k{number}": bytes([number]) * 100_000 for number in range(100)}
 assert client.set_many(values) == []
 # Far more than a socket holds, so the end of the last record has to wait for room.
 assert client.get_many(values) == values
+# It never reads, and closes while most of what it wrote is still in its own kernel.
+writer = connect("client")
+unanswered = {f"w{number}": bytes([number]) * 20_000 for number in range(100)}
+writer.set_many(unanswered, noreply=True)
+writer.close()
+give_up_at = time.monotonic() + 60
+while client.get_many(unanswered) != unanswered:
+    assert time.monotonic() < give_up_at, "writes before a close were lost"
+    time.sleep(0.1)
 for outsider in connect(None), connect("stranger"), Client(ADDRESS, timeout=60):
     try:
         outsider.flush_all(noreply=False)

@@ -31,6 +31,12 @@ pub struct Frame {
     pub(crate) key: Bytes,
 }
 
+impl Frame {
+    pub(super) fn is_quiet_change(&self) -> bool {
+        self.is_quiet && !matches!(self.operation, Operation::Get { .. } | Operation::Quit)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Operation {
     Get { with_key: bool, touches: bool },
@@ -235,6 +241,11 @@ impl Parser {
                 None
             }
         })
+    }
+
+    pub(super) fn quiet_value_bytes(&self) -> Option<usize> {
+        let Self::Value(storage, frame) = self else { return None };
+        frame.is_quiet.then_some(storage.length)
     }
 
     pub(super) fn missing_bytes(&self, input: &[u8]) -> usize {

@@ -46,6 +46,13 @@ pub struct Request {
     pub frame: Option<Box<Frame>>,
 }
 
+impl Request {
+    /// Whether it is a change whose client may never look at an error.
+    pub(crate) fn is_unheeded(&self) -> bool {
+        self.noreply || self.frame.as_ref().is_some_and(|frame| frame.is_quiet_change())
+    }
+}
+
 /// What a request asks for.
 #[derive(Debug, PartialEq)]
 pub enum Command {
@@ -252,11 +259,11 @@ impl Parser {
         }
     }
 
-    /// If the unfinished request is a `noreply` write, the size of its value and its line end.
+    /// If the unfinished request is a `noreply` or quiet write, the size of its value and its end.
     pub(crate) fn noreply_value_bytes(&self) -> Option<usize> {
         match &self.protocol {
             Protocol::Text(parser) => parser.noreply_value_bytes(),
-            Protocol::Binary(_) => None,
+            Protocol::Binary(parser) => parser.quiet_value_bytes(),
         }
     }
 
