@@ -51,3 +51,5 @@ The binary protocol's fuzzer has run 16,503 inputs in 46 s, and found nothing. I
 
 **TLS 1.3 lost writes on a healthy cluster.** pymemcache sent 2,000 `noreply` sets and closed, and 1,445 were missing. The gateway had sent session tickets, which a client that only writes never reads, so its `close` reset the connection and dropped what was unsent.
 Neither gateway sends tickets now. Connections are long-lived, so resumption gained little.
+
+The meta commands' `q` had the hole of the quiet binary writes, at `67ca83f` too: meta-memcache's `no_reply` skips all that comes before its `MN`, and 316 of 3,000 sets were missing after a pause. It has the same fix.

@@ -92,6 +92,17 @@ fn noreply_writes_outlast_an_outage_and_hold_up_no_other_request() {
 }
 
 #[test]
+fn quiet_meta_writes_time_out_in_an_outage_and_land_after_it() {
+    let outage = Outage::begin(&[]);
+    let mut client = outage.connect();
+    for _ in 0..3 {
+        assert_eq!(client.until_no_op("ma n q\r\n"), ["SERVER_ERROR timeout"]);
+    }
+    outage.end();
+    assert_eq!(insist(&mut client, "mg n v\r\n"), ["VA 1", "3"]);
+}
+
+#[test]
 fn a_retried_write_lands_before_the_later_ones_of_other_connections() {
     let outage = Outage::begin(&[]);
     for requests in [

@@ -49,7 +49,9 @@ pub struct Request {
 impl Request {
     /// Whether it is a change whose client may never look at an error.
     pub(crate) fn is_unheeded(&self) -> bool {
-        self.noreply || self.frame.as_ref().is_some_and(|frame| frame.is_quiet_change())
+        self.noreply
+            || matches!(&self.command, Command::MetaWrite { echo, .. } if echo.is_quiet)
+            || self.frame.as_ref().is_some_and(|frame| frame.is_quiet_change())
     }
 }
 

@@ -63,10 +63,10 @@ impl Parser {
     }
 
     pub(super) fn noreply_value_bytes(&self) -> Option<usize> {
-        match self.expecting {
-            Expecting::Value(Storage { length, noreply: true, .. }) => Some(length + END.len()),
-            _ => None,
-        }
+        let Expecting::Value(Storage { length, noreply, echo, .. }) = &self.expecting else {
+            return None;
+        };
+        (*noreply || echo.as_ref().is_some_and(|it| it.is_quiet)).then_some(length + END.len())
     }
 
     pub(super) fn abandon(&mut self, input: &[u8]) -> Request {
