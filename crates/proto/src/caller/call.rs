@@ -10,6 +10,7 @@ use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::{Attempt, Terms};
+use super::followers::Following;
 use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Event};
@@ -26,11 +27,12 @@ pub(super) struct OpenCall<T> {
     pub(super) token: T,
     /// Its batch and the terms of its first attempt, until that has a record of its own.
     pub(super) batched: Option<(usize, Terms)>,
+    pub(super) following: Following,
     /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
     pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
     pub(super) attempts_made: u32,
     /// How many of those were declined.
-    declines: u32,
+    pub(super) declines: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
     /// Those of them that refused it, and did not just send it on.
@@ -106,6 +108,7 @@ impl<T> Caller<T> {
             call,
             token,
             batched: None,
+            following: Following::Never,
             attempts: ArrayVec::new(),
             attempts_made: 0,
             declines: 0,
@@ -123,8 +126,14 @@ impl<T> Caller<T> {
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
-        let call = &self.calls[key].call;
-        let replica = if call.replicas.routes[call.first_replica].is_cut_off(now, call.rank()) {
+        let OpenCall { call, following, .. } = &self.calls[key];
+        let route = &call.replicas.routes[call.first_replica];
+        if *following == Following::Left && now >= call.deadline - call.margin() {
+            return self.end_unopened(key, Ending::Busy(Refusal::Deadline));
+        }
+        let replica = if route.is_cut_off(now, call.rank())
+            || *following == Following::Left && route.is_silent()
+        {
             self.next_replica(now, key)
         } else {
             call.first_replica
@@ -157,8 +166,13 @@ impl<T> Caller<T> {
             self.abandon_attempt(attempt, false);
         }
         if self.calls[key].attempts_made == 0 {
-            self.hold.remove(key);
+            self.stop_waiting(key);
         }
+        self.end_unopened(key, ending);
+    }
+
+    /// For a call that has no attempt, and waits nowhere.
+    fn end_unopened(&mut self, key: usize, ending: Ending) {
         self.timers.cancel(key);
         let open = self.calls.remove(key);
         let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
@@ -213,6 +227,8 @@ impl<T> Caller<T> {
             Ending::Timeout
         } else if is_with_a_server {
             Ending::Busy(self.why_it_never_ran(now, open.attempts[0]))
+        } else if open.following != Following::Never && open.attempts_made == 0 {
+            Ending::Busy(Refusal::Deadline)
         } else if open.was_sent {
             Ending::Busy(Refusal::Declined)
         } else if open.attempts.first().is_some_and(is_silent) {

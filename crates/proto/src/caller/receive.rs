@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Terms};
+use super::followers::Following;
 use super::lessons::Lesson;
 use super::path_mtu::Verdict;
 use super::{Caller, Ending};
@@ -38,6 +39,7 @@ impl<T> Caller<T> {
             self.on_reset(now, key);
             return Some(());
         }
+        let lost_before = session.lost();
         if !session.seen.is_first(header.number) {
             self.counters.replayed += 1;
             return Some(());
@@ -73,6 +75,10 @@ impl<T> Caller<T> {
         }
         let session = &mut self.sessions[key];
         let lost = session.lost();
+        if lost > lost_before {
+            // That may have been about any attempt, so none can be thought to wait for its turn.
+            session.newest_heard = session.next_attempt.saturating_sub(1);
+        }
         session.mtu.note_lost(now, lost);
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
@@ -101,6 +107,7 @@ impl<T> Caller<T> {
                 let verdict = session.mtu.on_echo(now, round, datagram_bytes, lost);
                 self.on_mtu_verdict(now, key, verdict);
             }
+            Frame::Followers { attempt, count } => self.on_followers(now, key, attempt, count),
             // The server still holds memory for it, so the word of its end may have been lost.
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
                 if session.attempts.get(attempt).is_none() =>
@@ -158,6 +165,10 @@ impl<T> Caller<T> {
         let attempt = &mut self.attempts[key];
         let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
+        if matches!(frame, Frame::Grant { .. } | Frame::Running { .. } | Frame::Reply { .. }) {
+            self.release_followers(key, Following::Recalled);
+        }
+        let attempt = &mut self.attempts[key];
         match frame {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {

@@ -18,6 +18,7 @@ use super::{Answer, BriefRead, Drain, RequestHandle, Server, Target};
 use crate::credit::Event;
 use crate::message::Inbound;
 use crate::settings::CALL_WIRE_BYTES;
+use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Kind, Packer, Reason, Report};
 use crate::{Buffer, Status, Time};
@@ -163,8 +164,7 @@ impl Server {
             self.link.book(now, bytes.min(self.link.window_bytes()));
         }
         let this = &mut self.sessions[session];
-        this.gaps.fill(announce.attempt);
-        this.forgotten_before = this.forgotten_before.max(announce.attempt + 1);
+        this.close_without_record(announce.attempt);
         this.running += 1;
         self.next_serial += 1;
         let (serial, announce, wait) = (self.next_serial, *announce, now - at);
@@ -197,7 +197,7 @@ impl Server {
             && announce.kind != Kind::Write
             && is_new
             && has_room
-            && wait + briefs.waiting_cost <= self.settings.core_wait_max.mul_f32(ADMISSION_SHARE)
+            && wait + briefs.waiting_cost <= scale(self.settings.core_wait_max, ADMISSION_SHARE)
             && self.drain != Drain::Closed
             // Under heavy loss the watermark might pass a lost attempt.
             && !session.gaps.are_many();
