@@ -58,7 +58,7 @@ pub(crate) const FULL: f32 = 0.9;
 pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
 
 /// For calls that are not brief it leaves no more than this, since a page's burst is no excess.
-pub(crate) const HEADROOM: f32 = 0.06;
+pub(crate) const HEADROOM: f32 = 0.07;
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that
 /// callers take to hear of it.

@@ -122,12 +122,12 @@ impl Server {
         });
     }
 
-    /// Whether there is a queue for the link, or for grants although cores are idle. Callers that
+    /// Whether there is a queue for the link, or a long one for grants although cores are idle. Callers that
     /// are slow to use their grants then set the pace.
     fn is_held_up(&self, now: Time, target: Target) -> bool {
         self.uplink_wait(now, target) > self.settings.queue_target()
             || self.link.busy_cores.get() < FULL
-                && self.workers.start_in(target, Commitment::Deferred) > self.settings.core_wait_max
+                && self.workers.start_in(target, Commitment::Deferred) > self.settings.late_after()
     }
 
     /// How long a new request would wait in the socket, behind all the others, and for the link.
