@@ -32,7 +32,9 @@ Nothing was written for `gray-cores`, and we did not find out which change mende
 
 | | lines | named constants | literals |
 |---|---|---|---|
-COUNTS
+| cutoffs: `credit/{overload,load,growth,service}.rs` and `caller/cutoffs.rs` | 653, now about 555 | 20, now 14 | 1, now 12 |
+| admission and grants: `server/{admit,defer,grant}.rs` | 876, now about 940 | 15, now 17 | 10, as before |
+| credit: `caller/unasked.rs` | 93, as before | 2, as before | 1, as before |
 
 Besides those, `credit/downlink.rs` lost about 60 lines, and `sched` gained about 90 to measure idle time.
 
@@ -47,8 +49,7 @@ Besides those, `credit/downlink.rs` lost about 60 lines, and `sched` gained abou
 | A cutoff refuses no request that was let in | 69 large pages of 200 are whole | 121 |
 | A caller's brief requests are recalled together | `squalls`: 7.1% refused | 5.8% |
 | An overload ends only once its cutoff is forgotten | callers that had only background pages came back at once: 93% of normal calls answered | 100% |
-| Only a high cutoff is retested | `swamped` at 2,600 over 2.4 s: 0.18% of calls time out | RETEST |
-| Lost calls lower what is allowed, and a wait lowers it by 7% at most | 16 callers that try again at once get 84% of the pages that 4 do | 91% |
+| Only a high cutoff is retested | `swamped` at 2,600 over 2.4 s: 0.18% of calls time out | none does |
 | An old deferred request competes with prompt ones unless calls are being lost | 120 callers that wait for their answers are shed | none is. With no exception `contended` had 63.4. |
 
 We tried to delete the older rules of deferral too. Without the sharing of answers' sends, 87 rounds of 600 bursts had holes, against 55. Without the pressing of refusals, the wait for brief queues and the order across lanes,
@@ -68,6 +69,10 @@ It asked whether a neighbour had grown, which needs a history. The new rule asks
 So the gain is the new loop's, and the three are level. The last is kept since it takes nothing from a neighbour that fair sharing would leave alone. Two tests that demanded the rule of growth were replaced.
 An application with one costly service and a cache far under its share was not measured, and may keep fewer whole pages than it did.
 
+## Classes
+
+A class is a band of the priorities, and has a range of levels to itself. On one core at 170% of its capacity, with half of the calls in the background, all normal calls are answered. At 190 and 200%, where they alone nearly fill it, 98.7 to 99.8% were.
+
 ## Wrong guesses
 
 - **That a quick cutoff is harmless if it lifts quickly.** With 2,000 callers it takes 10 to 20 ms to be heard, in either direction. An onset after 5 ms of lost work took `contended` from 68 to 52.
@@ -82,4 +87,4 @@ An application with one costly service and a cache far under its share was not m
 - **A light load on starved CPUs still loses pages.** With 60 pages a second of twenty calls of 200 µs, under a quota of half a CPU on a machine with ten threads for each core, 6 to 19% had a hole, against 4 to 5% with a limit of 10 ms. Only 1 of 312 pages was shed.
   The rest miss their deadline, since a burst is granted one call at a time and the core sleeps between them. Filling the queue to 750 µs once nothing new has come for 1 ms gave 6 to 14%, and at 600 µs it took bursts from 50 holes to 42.
   It is not shipped, since the next prompt call would be deferred.
-- **On such CPUs, more callers still buy less.** Sixteen got about 30 whole pages a second from leaves that gave four 100 to 200. A page there took over half of its timeout, which is [the open bug of large pages](bugs/few-large-pages-are-whole-in-an-overload.md). Quiet real CPUs were not measured.
+- **[More callers still buy less](bugs/more-callers-buy-fewer-pages.md),** by 15% in simulation, and by far more on such CPUs. Sixteen got about 30 whole pages a second from leaves that gave four 100 to 200. A page there took over half of its timeout, which is [the open bug of large pages](bugs/few-large-pages-are-whole-in-an-overload.md). Quiet real CPUs were not measured.

@@ -57,8 +57,9 @@ pub(crate) const FULL: f32 = 0.9;
 /// A cutoff leaves room to work a queue off in this time.
 pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
 
-/// For calls that are not brief it leaves no more than this, since a page's burst is no excess.
-pub(crate) const HEADROOM: f32 = 0.07;
+/// It leaves no more than the first of these, since a page's burst is no excess. For brief calls,
+/// whose queue feeds itself, it is the second.
+pub(crate) const HEADROOM: (f32, f32) = (0.2, 0.5);
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that
 /// callers take to hear of it.

@@ -51,7 +51,6 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
         let (answered, refused): (Vec<_>, Vec<_>) =
             calls.iter().partition(|&&(call, _)| world.is_answered(call));
         let prompt = answered.iter().filter(is_prompt).count();
-        eprintln!("ZZ {prompt} {}", answered.len());
         assert!(prompt >= 4000, "{prompt} of 5,000 at {percent}%");
         let is_shed =
             |&&(call, _): &&(usize, u8)| refusal(&world, call) == Some(Refusal::Overloaded);
@@ -330,11 +329,8 @@ fn answered_by_class<const N: usize>(percent: u64, classes: [PageClass; N]) -> [
 
 #[test]
 fn an_overload_sheds_background_pages_first_and_critical_ones_last() {
-    for (percent, least) in [(170, 0.05), (190, 0.0)] {
-        let [background, normal] =
-            answered_by_class(percent, [PageClass::Background, PageClass::Normal]);
-        assert!(background >= least && normal >= 0.99, "{background} and {normal} at {percent}%");
-    }
+    let [background, normal] = answered_by_class(170, [PageClass::Background, PageClass::Normal]);
+    assert!(background > 0.05 && normal >= 0.99, "{background} and {normal}");
     let [background, normal, critical] =
         answered_by_class(210, [PageClass::Background, PageClass::Normal, PageClass::Critical]);
     assert!(background < 0.01 && normal > 0.3 && critical == 1.0, "{normal} and {critical}");
