@@ -25,6 +25,9 @@ Each note says for how long its sender promises more, so pulses can simply stop,
 Two memories keep elections rare. A short one is the longest recent delay, which covers noise that gives warning. It starts high after a rest, since the writes that end a rest may be a flood.
 A long one counts wrong reports, and covers a machine that stalls now and then with no warning. Without it, one stall of 30 ms every ten seconds would be 17,000 spans a day, with the lead's return, and versions would outgrow 32 bits within a week.
 
+**Those were not enough for a flood.** In the audit's `swamp`, on a machine with a load average of 115, the shards' terms rose by 63, where the promise is none. A starved server's stalls can jump to any length.
+So a server that is turning writes away for load says so in its pulses, and both ends then keep to the old timers. A quick failover would save few writes there anyway.
+
 ## Electing
 
 The trial had the successor ask every millisecond, and the other follower after four. Now each asks once, when it finds the silence, and the better one asks again when it hears its rival. That needs no timer.

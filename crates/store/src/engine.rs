@@ -57,8 +57,9 @@ pub struct Conditions {
 
 /// One replica, and what the engine keeps beside it.
 struct Resident<Waiter> {
-    /// `None` once it has panicked or left. The server's other shards go on.
-    replica: Option<Replica>,
+    /// `None` once it has panicked or left. The server's other shards go on. It is boxed so that a
+    /// turn finds the rest of all residents in a few pages.
+    replica: Option<Box<Replica>>,
     shard_id: u64,
     rank: usize,
     /// It has had an input since it last advanced.
@@ -93,7 +94,7 @@ impl<Waiter> Resident<Waiter> {
     }
 
     fn note_advanced(&mut self) {
-        let replica = self.replica.as_ref();
+        let replica = self.replica.as_deref();
         self.is_stirred = false;
         self.wake_at = replica.map_or(Time::MAX, Replica::wake_at);
         self.memory_bytes = replica.map_or(0, Replica::memory_bytes);
@@ -111,7 +112,7 @@ impl<Waiter> Resident<Waiter> {
     ) {
         self.pass_on(slot, server, now);
         server.answer(self.answers.drain(..));
-        let garbage = self.replica.iter_mut().flat_map(Replica::take_garbage);
+        let garbage = self.replica.iter_mut().flat_map(|replica| replica.take_garbage());
         garbage.for_each(|table| server.retire(table));
     }
 
@@ -161,7 +162,7 @@ impl<Waiter> Engine<Waiter> {
     pub fn join(&mut self, slot: usize, (shard_id, rank): (u64, usize), replica: Replica) {
         let memory_bytes = replica.memory_bytes();
         let resident = Resident {
-            replica: Some(replica),
+            replica: Some(Box::new(replica)),
             shard_id,
             rank,
             is_stirred: true,
@@ -181,7 +182,7 @@ impl<Waiter> Engine<Waiter> {
     }
 
     /// Takes a replica out. Its slot is in use until [`Surroundings::note_gone`].
-    pub fn leave(&mut self, slot: usize) -> Option<Replica> {
+    pub fn leave(&mut self, slot: usize) -> Option<Box<Replica>> {
         let resident = self.residents.get_mut(&slot).expect("it joined");
         (resident.is_leaving, resident.is_stirred) = (true, true);
         resident.waiting.clear();
@@ -314,7 +315,7 @@ impl<Waiter> Engine<Waiter> {
                 resident.note_advanced();
                 recipients.extend(&resident.snapshot_recipients);
                 // Before any answer, so that a client finds its own write on the leader.
-                server.publish(slot, resident.replica.as_ref(), now);
+                server.publish(slot, resident.replica.as_deref(), now);
                 resident.carry_out(slot, server, now);
                 rest = should_stop().then_some(slot + 1);
             }

@@ -113,7 +113,7 @@ impl Engine {
                     self.shared.slot(slot).rank.store(NO_RANK, Ordering::Relaxed);
                     self.outlets.farewells.insert(slot, done);
                     self.outlets
-                        .free(self.replicas.leave(slot).map(|it| Retired::Replica(it.into())));
+                        .free(self.replicas.leave(slot).map(Retired::Replica));
                 }
                 Order::SaveSnapshot { slot } => {
                     self.replicas.with_replica(slot, Replica::save_snapshot_soon)

@@ -8,10 +8,11 @@ use std::sync::{Arc, Weak};
 use arc_swap::ArcSwap;
 use oncue::{Buffer, Client, Messenger, Note, Outcome, Shard, Sink};
 use oncue_store::Time;
-use oncue_store::link::{Finding, Health, Pulse, TICK, Watch};
+use oncue_store::link::{Finding, Health, Overload, Pulse, TICK, Watch};
 use parking_lot::Mutex;
 
 use super::shared::{Input, Shared};
+use super::turned_away::Bound;
 
 /// A server that this one has a link to.
 pub(super) struct Watched {
@@ -32,8 +33,9 @@ pub(super) struct Pulses {
     is_ticking: AtomicBool,
     /// The first tick after this gives the engine a turn, for its links.
     pump_at_ns: AtomicU64,
-    /// Only a tick takes this lock.
+    /// Only a tick takes these locks.
     messenger: Mutex<Messenger>,
+    overload: Mutex<Overload>,
 }
 
 impl Pulses {
@@ -54,6 +56,7 @@ impl Pulses {
                 is_ticking: AtomicBool::new(false),
                 pump_at_ns: AtomicU64::new(u64::MAX),
                 messenger: Mutex::new(messenger),
+                overload: Mutex::default(),
             }
         })
     }
@@ -109,8 +112,12 @@ impl Pulses {
     fn tick(&self, now: Time) -> (Option<Time>, bool) {
         let (mut next_at, mut has_news) = (None, false);
         let (peers, mut messenger) = (self.peers.load(), self.messenger.lock());
+        let for_load = [Bound::Inbox, Bound::Engine, Bound::Late, Bound::Shed];
+        let refusals = for_load.map(|bound| self.shared.turned_away.count(bound)).iter().sum();
+        let is_overloaded = self.overload.lock().judge(refusals, now);
         for peer in peers.iter().filter(|peer| peer.health.is_pulsing(now)) {
             let next_at = next_at.get_or_insert(now + TICK);
+            peer.health.set_overloaded(is_overloaded);
             peer.health.pulse_if_due(now, |pulse| messenger.send(&peer.route, pulse));
             match peer.watch.lock().look(&peer.health, now) {
                 Finding::Silent => {

@@ -39,6 +39,10 @@ impl TurnedAway {
         }
     }
 
+    pub(super) fn count(&self, bound: Bound) -> u64 {
+        self.0[bound as usize].load(Relaxed)
+    }
+
     pub(super) fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         NAMES.into_iter().zip(self.0.iter().map(|count| count.load(Relaxed)))
     }

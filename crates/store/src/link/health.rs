@@ -8,8 +8,8 @@
 //! A pulse says only that a process and its network run. It is sent and taken outside the engine,
 //! whose turns can be long. A wrong report costs an election, and never a right answer.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use zerocopy::little_endian::{U16, U32};
@@ -35,6 +35,10 @@ const LATENESS_FACTOR: u32 = 3;
 /// Each one after the first doubles the patience, and one is forgiven in this time.
 const FORGIVE_EVERY: Duration = Duration::from_secs(600);
 const WRONG_REPORTS_MAX: f32 = 6.0;
+/// A server is overloaded once it has turned away this many writes for load, less one for each of
+/// these times that has passed. One stall of a healthy server costs fewer.
+const REFUSALS_OF_OVERLOAD: u32 = 16;
+const TIME_A_REFUSAL: Duration = Duration::from_millis(25);
 
 /// The start of every message between servers, and the whole of a bare pulse.
 #[derive(Clone, Copy, FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
@@ -44,6 +48,7 @@ pub struct Pulse {
     /// Its sender promises a note at gaps no longer than this, for so long.
     gap_us: U16,
     lasts_ms: u8,
+    is_overloaded: u8,
 }
 
 impl Pulse {
@@ -88,6 +93,8 @@ pub struct Health {
     heard_at: SharedTime,
     /// The longest silence that has ended since the watch last looked.
     longest_silence: SharedTime,
+    is_overloaded: AtomicBool,
+    is_peer_overloaded: AtomicBool,
 }
 
 impl Health {
@@ -118,6 +125,7 @@ impl Health {
             server: self.own_server.into(),
             gap_us: (self.own_gap.get().as_micros() as u16).into(),
             lasts_ms: self.own_promise_ends_at.get().saturating_sub(now).as_millis() as u8,
+            is_overloaded: self.is_overloaded.load(Relaxed).into(),
         }
     }
 
@@ -134,6 +142,12 @@ impl Health {
             self.longest_silence.raise(now.saturating_sub(last_at));
         }
         self.its_gap.replace(Duration::from_micros(pulse.gap_us.get().into()));
+        self.is_peer_overloaded.store(pulse.is_overloaded != 0, Relaxed);
+    }
+
+    /// At each tick: takes what this server's [`Overload`] says.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.is_overloaded.store(is_overloaded, Relaxed);
     }
 
     /// At each tick: has `send` send a bare pulse, unless the next tick will do.
@@ -142,6 +156,26 @@ impl Health {
         if is_due && now < self.own_promise_ends_at.get() && send(self.pulse(now).as_bytes()) {
             self.note_sent(now);
         }
+    }
+}
+
+/// Tells whether a server is overloaded. Its stalls may then be of any length, and an election
+/// would only add to the load, so neither it nor its peers hurry to report a silence.
+#[derive(Default)]
+pub struct Overload {
+    refusals: u64,
+    /// When those would all have been forgotten.
+    drained_at: Time,
+}
+
+impl Overload {
+    /// Takes the count of all the writes that the server has turned away for load.
+    pub fn judge(&mut self, refusals: u64, now: Time) -> bool {
+        let new = refusals - std::mem::replace(&mut self.refusals, refusals);
+        let limit = TIME_A_REFUSAL * REFUSALS_OF_OVERLOAD;
+        let added = TIME_A_REFUSAL.saturating_mul(new.try_into().unwrap_or(u32::MAX));
+        self.drained_at = (self.drained_at.max(now) + added).min(now + 2 * limit);
+        self.drained_at >= now + limit
     }
 }
 
@@ -179,6 +213,9 @@ impl Watch {
             return Finding::Nothing;
         }
         self.learn(health.longest_silence.replace(Duration::ZERO), gap, now);
+        if health.is_overloaded.load(Relaxed) || health.is_peer_overloaded.load(Relaxed) {
+            self.lateness = LATENESS_MAX;
+        }
         let doublings = (self.wrong_reports.ceil() as u32).saturating_sub(1);
         let patience = (2 * gap + TICK + LATENESS_FACTOR * self.lateness) * (1 << doublings);
         let silent_at = (heard_at + patience).max(self.awake_since + gap);

@@ -97,6 +97,10 @@ impl Network {
         }
     }
 
+    pub(crate) fn lose_all_in_flight(&mut self) {
+        self.in_flight.clear();
+    }
+
     pub(crate) fn receive(&mut self, now: Time) -> Option<(usize, Packet)> {
         self.in_flight
             .first_entry()

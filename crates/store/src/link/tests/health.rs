@@ -107,6 +107,19 @@ fn rare_stalls_draw_few_reports_in_an_hour_and_outages_count_for_nothing() {
 }
 
 #[test]
+fn no_stall_of_an_overloaded_server_is_reported_and_a_few_refusals_are_no_overload() {
+    for (refused_a_tick, ticks, reports) in [(12, 1, 1), (1, 500, 0)] {
+        let (mut scene, mut overload) = (Scene::settled(), Overload::default());
+        for tick in 1..=ticks {
+            scene.leader.set_overloaded(overload.judge(refused_a_tick * tick, scene.now));
+            scene.run(Leader::Writes, TICK);
+        }
+        assert_eq!(scene.run(Leader::Stalls, ms(88)).len(), reports);
+        assert!(!overload.judge(refused_a_tick * ticks, scene.now + ms(400)));
+    }
+}
+
+#[test]
 fn a_server_with_many_links_sends_no_more_pulses_than_one_with_a_few() {
     let mut scene = Scene::settled();
     scene.leader.share_pulses(200);
