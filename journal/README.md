@@ -7,6 +7,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
 - [control-loop](control-loop.md): calls that wait at their sender. It and the next replace much of what the later pages describe.
+- [one-controller](one-controller.md): cutoffs from measured capacity, in place of holds, limits and growth.
 - [collapse](collapse.md): cutoffs and credit, so that more load never buys less.
 - [bursts](bursts.md): random bursts on idle hosts, held against an ideal scheduler.
 - [prefix](prefix.md): how much may be sent unasked.
@@ -27,6 +28,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
 - [brief-reads](brief-reads.md): running a read on the core that read it, with no record.
+- [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
 - [isolation](isolation.md): what it costs for a service to be its own process.
@@ -40,6 +42,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
+- [one-controller-for-writes](one-controller-for-writes.md): grants in place of the gates, and why the gates stay.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [log-time](log-time.md): expiry that counts an outage, and trusts no single wall clock.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.

@@ -57,7 +57,9 @@ pub(super) struct Booking {
 pub struct Origin {
     pub(super) source: Option<IpAddr>,
     pub(super) link: Arc<Downlink>,
-    settings: Settings,
+    pub(super) settings: Settings,
+    /// Until when some cutoff may hold, its own or a server's.
+    pub(super) cutoffs_until_ns: AtomicU64,
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: AtomicU64,
     estimates: Table<Estimate, 32>,
@@ -73,6 +75,7 @@ impl Origin {
             source,
             link,
             settings: *settings,
+            cutoffs_until_ns: 0.into(),
             expected_until_ns: 0.into(),
             later_rounds: Table::default(),
             estimates: Table::default(),
@@ -85,7 +88,7 @@ impl Origin {
     }
 
     pub(super) fn estimate(&self, method: MethodId) -> &Estimate {
-        self.estimates.get(method.service ^ method.method.rotate_left(16))
+        self.estimates.get(method.id())
     }
 
     /// What the response to a call of `method` is expected to take on the link.

@@ -76,6 +76,8 @@ pub(crate) struct World {
     pub(crate) path_mtus: [usize; 2],
     pub(crate) host: Host,
     pub(crate) is_down: bool,
+    /// A lane that gets no datagram, and for which the other speaks.
+    pub(crate) stuck_lane: Option<usize>,
     /// Whether a write may be told that there was no room for its response.
     pub(crate) may_lack_room: bool,
     pub(crate) one_way: Duration,
@@ -166,6 +168,7 @@ impl World {
             weather: Weather::default(),
             path_mtus: [usize::MAX; 2],
             is_down: false,
+            stuck_lane: None,
             may_lack_room: false,
             one_way: ONE_WAY,
             handler_time: HANDLER,
@@ -329,7 +332,9 @@ impl World {
             let due = (self.clients.iter().map(|client| client.caller.due_at()))
                 .chain(server_due.map(|at| at.max(self.stalled_until)))
                 .chain(self.wire.keys().next().map(|(at, _)| *at));
-            self.now = due.fold(end, Time::min).max(self.now);
+            let next = due.fold(end, Time::min).max(self.now);
+            self.host.workers.pass(next - self.now);
+            self.now = next;
             self.step();
             if self.now == end {
                 return;
@@ -362,6 +367,10 @@ impl World {
                 Direction::ToServer if self.is_down => continue,
                 Direction::ToServer if self.now <= self.stalled_until => {
                     self.unread.push((arrival, datagram));
+                    continue;
+                }
+                Direction::ToServer if self.stuck_lane == Some(lane % LANES) => {
+                    self.host.lanes[(lane + 1) % LANES].report_stalled(arrival, &datagram);
                     continue;
                 }
                 Direction::ToServer => &mut self.host.lanes[lane % LANES],
@@ -453,6 +462,7 @@ impl World {
     }
 
     fn handle(&mut self, job: &Job) -> Answer {
+        self.host.workers.note_run(&job.claim);
         let request = &job.payload[..];
         if request.starts_with(GREEDY) {
             return Answer::Response(Status::Ok, vec![0; MESSAGE_BYTES_MAX].into());
