@@ -112,8 +112,7 @@ impl Engine {
                 Order::Leave { slot, done } => {
                     self.shared.slot(slot).rank.store(NO_RANK, Ordering::Relaxed);
                     self.outlets.farewells.insert(slot, done);
-                    self.outlets
-                        .free(self.replicas.leave(slot).map(Retired::Replica));
+                    self.outlets.free(self.replicas.leave(slot).map(Retired::Replica));
                 }
                 Order::SaveSnapshot { slot } => {
                     self.replicas.with_replica(slot, Replica::save_snapshot_soon)

@@ -238,7 +238,10 @@ impl Replica {
         for at in (0..messages.len()).rev() {
             let Message { msg_type, to, entries, .. } = &messages[at];
             let is_append = *msg_type == MessageType::MsgAppend;
-            if is_append && std::mem::replace(&mut is_told[*to as usize - 1], true) && entries.is_empty() {
+            if is_append
+                && std::mem::replace(&mut is_told[*to as usize - 1], true)
+                && entries.is_empty()
+            {
                 messages.remove(at);
             }
         }
