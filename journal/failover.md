@@ -27,6 +27,7 @@ A long one counts wrong reports, and covers a machine that stalls now and then w
 
 **Those were not enough for a flood.** In the audit's `swamp`, on a machine with a load average of 115, the shards' terms rose by 63, where the promise is none. A starved server's stalls can jump to any length.
 So a server that is turning writes away for load says so in its pulses, and both ends then keep to the old timers. A quick failover would save few writes there anyway.
+Two runs of `swamp` at a load average of 150 then had no election in their twelve steps.
 
 ## Electing
 
@@ -43,3 +44,13 @@ A first attempt at a dead leader took all of a write's 22 ms, so probes 10 ms ap
 | Shorter attempts | Giving up on a slow leader is part of [what made floods collapse](bugs/write-flood-collapses.md). |
 | End an attempt once a probe goes unanswered | Not built. If that is before the election, the follower sends it back to the dead one for as long again. |
 | **Keep waiting, and ask a follower who leads** | **Chosen.** The followers' judgement is the only one, and a slow leader gets no more load. |
+
+## What it gained
+
+| | before | after |
+|---|---|---|
+| from a kill or a freeze until writes resume, ms: three servers, one writer for each shard, a load average of 115 | about 108, on another machine | 12, 12, 12, 17, 18, 27, 30, 49 |
+| the longest gap on `faults`, ms: cluster of 8 at a quarter of the load, with pulses and the quick election alone | 123, 133, 122 | 56, 35, 66 |
+| the same with the caller's question and one flush, before the gates were mended | | 224, 43, 310 |
+
+An idle server of 30 shards took 3.7% of a core in a build without LTO.

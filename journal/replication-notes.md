@@ -20,7 +20,8 @@ A note leaves from whichever thread runs the engine. So a follower's log thread 
 **No timer is set for a note.** Waking the engine's thread for each would cost more than the receipt did. The [pulse](failover.md) ticks anyway while clients write, and a tick pumps the links if a receipt or a resend is overdue.
 An idle link has no ticks, so its heartbeats stay calls. Every resend is a call too, which leaves small paths and restarts to the transport.
 
-A notice of a commit waits only while the follower owes an answer, since that answer is sure to bring a turn. It is dropped if a later append is made in the same turn.
+A notice of a commit waits only while the follower owes an answer, since that answer is sure to bring a turn.
+`eeadc5aa` also dropped one that a later append of the same turn repeats. That was taken out untimed: with it two seeded tests failed, and we did not trace why.
 
 An envelope is now encoded straight into its frame. It was copied four times more before the transport had it, and now once.
 

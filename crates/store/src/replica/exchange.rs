@@ -232,21 +232,6 @@ impl Replica {
         }
     }
 
-    /// An append with no entries only tells of a commit, and so does any later one to that peer.
-    pub(super) fn drop_needless_notices(&mut self) {
-        let (messages, mut is_told) = (&mut self.node.raft.msgs, [false; LEARNER + 1]);
-        for at in (0..messages.len()).rev() {
-            let Message { msg_type, to, entries, .. } = &messages[at];
-            let is_append = *msg_type == MessageType::MsgAppend;
-            if is_append
-                && std::mem::replace(&mut is_told[*to as usize - 1], true)
-                && entries.is_empty()
-            {
-                messages.remove(at);
-            }
-        }
-    }
-
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.
     pub(super) fn letter_from_library(&mut self, mut message: Message) -> Option<Letter> {
         let to = message.to as usize - 1;

@@ -178,7 +178,6 @@ impl Replica {
         self.log_gap();
         self.mark_progress();
         self.last_hashed = None;
-        self.drop_needless_notices();
         while self.node.has_ready() || self.saving.needed {
             let mut ready = self.node.ready();
             let entries = ready.take_entries();

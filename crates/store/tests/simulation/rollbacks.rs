@@ -121,7 +121,7 @@ fn an_old_disk_with_the_latest_term_does_not_win_a_recovery_election() {
         let left = go_on_from_copies(&mut world, false);
         let true_term = world.status(2).unwrap().last_term;
         (0..3).for_each(|rank| world.crash(rank));
-        // The pair must hear nothing of the third, whose marks would tell it that it is old.
+        // The marks on any envelope from before the cut would tell the pair that it is old.
         world.network.lose_all_in_flight();
         let true_disks = PAIR.map(|rank| world.servers[rank].disk.clone());
         put_back(&mut world, left);
