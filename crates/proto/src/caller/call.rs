@@ -12,13 +12,13 @@ use rand::Rng;
 use super::attempt::{Attempt, Terms};
 use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
-use crate::credit::{Clearance, Overload};
-use crate::tuning::{LOAD_TARGET, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::credit::{Clearance, Event};
+use crate::tuning::{LOAD_FORECAST, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Reason, Report};
-use crate::{REPLICAS_MAX, Settings, Time};
+use crate::{REPLICAS_MAX, Time};
 
 const CALLS_MAX: usize = 1 << 16;
-const ATTEMPTS_MAX: u32 = 6;
+pub(super) const ATTEMPTS_MAX: u32 = 6;
 
 /// A call that has not ended, and its attempts that are open.
 pub(super) struct OpenCall<T> {
@@ -49,27 +49,15 @@ pub(super) struct OpenCall<T> {
 }
 
 impl Call {
+    /// A second copy of a long request costs the link more than a first probe costs the call.
+    pub(super) fn may_be_hedged_cheaply(&self) -> bool {
+        let is_cheap = self.payload.len() <= self.replicas.origin.link.window_bytes() as usize;
+        is_cheap && self.may_hedge && !self.is_write
+    }
+
     /// The last part of its time, in which an answer is no longer likely to be in time.
     pub(super) fn margin(&self) -> Duration {
         (self.deadline - self.started_at) / REFUSAL_MARGIN_PARTS
-    }
-
-    /// Gives its method's controller the time that it has waited at this host, and `more`.
-    pub(super) fn note_own_wait(
-        &self,
-        now: Time,
-        more: Duration,
-        settings: &Settings,
-    ) -> &Overload {
-        let overload = &self.replicas.origin.estimate(self.method).overload;
-        // A page takes this long to leave an idle host, and no call is deferred for that.
-        let usual = settings.core_wait_max - settings.queue_target();
-        let wait = || ((now - self.started_at) + more).saturating_sub(usual);
-        let wait = overload.sample(now, settings, wait);
-        if wait.is_some_and(|wait| 2 * wait > self.deadline - self.started_at) {
-            overload.note_danger(now);
-        }
-        overload
     }
 }
 
@@ -101,7 +89,7 @@ impl<T> Caller<T> {
     pub fn start(&mut self, now: Time, call: Call, token: T) {
         assert!(call.bytes_if_too_large().is_none());
         if call.deadline - call.margin() <= now {
-            call.note_own_wait(now, Duration::ZERO, &self.settings);
+            call.note_lost_here(now, self.lane);
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(Refusal::CallerOverloaded)));
         }
@@ -113,7 +101,7 @@ impl<T> Caller<T> {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
-        call.replicas.origin.estimate(call.method).overload.note_arrival();
+        call.count(self.lane, Event::Arrived, 1);
         let key = self.calls.insert(OpenCall {
             call,
             token,
@@ -151,8 +139,13 @@ impl<T> Caller<T> {
         let from = (&call.replicas.origin, self.lane);
         let routes = call.replicas.routes.iter().enumerate();
         for (_, route) in routes.filter(|(it, route)| *it != asked && route.take_ping(now)) {
-            let session =
-                self.sessions.find_or_open(now, route, from, &self.settings, &mut self.random);
+            let session = self.sessions.find_or_open(
+                now,
+                (route, false),
+                from,
+                &self.settings,
+                &mut self.random,
+            );
             self.sessions[session].owes_ping = true;
             self.sessions.ready.join(session);
         }
@@ -168,6 +161,8 @@ impl<T> Caller<T> {
         }
         self.timers.cancel(key);
         let open = self.calls.remove(key);
+        let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
+        open.call.count(self.lane, Event::Served, (!is_lost).into());
         self.endings.push_back((open.token, ending));
     }
 
@@ -226,8 +221,9 @@ impl<T> Caller<T> {
             Ending::Busy(Refusal::CallerOverloaded)
         };
         // A host that is behind hears too late, so a silence may be its own doing until it is long.
-        if !open.was_sent && !open.call.replicas.are_away(now) {
-            open.call.note_own_wait(now, Duration::ZERO, &self.settings);
+        let is_behind = self.own_wait(now) > self.settings.core_wait_max;
+        if (is_behind || !open.was_sent) && !open.call.replicas.are_away(now) {
+            open.call.note_lost_here(now, self.lane);
         }
         self.counters.shed += u64::from(!open.was_sent);
         // The top rank is for replication and health checks, which expect servers to be absent.
@@ -333,12 +329,10 @@ impl<T> Caller<T> {
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.
     fn hedge(&mut self, now: Time, key: usize, slow: usize, rounds: u32) -> bool {
         let OpenCall { call, attempts, .. } = &self.calls[key];
-        // A second copy of a long request costs the link more than a first probe costs the call.
-        let is_cheap = call.payload.len() <= call.replicas.origin.link.window_bytes() as usize;
         // One that waits in line has already been found better off there, unless its server has
         // died.
         let estimate = call.replicas.origin.estimate(call.method);
-        let is_urgent = is_cheap
+        let is_urgent = call.may_be_hedged_cheaply()
             && self.attempts[slow].delayed_until.is_none()
             && estimate.can_afford_a_hedge();
         let is_useful = !call.is_write
@@ -356,7 +350,7 @@ impl<T> Caller<T> {
 
     /// Opens an attempt at a replica that has not been tried, or else at one that only sent the
     /// call on, and may be the best after all. Says whether there was one.
-    fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
+    pub(super) fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
         let open @ OpenCall { call, attempts, tried, refused, .. } = &self.calls[key];
         let spent = attempts.iter().fold(*refused, |all, &it| all | 1 << self.attempts[it].replica);
         let leaves_one = |&left_out: &u8| call.replicas.has_untried(now, call.rank(), left_out);
@@ -416,7 +410,7 @@ impl<T> Caller<T> {
             // After a burst another replica may have room. In an overload it would only be fed.
             Reason::Busy | Reason::Full => {
                 attempts.is_empty()
-                    && report.load() <= LOAD_TARGET
+                    && report.load() <= LOAD_FORECAST
                     && now - call.started_at < call.deadline - now
             }
             Reason::Declined | Reason::Forgotten | Reason::Overloaded => attempts.is_empty(),

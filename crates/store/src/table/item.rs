@@ -114,6 +114,11 @@ impl Item {
         }
     }
 
+    /// Its length is behind the pointer too, so the caller guesses.
+    pub(super) fn prefetch(&self, lines: usize) {
+        oncue_sync::prefetch_lines(self.0.heap_ptr().cast(), lines);
+    }
+
     pub(super) fn references(&self) -> usize {
         ThinArc::strong_count(&self.0)
     }

@@ -6,6 +6,8 @@
 
 use std::sync::Arc;
 
+use oncue_sync::prefetch;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::item::{Item, NEVER_MS};
@@ -17,6 +19,10 @@ const FAN_OUT: usize = 1 << FAN_OUT_BITS;
 const LEAF_ITEMS_MAX: usize = 40;
 /// The path takes the low bits of a hash, and a leaf's tags the high ones.
 const PATH_BITS: u32 = 54;
+
+/// The cache lines of an item's header and key, and of a usual item.
+const HEAD_LINES: usize = 2;
+const USUAL_LINES: usize = 10;
 
 type Link = Option<Arc<Node>>;
 
@@ -97,12 +103,43 @@ impl Trie {
         let mut path = Path::new(key, self.seed);
         loop {
             match &node.kind {
-                Kind::Branch(children) => node = children[path.descend()].as_deref()?,
+                Kind::Branch(children) => {
+                    node = children[path.descend()].as_deref()?;
+                    prefetch(node);
+                }
                 Kind::Leaf(leaf) => {
-                    return leaf.find(key, path.tag()).map(|slot| &leaf.items[slot]);
+                    prefetch(&leaf.items[..]);
+                    let tagged = leaf.tagged(path.tag()).map(|(_, item)| item);
+                    return tagged
+                        .inspect(|item| item.prefetch(USUAL_LINES))
+                        .find(|item| item.key() == key);
                 }
             }
         }
+    }
+
+    /// Starts to fetch what [`Self::get`] will read. A look-up is five cache misses in a row, so
+    /// this takes each step for several keys before the next.
+    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
+        let Some(root) = self.root.as_deref() else { return };
+        let mut walks: SmallVec<[_; 32]> =
+            keys.iter().map(|key| (root, Path::new(key, self.seed))).collect();
+        let mut leaves = SmallVec::<[_; 32]>::new();
+        while !walks.is_empty() {
+            walks.retain(|(node, path)| match &node.kind {
+                Kind::Branch(children) => {
+                    let child = children[path.descend()].as_deref();
+                    child.inspect(|&child| prefetch(child)).map(|child| *node = child).is_some()
+                }
+                Kind::Leaf(leaf) => {
+                    prefetch(&leaf.items[..]);
+                    leaves.push((leaf, path.tag()));
+                    false
+                }
+            });
+        }
+        let items = leaves.into_iter().flat_map(|(leaf, tag)| leaf.tagged(tag));
+        items.for_each(|(_, item)| item.prefetch(HEAD_LINES));
     }
 
     /// The items whose keys may have this [`place_of`].
@@ -116,8 +153,7 @@ impl Trie {
                 None => break None,
             }
         };
-        let tagged = leaf.into_iter().flat_map(|leaf| leaf.tags.iter().zip(&leaf.items));
-        tagged.filter(move |(tag, _)| **tag == place as u8).map(|(_, item)| item)
+        leaf.into_iter().flat_map(move |leaf| leaf.tagged(place as u8)).map(|(_, item)| item)
     }
 
     /// A copy of a node counts a reference to each child. Those counts are atomic, so the
@@ -234,10 +270,12 @@ impl Leaf {
     const EMPTY: Self = Self { tags: [0; LEAF_ITEMS_MAX], items: Vec::new() };
 
     fn find(&self, key: &[u8], tag: u8) -> Option<usize> {
-        self.tags
-            .iter()
-            .zip(&self.items)
-            .position(|(&other, item)| other == tag && item.key() == key)
+        self.tagged(tag).find(|(_, item)| item.key() == key).map(|(slot, _)| slot)
+    }
+
+    /// The items that have this tag, with their slots.
+    fn tagged(&self, tag: u8) -> impl Iterator<Item = (usize, &Item)> {
+        self.items.iter().enumerate().filter(move |&(slot, _)| self.tags[slot] == tag)
     }
 
     fn set(&mut self, key: &[u8], tag: u8, item: Option<Item>) -> Option<Item> {
