@@ -22,6 +22,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [restored-images](restored-images.md): a virtual machine that goes back in time.
 - [page-latency](page-latency.md): what a burst of pages costs, and the waves that pages were once sent in.
 - [awake-callers](awake-callers.md): starting a page without waking a CPU.
+- [cheap-pages](cheap-pages.md): one page's timeline, and overlapping its cache misses.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
 ## A host

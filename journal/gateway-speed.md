@@ -71,3 +71,11 @@ We did not trace them. The run with 588 followed the overload of 128 clients at 
 A second run of the new code took 573, 915, 30 and 58 ms, and its large `get` timed out, with the reply 94 ms after the first byte was sent.
 The last row fails because the first 32 requests of a pipeline are read at once, and 32 MiB are too much for 40 ms. Beyond those, a connection reads ahead only as many keys
 as should bring 4 MiB, going by its recent values.
+
+## A get with no steps
+
+A profile of eight clients' 300-key gets showed half of the connection threads' time in keeping a step for each key: moving it, counting its key's references, and entering it in the table of keys in flight.
+None of that is needed while nothing else is in flight on the connection. So such a `get` is now one object, and is taken apart into the same steps as before only if another request starts before it ends.
+
+The connection threads' CPU for one get went from 672 and 616 µs to 464 and 409, in two pairs of runs in turn on a machine that was heavily loaded. The later build also had batches at the caller, which do not run on those threads.
+The two threads for calls took 360 to 430 µs a get in both.
