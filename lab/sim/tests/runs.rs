@@ -164,6 +164,21 @@ fn a_hot_key_hurts_no_other_service_when_replicas_are_scattered() {
     assert_a_hot_key_is_contained(ComputeReplicas::Scattered);
 }
 
+/// The same load as theirs, and the key is being written. The checker sees the shared answers.
+#[test]
+fn a_hot_key_that_is_shared_hurts_not_even_its_own_service() {
+    let hot = "[[service]]\nname = 'hot'\nkind = 'cache'\ncalls_per_page = 20\n\
+               guaranteed_cores = 1\nkeys_per_server = 10\nzipf = 0\nwrite_fraction = 0.002\n\
+               value_bytes = 4000\nwork_us = 1\n\
+               [[event]]\nkind = 'hot_key'\nat = 0\nservice = 'hot'\nshare = 1";
+    for seed in [1, 3] {
+        let report = run(&Workload { seed, ..workload_with("peak", hot, 0.7, 0.05) }, &on(24));
+        // Its reads are 6.25% of all calls.
+        assert!(report.calls.answered_at_caller > 0.055, "{report}");
+        assert!(report.calls.services.values().all(|it| it.within_slo >= 0.999), "{report}");
+    }
+}
+
 fn assert_a_hot_key_is_contained(compute_replicas: ComputeReplicas) {
     let options = Options { compute_replicas, hot_keys: HotKeys::Unshared, ..on(24) };
     // Its three replicas are asked for 7 Gbit/s each, on links that are nearly half full.
