@@ -50,3 +50,18 @@ The surprise was the size of the filler's writes. The kernel caches each as one 
 **Filler in the background** was weighed and not built. `fdatasync` waits for all of a file's dirty pages and for its last change of metadata, so another thread that fills the same file stands in front of a write just the same.
 Only a whole next file could be filled apart, and the first file after each start would still need this way. The log's thread now writes filler after it has reported a flush, and one flush in some hundreds takes it along. A write needs only two disks of three.
 The stamp is another file, and has its own thread.
+
+## What it gained
+
+Three alternating runs on a machine that ran nothing else, before and after, in µs unless it says otherwise. The first two rows have this change alone. The others also have the transport's brief reads.
+
+| | two flushes | one |
+|---|---|---|
+| a lone write's median, where the floor was 397, 368 and 335 | 1,317; 1,253; 1,285 | 967; 1,121; 1,024 |
+| 128 writers, thousands a second | 34; 36; 37 | 44; 45; 49 |
+| the median write on `peak-thirds`, with eight servers | 3,183; 2,959; 2,607 | 1,551; 1,599; 1,335 |
+| its calls in time | 99.61%; 99.37%; 99.61% | 99.95%; 99.93%; 99.98% |
+| the median write on a slice of `writes` | 4,895; 4,479; 4,319 | 3,711; 3,023; 2,671 |
+
+So a lone write is at 2.8 times the floor, where the aim was 1.5. The log's thread now makes three system calls for a batch: the write, the flush, and the count in memory. It is woken once, and wakes a lane or the engine's thread once.
+A profile of it is half kernel, and the rest is flat: no function of ours or of the library has over 3%. What is left is the hand-overs between threads, which the floor does not have.
