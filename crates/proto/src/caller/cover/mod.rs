@@ -13,9 +13,6 @@
 //! which deals each service's calls out in proportion to the weights. On a small cluster that is
 //! all of them.
 //!
-//! Of new servers that cover as much, a call takes the one whose lane at this host has the least to
-//! send. The page's sends then end together, and not with those of an unlucky lane.
-//!
 //! A lane is one core at each end. So on a small cluster each page starts with one of two
 //! lanes, and takes the next for every [`STRIPE_CALLS`] to one server, up to as many as that has.
 
@@ -29,8 +26,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::Call;
 use super::route::Class;
+use crate::Time;
 use crate::tuning::STRIPE_CALLS;
-use crate::{Downlink, Time};
 
 /// The services of a page beyond this many share their counts, which only blurs the dealing.
 const SERVICES_MAX: usize = 8;
@@ -44,10 +41,6 @@ const SERVERS_EXPECTED_MAX: usize = 1024;
 /// A request that is longer than about this may have to wait for a grant.
 const SMALL_BYTES_MAX: usize = 512;
 
-/// What a call costs its lane, as a share of a send's cost: for itself, and for each of its bytes.
-const CALL_WORK: f32 = 0.25;
-const BYTE_WORK: f32 = 1.0 / 4096.0;
-
 /// Chooses each call's first replica, and puts the calls in the order in which they should start.
 ///
 /// The largest requests go first, since they wait for a grant and so have more trips to make. The
@@ -59,7 +52,6 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
     let (mut rest, mut services) = (&candidates[..], Vec::new());
     let mut places = Vec::with_capacity(calls.len());
-    let mut lane_work = [0.0; Downlink::LANES_MAX];
     // From the last, so that the few large calls choose among the servers of the many small ones.
     for (call, _) in calls.iter_mut().rev() {
         call.started_at = now;
@@ -67,13 +59,10 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         let own = own.expect("each replica is a candidate");
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
         let preferred = call.replicas.preferred_if_present(now);
-        call.first_replica =
-            preferred.unwrap_or_else(|| choose(own, (&servers, &lane_work), service, calls_max));
+        call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
         own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
-        let Candidate { server: place, lane, .. } = own[call.first_replica];
+        let place = own[call.first_replica].server;
         let server = &mut servers[place as usize];
-        let sends = f32::from(server.calls == 0);
-        lane_work[usize::from(lane)] += sends + CALL_WORK + BYTE_WORK * call.payload.len() as f32;
         call.stripe = match first_stripe + server.calls / STRIPE_CALLS {
             0 => 0,
             stripe => {
@@ -117,8 +106,6 @@ struct Server {
 /// One replica of one call.
 struct Candidate {
     server: u32,
-    /// Its usual one at this host.
-    lane: u8,
     class: Class,
     weight: f32,
 }
@@ -143,17 +130,15 @@ fn find_candidates<T>(
             servers.len() as u32 - 1
         });
         servers[server as usize].calls_in_reach += 1;
-        candidates.push(Candidate { server, lane: 0, class: Class::Willing, weight: 1.0 });
+        candidates.push(Candidate { server, class: Class::Willing, weight: 1.0 });
     }
     // Loads are on lines that the lanes write, so all are asked for before any is read.
     let (mut unjudged, mut loaded) = (candidates.iter_mut(), Vec::with_capacity(count));
     for (call, _) in calls {
         let (routes, service) = (&call.replicas.routes, call.method.service);
-        let lanes = call.replicas.origin.link.lanes().max(1) as u32;
-        for (route, candidate) in routes.iter().zip(&mut unjudged) {
-            candidate.lane = (route.lane as u32 % lanes) as u8;
+        for (route, candidate) in routes.iter().zip(&mut unjudged).filter(|_| routes.len() > 1) {
             candidate.class = route.class(now, call.rank());
-            if routes.len() > 1 && route.prefetch_load(now, service) {
+            if route.prefetch_load(now, service) {
                 loaded.push((&**route, service, &mut candidate.weight));
             }
         }
@@ -175,14 +160,7 @@ fn place_of<Key: Copy + PartialEq>(known: &mut Vec<Key>, key: Key) -> usize {
 /// The place, among a call's `replicas`, of the one that should have it.
 ///
 /// Each is given a score, so that the choice has no branch that depends on a draw.
-fn choose(
-    replicas: &[Candidate],
-    (servers, lane_work): (&[Server], &[f32]),
-    service: usize,
-    calls_max: u32,
-) -> usize {
-    let work = |it: &Candidate| lane_work[usize::from(it.lane)];
-    let work_min = f32::from_bits(replicas.iter().map(|it| work(it).to_bits()).min().unwrap_or(0));
+fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max: u32) -> usize {
     let best_class = replicas.iter().map(|it| it.class).min();
     let weight = |it: &Candidate| if Some(it.class) == best_class { it.weight } else { 0.0 };
     // The bits of numbers that are not negative are in the same order as the numbers.
@@ -193,9 +171,9 @@ fn choose(
         let is_eligible = (server.calls < calls_max) & (server.draw * weight_max < weight(it));
         let reach = u64::from(server.calls_in_reach.min(0xffff));
         let covering = 1 << 17 | u64::from(server.calls > 0) << 16 | reach;
-        let (so_far, ahead) = (f32::from(server.calls_of_service[service]), work(it) - work_min);
-        let (covering, so_far) = select_unpredictable(is_eligible, (covering, ahead), (0, so_far));
-        let load = (so_far + server.draw) / it.weight;
+        let so_far = server.calls_of_service[service];
+        let (covering, so_far) = select_unpredictable(is_eligible, (covering, 0), (0, so_far));
+        let load = (f32::from(so_far) + server.draw) / it.weight;
         u64::from(Some(it.class) == best_class) << 50 | covering << 32 | u64::from(!load.to_bits())
     };
     let scores = replicas.iter().zip(0..).map(|(it, place)| score(it) << 8 | place);

@@ -4,12 +4,11 @@ use rand::seq::index::sample;
 
 use super::*;
 use crate::wire::Report;
-use crate::{MethodId, Origin, Replicas, Route, Settings};
+use crate::{Downlink, MethodId, Origin, Replicas, Route, Settings};
 
 const NOW: Time = Time::from_nanos(1_000_000_000);
 const GET: MethodId = MethodId::new("cache", "get");
 const RANK: MethodId = MethodId::new("ranker", "rank");
-const LANES: usize = 12;
 const PAGES: usize = 200;
 
 struct Fleet {
@@ -21,8 +20,8 @@ struct Fleet {
 impl Fleet {
     fn new(servers: u16) -> Self {
         let settings = Settings::default();
-        let origin = Origin::new(&settings, None, Arc::new(Downlink::new(&settings, LANES)));
-        let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), port.into(), 0));
+        let origin = Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 1)));
+        let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), 0, 0));
         let routes = (0..servers).map(route).collect();
         Self { origin: Arc::new(origin), routes, random: StdRng::seed_from_u64(1) }
     }
@@ -83,17 +82,6 @@ fn a_page_touches_few_servers_of_a_fleet_and_gives_none_many_calls() {
     let touched = mean(&pages, |counts| counts.iter().filter(|&&calls| calls > 0).count());
     assert!(touched < 180.0, "{touched}, where a draw for each call touches 259");
     assert!(pages.iter().flatten().all(|&calls| calls <= 5));
-}
-
-#[test]
-fn a_pages_sends_are_spread_evenly_over_its_hosts_lanes() {
-    let busiest = |counts: &[usize]| {
-        let sends = |lane| counts[lane..].iter().step_by(LANES).filter(|&&it| it > 0).count();
-        (0..LANES).map(sends).max().unwrap()
-    };
-    let [gets, ranks] =
-        [(270, 0), (0, 30)].map(|it| mean(&Fleet::new(1000).pages(it.0, it.1), busiest));
-    assert!(gets < 16.0 && ranks < 3.5, "{gets} and {ranks}, where chance gives 19 and 5");
 }
 
 #[test]
