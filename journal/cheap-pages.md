@@ -39,7 +39,7 @@ A ranking call's tail comes after its grant, while its bytes wait for the builde
 |---|---|
 | **Drafts.** `get_in` only copies its key and prefetches its shard's state. `send` then looks up all the shards, prefetches their replicas, and completes all the requests. The cover prefetches routes, and a thread reuses a round's lists. | 90 to 110 µs of the builder's median, in all three pairs. The share within 2 ms did not change beyond the noise: 97.9, 97.3 and 98.3% before, and 97.5, 97.6 and 99.0 after. |
 | **Fewer cache lines.** A read touches 5 lines of its shard's state, where it touched about 10, and servers' loads are fetched together. A session's position is one 128-bit atomic, where all shards shared 67 locks. | Not timed by itself. |
-| **Even lanes.** Of new servers that cover as much, a call takes the one whose lane has least to send. | Of 12 lanes, the busiest has 15.0 of a page's 164 small sends, where it had 19.4, and 3.1 of its 30 ranking calls, where it had 5.0. It touches no more servers. |
+| **Even lanes**, tried in `cc00d7f3` and removed. Of new servers that cover as much, a call takes the one whose lane has least to send. | Of 12 lanes, the busiest had 15.0 of a page's 164 small sends, where it had 19.4, and 3.1 of its 30 ranking calls, where it had 5.0. But in six runs each the builder kept 98.3 to 99.5% within 2 ms without it, and 98.4 to 99.6% with it. |
 
 Reading shards in short loops [had gained nothing](pages.md#what-was-tried). We think that was because each call still took a count on its replicas: a locked instruction waits for every miss before it, and a load cannot fetch a line for writing.
 
@@ -51,8 +51,10 @@ Reading shards in short loops [had gained nothing](pages.md#what-was-tried). We 
 
 ## What is left
 
+With batches at the caller, one builder keeps about 99% within 2 ms at 1,000 pages a second, with a median near 870 µs. Bare UDP keeps 97.4 to 99.5% on the same machines. The SLO and a median of 500 µs are both missed.
+
 - The hand-over takes about ten cache misses in a row for each lane, twice a page. Several are on lines that the lane polls, so a prefetch would lose them again.
 - Large requests could be encoded on the lanes, while their grants are on the way. That would let the cache calls leave 130 µs sooner, but it runs users' code on polling cores.
 - Waves within one round would start the lanes sooner, but two halves of a page touch about 200 servers between them, and sends are what make the tail.
-- On four leaves, a page costs its builder six times the CPU of one batched gRPC call to each, and its servers four to five times the transport. A handler of 45 µs sends its answer alone, and most of a page's 3.4 ms of work for a leaf
-  is deferred call by call. We have not measured how the cost divides between those two.
+- On four leaves, with batches at the caller, a page cost its builder six times the CPU of one batched gRPC call to each, and its servers four to five times the transport. Deferring the rest of a batch together halved both.
+  A handler of 45 µs still sends its answer alone, though its page waits for all of them.

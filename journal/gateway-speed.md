@@ -75,7 +75,10 @@ as should bring 4 MiB, going by its recent values.
 ## A get with no steps
 
 A profile of eight clients' 300-key gets showed half of the connection threads' time in keeping a step for each key: moving it, counting its key's references, and entering it in the table of keys in flight.
-None of that is needed while nothing else is in flight on the connection. So such a `get` is now one object, and is taken apart into the same steps as before only if another request starts before it ends.
+None of that is needed while nothing else is in flight on the connection. So `affc7801` made such a `get` one object, which was taken apart into steps only if another request started before it ended.
 
 The connection threads' CPU for one get went from 672 and 616 µs to 464 and 409, in two pairs of runs in turn on a machine that was heavily loaded. The later build also had batches at the caller, which do not run on those threads.
 The two threads for calls took 360 to 430 µs a get in both.
+
+It was removed, as a second path through the ordering with no gain shown in gets a second: 5,268, 5,273 and 4,980 against 5,012, 5,494 and 5,438, where twemproxy had 3,965 to 4,340.
+Only the second three had batches at the caller, so that comparison is not of this change alone. Two threads at 400 µs a get would also give 5,000, so they may be the limit.

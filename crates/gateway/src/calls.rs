@@ -17,7 +17,7 @@ use crate::look::Visit;
 use crate::memory::{Account, Charge};
 use crate::order::Seat;
 use crate::stats::{Kind, Stats};
-use crate::step::{Action, Answer, Failure, Step, result_of};
+use crate::step::{Action, Answer, Failure, Hit, Step, result_of};
 use crate::store::{Call, Portions, Store};
 use crate::window::Ticket;
 
@@ -118,20 +118,6 @@ impl<Session: Store> Calls<Session> {
         self.rounds_sent += 1;
     }
 
-    /// Takes over reads that are under way, as a round of their own. `step` is given each one's
-    /// seat, and gives its step unless it has ended.
-    pub(crate) fn adopt(
-        &mut self,
-        (portions, count, deadline): (Portions, usize, Time),
-        step: impl FnMut(Seat) -> Option<Step>,
-    ) {
-        self.send_round();
-        let seats = (0..count).map(|index| Seat { round: self.rounds_sent, index });
-        let steps = seats.map(step).collect();
-        self.reads.push((portions, Round { deadline, steps, joined: HashMap::default() }));
-        self.rounds_sent += 1;
-    }
-
     /// Sends the reads that have been gathered, and returns the steps that have ended.
     pub(crate) fn poll(&mut self, context: &mut Context) -> Vec<Ended> {
         self.send_round();
@@ -156,8 +142,13 @@ impl<Session: Store> Calls<Session> {
 
     fn hear(&mut self, round: &mut Round, portion: Portion, ended: &mut Vec<Ended>) {
         let charge = Arc::new(Charge::new(&self.account));
+        let mut entries = result_of(portion.outcome).and_then(|entries| {
+            let bytes = entries.iter().flatten().map(|entry| entry.value.len()).sum();
+            if charge.try_add(bytes) { Ok(entries.into_iter()) } else { Err(Failure::OutOfMemory) }
+        });
         ended.reserve(portion.indexes.len());
-        for (index, read) in reads_in(portion, &charge) {
+        for index in portion.indexes {
+            let read = entries.as_mut().map(|it| it.next().flatten()).map_err(|why| why.clone());
             let first = round.steps[index].take().expect("each key has one outcome");
             for step in round.joined.remove(&index).into_iter().flatten() {
                 ended.extend(self.after_read(step, read.clone(), &charge));
@@ -188,22 +179,10 @@ impl<Session: Store> Calls<Session> {
                 self.writes.push(Box::pin(end));
                 return None;
             }
-            (_, read) => read.map(|entry| Answer::of(entry, charge)),
+            (_, Ok(Some(entry))) => Ok(Answer::Found(Hit::new(entry, charge))),
+            (_, Ok(None)) => Ok(Answer::Missing),
+            (_, Err(failure)) => Err(failure),
         };
         Some(Ended { step, result })
     }
-}
-
-/// Each key's index and what was read, once `charge` has paid for the values.
-pub(crate) fn reads_in(
-    Portion { indexes, outcome }: Portion,
-    charge: &Charge,
-) -> impl Iterator<Item = (usize, Result<Option<Entry>, Failure>)> + use<> {
-    let mut entries = result_of(outcome).and_then(|entries| {
-        let bytes = entries.iter().flatten().map(|entry| entry.value.len()).sum();
-        if charge.try_add(bytes) { Ok(entries.into_iter()) } else { Err(Failure::OutOfMemory) }
-    });
-    indexes.into_iter().map(move |index| {
-        (index, entries.as_mut().map(|it| it.next().flatten()).map_err(|why| why.clone()))
-    })
 }

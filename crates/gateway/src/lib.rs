@@ -9,7 +9,6 @@ mod background;
 mod bell;
 mod calls;
 mod connection;
-mod lone_get;
 mod look;
 mod memory;
 mod monitor;

@@ -56,13 +56,6 @@ impl Order {
         self.keys.reserve(keys);
     }
 
-    /// Whether no step is in flight, or waits.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.keys.is_empty()
-            && !self.has_waiting()
-            && self.shards.values().all(|lane| lane.flushes == 0)
-    }
-
     pub(crate) fn has_waiting(&self) -> bool {
         self.waiting_steps > 0
     }

@@ -21,8 +21,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
 use crate::background::Share;
-use crate::calls::{Calls, Ended, reads_in};
-use crate::lone_get::{LoneGet, Stage};
+use crate::calls::{Calls, Ended};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
 use crate::parser::{Begun, Command, Rejection, Request};
@@ -62,8 +61,6 @@ pub(crate) struct Pipeline<'a, Session> {
     account: Arc<Account>,
     calls: Calls<Session>,
     order: Order,
-    /// If there is one, no step is in flight.
-    lone_get: Option<LoneGet>,
     queue: Queue,
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
@@ -104,7 +101,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             account,
             calls,
             order,
-            lone_get: None,
             queue,
             waiting: Waiting::default(),
             pacer: Pacer::new(&shared.window),
@@ -377,16 +373,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             self.drop_write(request, &reply::rejection(why));
         }
         let Some((keys, action)) = work else { return };
-        self.break_up_lone_get(now);
-        let is_plain = matches!(action, Action::Read) && !noreply && !self.has_waited;
-        if is_plain
-            && deadline - now >= STEP_TIME_MIN
-            && self.order.is_idle()
-            && LoneGet::suits(&keys)
-        {
-            self.lone_get = Some(LoneGet { request, deadline, stage: Stage::Unsent(keys) });
-            return;
-        }
         self.order.reserve(keys.len());
         let (shards, is_flush) = (self.calls.session.shards(), matches!(action, Action::Flush(_)));
         let keys = keys.into_iter().chain(std::iter::repeat(Bytes::from_static(b"*")));
@@ -411,48 +397,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             is_worth_waiting &= !self.shared.is_stopping();
             let until = if is_worth_waiting { deadline.min(now + wait) } else { now };
             self.queue.await_last_until(until);
-        }
-    }
-
-    /// Gives each of its open keys the step that it would have had.
-    fn break_up_lone_get(&mut self, now: Time) {
-        let Some(LoneGet { request, deadline, stage }) = self.lone_get.take() else { return };
-        let shards = self.calls.session.shards();
-        let step = |index, key: Bytes| {
-            let (place, shard) = (Place { request, index }, shard_of(&key, shards));
-            let (action, permit, paced_bytes) = (Action::Read, None, None);
-            Step { place, shard, key, action, deadline, permit, paced_bytes }
-        };
-        match stage {
-            Stage::Unsent(keys) => {
-                for (index, key) in keys.into_iter().enumerate() {
-                    let is_started = self.try_start(step(index, key), now).is_ok();
-                    assert!(is_started, "nothing is in its way");
-                }
-            }
-            Stage::Sent { portions, are_open, .. } => {
-                let keys = self.queue.keys_of(request);
-                self.calls.adopt((portions, keys.len(), deadline), |seat| {
-                    let step =
-                        are_open[seat.index].then(|| step(seat.index, keys[seat.index].clone()))?;
-                    self.order.try_begin(&step, seat).expect("nothing is in its way");
-                    Some(step)
-                });
-            }
-        }
-    }
-
-    fn poll_lone_get(&mut self, context: &mut Context) {
-        while let Some(get @ &mut LoneGet { request, deadline, .. }) = self.lone_get.as_mut()
-            && let Poll::Ready(portion) = get.poll(&self.calls.session, context)
-        {
-            self.lone_get.take_if(|get| get.has_ended());
-            let (charge, now) = (Arc::new(Charge::new(&self.account)), oncue::now());
-            for (index, read) in reads_in(portion, &charge) {
-                let result = read.map(|entry| Answer::of(entry, &charge));
-                self.learn_from(&result, deadline - now);
-                self.queue.record(Place { request, index }, result);
-            }
         }
     }
 
@@ -547,7 +491,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             let (shards, now) = (self.order.shards_with_waiting(), oncue::now());
             shards.into_iter().for_each(|shard| self.start_waiting(shard, now));
         }
-        self.poll_lone_get(context);
         while let ended = self.calls.poll(context)
             && !ended.is_empty()
         {
@@ -556,27 +499,16 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         }
     }
 
-    fn learn_from(&mut self, result: &Result<Answer, Failure>, time_left: Duration) {
-        match result {
-            Ok(answer) => {
-                if let Some(bytes) = answer.value_bytes() {
-                    let mean = self.value_bytes_mean.unwrap_or(bytes);
-                    self.value_bytes_mean = Some((mean * 7 + bytes) / 8);
-                }
-            }
-            Err(failure) => {
-                let has_failed = matches!(failure, Failure::Busy | Failure::Timeout);
-                let took = self.shared.timeout.saturating_sub(time_left);
-                self.has_waited |= self.shared.silence.is_slow_failure(has_failed, took);
-            }
-        }
-    }
-
     fn finish(&mut self, Ended { step, result }: Ended, now: Time) {
         let shard = step.shard;
-        self.learn_from(&result, step.deadline - now);
+        let has_failed = matches!(result, Err(Failure::Busy | Failure::Timeout));
+        let took = self.shared.timeout.saturating_sub(step.deadline - now);
+        self.has_waited |= self.shared.silence.is_slow_failure(has_failed, took);
         if matches!(result, Ok(Answer::Written(_))) {
             self.shared.silence.note_answer(shard, now);
+        }
+        if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
+            self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
         }
         if let (Some(_), Err(failure)) = (&step.permit, &result) {
             self.drop_write(step.place.request, &reply::failure(failure));

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use oncue::Time;
 
 use crate::Shared;
@@ -110,14 +109,6 @@ impl Queue {
                     slot.failure = Some(failure);
                 }
             }
-        }
-    }
-
-    /// Those of a `get` that has not ended.
-    pub(crate) fn keys_of(&self, request: usize) -> &[Bytes] {
-        match &self.slots[request - self.first_request].form {
-            Form::Values { keys, .. } => keys,
-            _ => unreachable!("it is a get"),
         }
     }
 

@@ -69,11 +69,6 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
-    /// That of a read which changes nothing. `charge` is for the response that `entry` lies in.
-    pub(crate) fn of(entry: Option<Entry>, charge: &Arc<Charge>) -> Self {
-        entry.map_or(Self::Missing, |entry| Self::Found(Hit::new(entry, charge)))
-    }
-
     /// How much a read has brought.
     pub(crate) fn value_bytes(&self) -> Option<usize> {
         match self {
