@@ -53,6 +53,7 @@ Reading shards in short loops [had gained nothing](pages.md#what-was-tried). We 
 
 With batches at the caller, one builder keeps about 99% within 2 ms at 1,000 pages a second, with a median near 870 µs. Bare UDP keeps 97.4 to 99.5% on the same machines. The SLO and a median of 500 µs are both missed.
 
+- An API for a page's class was first written in `6cb96af4`. It narrows the default priorities, so it has to be tested together with the controller.
 - The hand-over takes about ten cache misses in a row for each lane, twice a page. Several are on lines that the lane polls, so a prefetch would lose them again.
 - Large requests could be encoded on the lanes, while their grants are on the way. That would let the cache calls leave 130 µs sooner, but it runs users' code on polling cores.
 - Waves within one round would start the lanes sooner, but two halves of a page touch about 200 servers between them, and sends are what make the tail.

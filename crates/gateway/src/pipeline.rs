@@ -8,7 +8,8 @@
 //!
 //! A `noreply` write is the exception. Nobody would hear that it was refused, so it never is: it
 //! goes on in the [background](crate::background). If it is dropped after all, the connection ends.
-//! A quiet binary or meta write does the same, since stock clients discard its errors. It still has them.
+//! A quiet binary or meta write does the same, since stock clients discard its errors. It still has
+//! them.
 
 use std::pin::Pin;
 use std::sync::Arc;

@@ -103,8 +103,8 @@ pub struct GetRequest {
     /// Unless it is zero, asks only for [`VOUCHED`]. So many more [`Place`]s follow, which the
     /// caller has seen besides `seen`, or it is [`EXACTLY`].
     pub only_checks: u8,
-    /// Zero, or else the caller knows that the key is [hot](crate::hot), and has had this many reads
-    /// of it since it last asked.
+    /// Zero, or else the caller knows that the key is [hot](crate::hot), and has had this many
+    /// reads of it since it last asked.
     pub stands_for: u8,
 }
 

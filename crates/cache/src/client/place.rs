@@ -15,7 +15,8 @@ use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
 use crate::wire::Whereabouts;
 
 /// Shared by all the sessions of a [`Cache`](crate::Cache).
-// A page reads hundreds. All that a read needs is in the first cache line, which writes leave alone.
+// A page reads hundreds. All that a read needs is in the first cache line, which writes leave
+// alone.
 #[repr(C, align(64))]
 pub(super) struct ShardPlace {
     pub(super) id: u64,

@@ -20,7 +20,7 @@
 //! | `driver` | which thread takes the engine's next turn |
 //! | `engine`, `resident` | one turn of all the replicas, and of each |
 //! | `answers` | waking the handlers that wait for the engine |
-//! | `links`, `pulses` | replication, as notes and calls to other servers; noticing that one has died |
+//! | `links`, `pulses` | replication, as notes and calls to other servers; noticing a dead one |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
 //! | `housekeeper` | keeping the data folder within its budget |
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |

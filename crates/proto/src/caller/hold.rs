@@ -2,8 +2,8 @@
 //!
 //! A response's first grant leaves with the request, so this is the last moment to pace it. Calls
 //! that start together book the link together, and learn from that when they may leave. That is one
-//! write to what all lanes share, it serves the lanes in order, and the calls for one server stay in
-//! one batch.
+//! write to what all lanes share, it serves the lanes in order, and the calls for one server stay
+//! in one batch.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

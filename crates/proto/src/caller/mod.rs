@@ -12,7 +12,7 @@
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
-//! | `origin`, `lessons` | what all lanes have learned of each method, and what one has yet to pass on |
+//! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
 //! | `cutoffs` | refusing the calls and pages that an overload has no room for |
 //! | `detour` | getting reads past a stalled lane of their server |
 //! | `path_mtu` | finding how large a datagram a path carries |

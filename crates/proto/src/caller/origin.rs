@@ -97,10 +97,12 @@ impl Origin {
         if self.settings.grants.is_scheduled() { self.settings.wire_bytes(bytes) } else { 0 }
     }
 
-    /// Books the link for responses. Says when their calls may leave, and when they would have come.
+    /// Books the link for responses. Says when their calls may leave, and when they would have
+    /// come.
     ///
-    /// Calls may run ahead of the link as far as grants may; the rest of the buffer is for responses
-    /// that are larger than the mean. A booking rests on that mean, so none is made far ahead.
+    /// Calls may run ahead of the link as far as grants may; the rest of the buffer is for
+    /// responses that are larger than the mean. A booking rests on that mean, so none is made far
+    /// ahead.
     pub(super) fn book_responses(&self, now: Time, bytes: u32) -> Option<(Time, Time)> {
         let burst_bytes = self.settings.granted_burst_bytes();
         let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);

@@ -247,8 +247,8 @@ impl<T> Caller<T> {
     ) {
         let origin = &self.sessions[terms.session].origin;
         let (estimate, window_bytes) = (origin.estimate(method), self.settings.window_bytes());
-        // The path's jitter is part of the silence, since the timeout has only its mean. That is the
-        // mean from before this response, which would otherwise hide its own lateness.
+        // The path's jitter is part of the silence, since the timeout has only its mean. That is
+        // the mean from before this response, which would otherwise hide its own lateness.
         if let Some(silence) = silence.filter(|&it| it > terms.timeout) {
             estimate.learn_lateness(silence - terms.path, terms.timeout - terms.path);
         }

@@ -92,8 +92,8 @@ impl<T> Caller<T> {
         });
     }
 
-    /// They go ahead of new calls, which are mostly of later pages. The link's queue shows them only
-    /// once they have been sent, so until then no more follow.
+    /// They go ahead of new calls, which are mostly of later pages. The link's queue shows them
+    /// only once they have been sent, so until then no more follow.
     pub(super) fn release_requests(&mut self, now: Time) {
         let is_unsent = |it: &Attempt| it.clearance == Clearance::Given && it.is_sending;
         if now < self.send_queue.reconsider_at

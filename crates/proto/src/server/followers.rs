@@ -1,10 +1,10 @@
 //! The rest of a batch waits behind its first deferred read, and has no records of its own.
 //!
 //! A page can bring one server far more work than it could start within the limit. Once a read of
-//! it is deferred, the like ones that follow would be too. So they are only counted: they share that
-//! read's record, place in line, notice and grant. Their attempts are over, and when the grant comes
-//! their caller sends them as new ones. A long batch makes several such groups, each of as much work
-//! as one grant may bring.
+//! it is deferred, the like ones that follow would be too. So they are only counted: they share
+//! that read's record, place in line, notice and grant. Their attempts are over, and when the grant
+//! comes their caller sends them as new ones. A long batch makes several such groups, each of as
+//! much work as one grant may bring.
 
 use super::peers::Table;
 use super::request::{Request, Stage};
@@ -128,8 +128,8 @@ impl Server {
     }
 
     /// Opens a follower that has come again as the granted request that it is, dated from when it
-    /// first came. Its deadline and the echo of its caller's clock stay as they are. Says whether it
-    /// was one.
+    /// first came. Its deadline and the echo of its caller's clock stay as they are. Says whether
+    /// it was one.
     pub(super) fn open_recalled(
         &mut self,
         (now, at): (Time, Time),

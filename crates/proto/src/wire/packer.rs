@@ -120,8 +120,8 @@ impl<'a> Packer<'a> {
         self.transmit.len += frame.write(&mut self.transmit.storage[self.transmit.len..self.limit]);
     }
 
-    /// Writes an `Announce` or a `Reply`, and as much as fits of the `bytes` that its message starts
-    /// with. Says how much that was.
+    /// Writes an `Announce` or a `Reply`, and as much as fits of the `bytes` that its message
+    /// starts with. Says how much that was.
     #[inline]
     pub(crate) fn message(&mut self, head: Frame, bytes: &[u8]) -> u32 {
         let has_room = self.make_room(HEAD_BYTES_MAX + PIECE_BYTES_MIN.min(bytes.len()))

@@ -2,7 +2,8 @@
 //! leaves out: an image of a stopped machine, a write that no mark shows yet, and leases.
 //!
 //! One replica stops, starts and is restored, in no time at all, while its two peers run. A log has
-//! that one write or lacks it. All that it assumes of clocks is that a wait outlasts the leases before it.
+//! that one write or lacks it. All that it assumes of clocks is that a wait outlasts the leases
+//! before it.
 
 use stateright::{Checker, Model, Property};
 

@@ -10,7 +10,7 @@
 //! | after the last sound batch there is | so |
 //! |---|---|
 //! | an end mark or filler | the log ends there |
-//! | the start of a batch, a hole inside that batch, and no end mark before the hole | it was torn |
+//! | the start of a batch, a hole inside it, and no end mark before the hole | it was torn |
 //! | anything else | flushed batches may be lost |
 
 use std::ops::Range;

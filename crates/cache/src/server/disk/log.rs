@@ -110,8 +110,8 @@ impl Log {
         let engine =
             reading(|| Engine::open_with_file_system(config, files)).map_err(
                 |error| match error.kind() {
-                    // It tries to cut the bad end off a file that is not the last, which it has open
-                    // read-only.
+                    // It tries to cut the bad end off a file that is not the last, which it has
+                    // open read-only.
                     io::ErrorKind::InvalidInput => {
                         io::Error::new(io::ErrorKind::InvalidData, error)
                     }
