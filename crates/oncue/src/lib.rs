@@ -50,7 +50,8 @@ pub use oncue_host::{
     Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{
-    Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, Prefix, Refusal, TIMEOUT_MAX, Time, UnknownChoice,
+    Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,
+    UnknownChoice,
 };
 #[doc(hidden)]
 pub use oncue_proto::{NOTE_BYTES_MAX, Note};

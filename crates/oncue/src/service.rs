@@ -75,6 +75,11 @@ impl Context {
         self.priority
     }
 
+    /// The class of that page.
+    pub fn page_class(&self) -> crate::PageClass {
+        crate::PageClass::of(self.priority)
+    }
+
     /// A client whose calls have this one's deadline, page and trace context.
     pub fn client(&self) -> Client {
         self.adopt(&self.client)

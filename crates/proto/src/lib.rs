@@ -7,6 +7,7 @@
 //! `docs/protocol.md` describes the protocol in prose.
 
 mod caller;
+mod class;
 mod counters;
 mod credit;
 mod message;
@@ -23,6 +24,7 @@ pub use caller::{
     Call, CallKey, Caller, Ending, Origin, PageCutoffs, Proxy, REPLICAS_MAX, Refusal, Replicas,
     Route, plan_page,
 };
+pub use class::PageClass;
 pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;

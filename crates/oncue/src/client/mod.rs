@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use oncue_attach::{Resolve, Uplink};
 use oncue_host::{Dialer, Ticket, finish_at_once};
-use oncue_proto::{Call, TIMEOUT_MAX};
+use oncue_proto::{Call, PageClass, TIMEOUT_MAX};
 
 pub use self::endpoint::{Answering, Endpoint};
 use self::link::Link;
@@ -39,7 +39,8 @@ pub struct Client {
     identity: Arc<Identity>,
     timeout: Option<Duration>,
     deadline: Time,
-    /// Without one, each page draws its own, and a single call has the highest.
+    class: PageClass,
+    /// Without one, each page and each single call draws its own from that class.
     priority: Option<u8>,
     may_hedge: bool,
     may_retry: bool,
@@ -66,6 +67,7 @@ impl Client {
             identity: Arc::new(identity),
             timeout: None,
             deadline: Time::NEVER,
+            class: PageClass::Normal,
             priority: None,
             may_hedge: true,
             may_retry: true,
@@ -77,6 +79,7 @@ impl Client {
         Self {
             timeout: self.timeout.or(Some(TIMEOUT_MAX)),
             deadline: deadline.min(self.deadline),
+            class: PageClass::of(priority),
             priority: Some(priority),
             trace,
             ..self.clone()
@@ -139,8 +142,15 @@ impl Client {
     #[must_use]
     pub fn with_page(&self, page: u64) -> Self {
         // The top bits of this product are evenly spread, even for pages numbered in order.
-        let priority = ((page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).min(u8::MAX - 1);
-        Self { priority: Some(priority), ..self.clone() }
+        let draw = (page.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16;
+        Self { priority: Some(self.class.priority(draw)), ..self.clone() }
+    }
+
+    /// Gives calls and pages this class, in place of [`PageClass::Normal`] or of the one that a
+    /// handler's client has inherited. The calls that their handlers make inherit it in turn.
+    #[must_use]
+    pub fn with_class(&self, class: PageClass) -> Self {
+        Self { class, priority: self.priority.map(|it| class.adopt(it)), ..self.clone() }
     }
 
     // Off by default. Its calls outlast an overload; that gain was not measured apart. It is off
@@ -280,6 +290,11 @@ impl Client {
         self.identity.link.start(call, (sink, token), cancel_id)
     }
 
+    #[inline]
+    fn draw_priority(&self) -> u8 {
+        self.priority.unwrap_or_else(|| self.class.priority(rand::random()))
+    }
+
     /// A call whose first replica is still to be chosen.
     #[inline]
     fn describe<Request, Response>(
@@ -300,7 +315,7 @@ impl Client {
             is_traced: trailer::append(&mut payload, self.trace.as_deref(), shard.1),
             payload,
             deadline,
-            priority: self.priority.unwrap_or_else(|| rand::random_range(..u8::MAX)),
+            priority: self.draw_priority(),
             may_hedge: self.may_hedge,
             may_retry: self.may_retry,
         }

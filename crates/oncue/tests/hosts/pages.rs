@@ -221,6 +221,33 @@ async fn each_page_draws_one_rank_unless_it_is_given_one() {
     assert_eq!(ranks_of(&pair.client.with_page(7), 20).await, 1);
 }
 
+#[tokio::test]
+async fn a_pages_class_reaches_the_calls_that_its_handlers_make() {
+    use oncue::PageClass::{Background, Critical, Normal};
+    let classes = Arc::new(Mutex::new(Vec::new()));
+    let (theirs, own) =
+        (Arc::clone(&classes), Arc::new(std::sync::OnceLock::<oncue::Shard>::new()));
+    let again = Arc::clone(&own);
+    let pair = Pair::new(Service::new("test").handle_async(DOUBLE, move |context, depth| {
+        theirs.lock().unwrap().push(context.page_class());
+        let call = |depth| context.client().with_page(9).call(again.wait(), DOUBLE, depth);
+        let nested = u64::checked_sub(depth, 1).map(call);
+        async move { Ok(if let Some(call) = nested { call.await.into_result()? } else { 0 }) }
+    }));
+    own.set(pair.server.client().shard(&[pair.server.address()]).unwrap()).unwrap();
+    let client = pair.client.with_hedging(false);
+    for (client, class) in [
+        (client.clone(), Normal),
+        (client.with_class(Background), Background),
+        (client.with_class(Critical).with_page(1), Critical),
+        (client.with_page(1).with_class(Background), Background),
+    ] {
+        client.fan_out(DOUBLE, [(&pair.shard, 2)]).await.remove(0).into_result().unwrap();
+        let seen = std::mem::take(&mut *classes.lock().unwrap());
+        assert!(seen.len() >= 3 && seen.iter().all(|&it| it == class), "{seen:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "did not make it")]
 fn a_handle_is_of_no_use_with_another_page() {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use oncue_bench::measure::{Class, Ending as Verdict, Offer};
 use oncue_bench::plan::{Arrivals, Call, IncastStart, Operation};
-use oncue_proto::{Downlink, Ending, PageCutoffs, plan_page};
+use oncue_proto::{Downlink, Ending, PageClass, PageCutoffs, plan_page};
 use rand::Rng;
 use slab::Slab;
 
@@ -159,7 +159,7 @@ impl Builder {
                 context.books.tally.note_incast(*start, context.plan_ns());
                 start.occurrence += 1;
                 self.source_due_ns = start.due_ns(plan);
-                let priority = context.random.random_range(..u8::MAX);
+                let priority = PageClass::Normal.priority(context.random.random());
                 return self.start_call(0, call, (offer(Class::Incast), None, priority), context);
             }
         };
@@ -172,8 +172,10 @@ impl Builder {
             plan.draw_page(due_ns, &mut random, &mut calls);
             page = self.open_page(due_ns, calls.len(), context);
         }
-        let (client, priority) =
-            (random.random_range(0..self.clients.len()), random.random_range(..u8::MAX));
+        let (client, priority) = (
+            random.random_range(0..self.clients.len()),
+            PageClass::Normal.priority(random.random()),
+        );
         if context.world.options.hot_keys == HotKeys::Shared {
             self.survey(client, &calls, context);
         }

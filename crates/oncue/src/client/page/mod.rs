@@ -82,8 +82,7 @@ enum Stage {
 
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
-        // The highest is left to the calls that ask for it.
-        let priority = client.priority.or_else(|| Some(rand::random_range(..u8::MAX)));
+        let priority = Some(client.draw_priority());
         Self {
             client: Client { priority, ..client.clone() },
             id: oncue_host::new_cancel_id(),
