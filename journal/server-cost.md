@@ -39,6 +39,29 @@ None shows by itself in a run, which varies by 1 µs. The figures are from profi
 
 The first four together, on a full slice at 1,500, took the transport from 62, 63 and 60% of the cores to 57 and 59, which is about 1.2 µs. The third run met a bout of steal.
 
+## A few leaves, and calls that are not brief
+
+On `narrow`, with four leaves of two cores, the servers' transport took 11 to 13% of the cores, against 2 to 3% for gRPC with the page batched by hand. **That gap is not closed.**
+Its calls take about 43 µs, so none is brief. A page brings each leaf 1.6 ms of work for each core, and no handler may start 1 ms after its request came. So 82% of the calls are dropped,
+granted and sent again, where gRPC's one request simply runs for as long as it needs.
+
+The cost is in sends. In the simulator a leaf made 0.42 of them for each call, and 0.20 once the rest of a batch waited behind its first deferred read and the [one controller](one-controller.md) was in. gRPC makes 0.013.
+We guessed that grants left in runs that were too short, and let the queue drain further before each run, or fill further in it:
+
+| simulated | the leaf's sends a call | the builder's | a page's p50, µs | admitted and then late, of 600,000 |
+|---|---|---|---|---|
+| **as it is** | 0.203 | 0.097 | 2,495 | 57 |
+| grant from half as long a queue | 0.194 | 0.090 | 2,623 | 31 |
+| from a quarter | 0.198 | 0.085 | 2,863 | 55 |
+| from half, and fill to 1.5 times | 0.188 | 0.081 | 2,671 | 123 |
+| from half, and fill to twice | 0.182 | 0.070 | 2,751 | 784 |
+
+The guess was wrong, and none was kept. We think that most of the sends that are left are answers, which wait for each other for 250 µs at most: six calls on one core.
+
+The next design would treat a *run* of a batch's small calls to one method as one job, of up to about 250 µs. It would have one record, claim, timer and queue slot, and a bitmap of what is answered.
+A core would take it whole, check the clock before each handler as a turn of brief reads does, and give back the rest if that is late. Answers would not be kept. They would leave with the next grant to that caller,
+and alone only when it has nothing more waiting here. That makes about one send each way for each run. The limit of 1 ms still forces at least two rounds of grants for such a page, so it cannot match one send.
+
 ## Not built
 
 - **Prefetching the keys of a whole read of the socket.** In a fleet a read brings one or two calls, for different caches, so there is nothing to overlap. In a small cluster's batch it might save 0.4 µs a call, which is 13 µs of a page's 700.

@@ -34,5 +34,6 @@ Writes still wait for the lane, since a second attempt at one is never safe.
 
 Only the third run before is a fair comparison. We did not time the two halves apart on a full slice. On five cores, with noise at the server alone and no `Stalled`, 0.75% of calls were late,
 which is why we built the second half. A third of what is left is writes. Six to fourteen calls in 10,000 are still admitted and then found late, which is over the SLO's limit for a quiet machine. They come again, and none is refused.
+We take them to be the reads that a core holds, or has just put in its lane, when it stops: at 38 stalls a second and 19,000 calls, one read for each stall would be 20 in 10,000. So only not counting them would meet that limit.
 
 The simulator has no locks, so it says nothing of this.
