@@ -41,7 +41,7 @@ The first four together, on a full slice at 1,500, took the transport from 62, 6
 
 ## A few leaves, and calls that are not brief
 
-On `narrow`, with four leaves of two cores, the servers' transport took 11 to 13% of the cores, against 2 to 3% for gRPC with the page batched by hand. **That gap is not closed.**
+On `narrow`, with four leaves of two cores, the servers' transport took 11 to 13% of the cores, against 2 to 3% for gRPC with the page batched by hand. Deferring the rest of a batch together made it 5 to 7%. **The gap is not closed.**
 Its calls take about 43 µs, so none is brief. A page brings each leaf 1.6 ms of work for each core, and no handler may start 1 ms after its request came. So 82% of the calls are dropped,
 granted and sent again, where gRPC's one request simply runs for as long as it needs.
 
