@@ -1,7 +1,7 @@
 # One controller of overload
 
 [The control loop](../docs/control.md) says how it works. Figures are single simulated runs of seed 1 unless they say otherwise, and are the percent of calls in time.
-*Before* is `5593d6e`. The lean wire, brief reads and batches arrived meanwhile, so a *before* and an *after* differ by those too. The rows that switch one rule do not.
+*Before* is `5593d6e`. The lean wire, brief reads and batches arrived meanwhile, so a *before* and an *after* differ by those too. The rows that switch one rule do not. Not every *after* was run again after the last small changes.
 
 ## The problem
 
@@ -14,13 +14,13 @@ The old loop needed a memory because it could see the capacity only while the qu
 
 | | before | after |
 |---|---|---|
-| `squalls`; unanswered | about 50; 43% | 84.5; 7.1% |
+| `squalls`; unanswered | about 50; 43% | 84.6; 7.0% |
 | `contended`, the flooder | 67.1 | 68.6 |
-| `swamped` at 1,500, 2,000 and 3,000 | 96.1, 72.1, 46.0 | 93.5, 69.8, 46.0 |
-| its worst service, which is what whole pages follow | 69, 41, 26 | 83, 53, 32 |
-| `hot-cpu` at 1.6 | 82.4 | 82.2 |
+| `swamped` at 1,500, 2,000 and 3,000 | 96.1, 72.1, 46.0 | 93.3, 69.8, 46.0 |
+| its worst service, which is what whole pages follow | 69, 41, 26 | 82, 53, 32 |
+| `hot-cpu` at 1.6 | 82.4 | 82.9 |
 | `cache-only` at 2 | 78.8 | 85.1 |
-| `peak` at 5, from a cold start; timeouts | 16.0; 0.39% | 22.8; 0.007% |
+| `peak` at 5, from a cold start; timeouts | 16.0; 0.39% | 21.8; 0.008% |
 | four servers of 2 cores at 750 and 1,250 pages a second each: whole pages | 66, 25 | 73, 48 |
 | `overload` on 32 servers: whole pages before, during and after, over the usual | not run | 1.00, 0.93, 1.02 |
 | `gray-cores` on 100 servers: whole pages | 87.6 | 99.9 |

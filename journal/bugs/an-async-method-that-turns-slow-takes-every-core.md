@@ -20,7 +20,7 @@ The tester's case and two more, three runs each in turn, on a machine that lost 
 | works, then awaits | 1,662 to 4,393 | 54 to 75 | 132 to 188 | 114 to 119 |
 | awaits twice, works, and awaits | 1,065 to 4,061 | 4 to 8 | 69 to 89 | 15 to 58 |
 
-What is left is lost in the first second, as with [any method that turns slow](method-that-turns-slow-takes-every-core.md#what-is-still-open).
+What is left is lost in the first second, as with [any method that turns slow](method-that-turns-slow-takes-every-core.md#the-first-long-run).
 
 **Test.** `a_cheap_method_that_awaits_and_turns_slow_is_soon_known_to_be_long`, which now says which turns make a call, and looks after every turn from the fifth call on. `a_handler_that_yields_often_is_not_held_back_for_the_stalls_that_it_meets`
 `a_handler_that_awaits_often_and_then_works_in_long_turns_is_held_back` and `each_turn_tells_of_those_before_it_and_whether_more_follow`.

@@ -122,8 +122,8 @@ impl Server {
         });
     }
 
-    /// Whether there is a queue for the link, or a long one for grants although cores are idle. Callers that
-    /// are slow to use their grants then set the pace.
+    /// Whether there is a queue for the link, or a long one for grants although cores are idle.
+    /// Callers that are slow to use their grants then set the pace.
     fn is_held_up(&self, now: Time, target: Target) -> bool {
         self.uplink_wait(now, target) > self.settings.queue_target()
             || self.link.busy_cores.get() < FULL
