@@ -41,7 +41,8 @@ A lone writer's write was 9.2 packets, pulses and heartbeats included, and one o
 
 ## Where the rest is
 
-Both targets were missed: 1.5 times the floor, and Redis's 51 µs. These are the system calls of one lone write of 787 µs, with one flush, in a build without LTO:
+Both targets were missed. With one flush a lone write took 887, 888 and 908 µs, which is 2.8 times the floor and not 1.5. A loaded one took 123 to 128 µs of CPU, where Redis took 45 to 48.
+These are the system calls of one lone write of 787 µs, with one flush, in a build without LTO:
 
 | µs | step |
 |---|---|
