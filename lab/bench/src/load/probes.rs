@@ -8,6 +8,7 @@ use oncue_cache::{Cache, Reply, Write};
 use parking_lot::Mutex;
 
 use crate::clock::RunClock;
+use crate::measure::WriteGap;
 use crate::node::{NodeSpec, shard_map};
 use crate::plan::{OUTCOME_LIMIT_NS, Plan};
 
@@ -17,35 +18,38 @@ const PERIOD_NS: u64 = 10_000_000;
 struct Gaps {
     last_saved_ns: u64,
     longest_ns: u64,
+    longest_from_ns: u64,
 }
 
 impl Gaps {
-    fn close(&mut self, now_ns: u64) -> u64 {
-        self.longest_ns = self.longest_ns.max(now_ns.saturating_sub(self.last_saved_ns));
+    fn close(&mut self, now_ns: u64) {
+        let gap_ns = now_ns.saturating_sub(self.last_saved_ns);
+        if gap_ns > self.longest_ns {
+            (self.longest_ns, self.longest_from_ns) = (gap_ns, self.last_saved_ns);
+        }
         self.last_saved_ns = self.last_saved_ns.max(now_ns);
-        self.longest_ns
     }
 }
 
-/// Writes to every shard of every cache in turn, through the measured time. Returns the longest
-/// time between two saves on one shard.
+/// Writes to every shard of every cache in turn, through the measured time. Returns each
+/// shard's longest time between two saves.
 pub(crate) fn probe_writes(
     plan: &Plan,
     clock: &RunClock,
     node: &NodeSpec,
     client: &Client,
-) -> Result<Option<u64>> {
+) -> Result<Vec<WriteGap>> {
     let (map, from_ns, mut shards) = (shard_map(node), plan.measure_from_ns(), Vec::new());
     for cache in &map.caches {
         let session = Cache::new(&map, &cache.name)?.session(client.clone());
         for shard in 0..cache.shards.len() {
-            let gaps = Arc::new(Mutex::new(Gaps { last_saved_ns: from_ns, longest_ns: 0 }));
-            shards.push((session.clone(), shard, gaps));
+            let gaps = Gaps { last_saved_ns: from_ns, longest_ns: 0, longest_from_ns: from_ns };
+            shards.push((session.clone(), &cache.name, shard, Arc::new(Mutex::new(gaps))));
         }
     }
     let step_ns = (PERIOD_NS / shards.len().max(1) as u64).max(1);
     let times_ns = (from_ns..plan.end_ns()).step_by(step_ns as usize);
-    for (at_ns, (session, shard, gaps)) in times_ns.zip(shards.iter().cycle()) {
+    for (at_ns, (session, _, shard, gaps)) in times_ns.zip(shards.iter().cycle()) {
         clock.sleep_until(at_ns);
         let (clock, gaps) = (clock.clone(), gaps.clone());
         session.start_write(*shard, Write::set("probe", at_ns.to_le_bytes()), move |outcome| {
@@ -55,5 +59,15 @@ pub(crate) fn probe_writes(
         });
     }
     clock.sleep_until(plan.end_ns() + OUTCOME_LIMIT_NS);
-    Ok(shards.iter().map(|(_, _, gaps)| gaps.lock().close(plan.end_ns())).max())
+    let longest = shards.into_iter().map(|(_, cache, shard, gaps)| {
+        let mut gaps = gaps.lock();
+        gaps.close(plan.end_ns());
+        WriteGap {
+            cache: cache.to_string(),
+            shard,
+            at_seconds: (gaps.longest_from_ns - from_ns) as f64 / 1e9,
+            ms: gaps.longest_ns as f64 / 1e6,
+        }
+    });
+    Ok(longest.collect())
 }

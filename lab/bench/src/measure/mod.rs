@@ -14,7 +14,7 @@ pub use capacity::{CapacitySearch, Try};
 pub use latencies::{Latencies, Quantiles};
 pub use report::{
     CallFigures, CpuShares, EventReach, FaultRecord, LinkShares, Report, ServerFigures,
-    ServiceFigures, Setting, TimelineEntry,
+    ServiceFigures, Setting, TimelineEntry, WriteGap,
 };
 pub use server_timeline::{ServerTimeline, ServiceTimeline};
 pub use slo::{Check, Slo};

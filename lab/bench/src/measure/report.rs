@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::tally::{Group, Tenth};
 use super::{Check, Quantiles, ServerTimeline, Slo, Tally, Try};
@@ -75,6 +75,15 @@ pub struct FaultRecord {
     pub caught_up_at_seconds: Option<f64>,
 }
 
+/// The longest time in which one shard saved no probe. Its start counts as a fault's times do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteGap {
+    pub cache: String,
+    pub shard: usize,
+    pub at_seconds: f64,
+    pub ms: f64,
+}
+
 /// What the servers and their kernels counted.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ServerFigures {
@@ -82,6 +91,7 @@ pub struct ServerFigures {
     pub handler_wait_us: Quantiles,
     pub refused_after_admission: u64,
     pub write_gap_max_ms: Option<f64>,
+    pub write_gaps: Vec<WriteGap>,
     pub cpu: CpuShares,
     pub builder_cpu: CpuShares,
     pub link: LinkShares,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Usage;
 use crate::load::Pulse;
-use crate::measure::{ServerTimeline, Slo, Tally};
+use crate::measure::{ServerTimeline, Slo, Tally, WriteGap};
 use crate::plan::Size;
 use crate::workload::Workload;
 
@@ -112,7 +112,7 @@ pub(crate) struct Status {
     pub(crate) is_finished: bool,
     /// On a builder's last one.
     pub(crate) tally: Option<Tally>,
-    pub(crate) write_gap_max_ns: Option<u64>,
+    pub(crate) write_gaps: Vec<WriteGap>,
     /// On the last one of a peer's server, whose memory is that of other processes.
     pub(crate) rss_bytes: Option<u64>,
     /// On the last one.

@@ -61,7 +61,7 @@ pub fn main() -> Result<()> {
         attached.start_at(Start { epoch_ns })?;
         clock.start_at(Time::from_nanos(epoch_ns));
         let probes_writes = spec.builder.as_ref().is_some_and(|builder| builder.probes_writes);
-        if probes_writes { probe_writes(&plan, &clock, &spec, &client) } else { Ok(None) }
+        if probes_writes { probe_writes(&plan, &clock, &spec, &client) } else { Ok(Vec::new()) }
     });
     let reporter = Reporter {
         plan: &node.plan,
@@ -72,8 +72,8 @@ pub fn main() -> Result<()> {
         generator: node.generator.as_deref(),
     };
     let last = reporter.report_until_finished(OUTCOME_LIMIT_NS)?;
-    let write_gap_max_ns = prober.join().expect("probing does not panic")?;
-    send(&mut stdout(), &Status { write_gap_max_ns, ..last })?;
+    let write_gaps = prober.join().expect("probing does not panic")?;
+    send(&mut stdout(), &Status { write_gaps, ..last })?;
     // Other nodes may still need this one.
     loop {
         std::thread::park();

@@ -59,9 +59,10 @@ impl Fleet {
         (figures.builder_cpu, figures.builder_counters) = (builders.cpu(), builders.totals);
         figures.server_rss_mb =
             self.server_rss_bytes_max(visited.as_ref()) as f64 / f64::from(1 << 20);
-        let gaps_ns =
-            self.builders().filter_map(|builder| builder.status(|status| status.write_gap_max_ns));
-        figures.write_gap_max_ms = gaps_ns.max().map(|gap_ns| gap_ns as f64 / 1e6);
+        let gaps = self.builders().flat_map(|builder| builder.status(|it| it.write_gaps.clone()));
+        figures.write_gaps = gaps.collect();
+        figures.write_gaps.sort_by(|one, other| other.ms.total_cmp(&one.ms));
+        figures.write_gap_max_ms = figures.write_gaps.first().map(|gap| gap.ms);
         figures.server_cpu_us_per_call = visited.map(|visited| visited.cpu_us_per_call);
         figures.steal_share = steal_share;
         if let Some(links) = links {
