@@ -28,6 +28,9 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 
 - [cores-and-lanes](cores-and-lanes.md): carrying on when a core stalls.
 - [brief-reads](brief-reads.md): running a read on the core that read it, with no record.
+- [batches](batches.md): one record for the calls that leave together, and for those that wait together.
+- [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
+- [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
@@ -42,6 +45,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
+- [one-controller-for-writes](one-controller-for-writes.md): grants in place of the gates, and why the gates stay.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [log-time](log-time.md): expiry that counts an outage, and trusts no single wall clock.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
+use super::followers::Following;
 use super::origin::Estimate;
 use super::session::Session;
 use super::{Call, Caller};
@@ -23,6 +24,7 @@ pub(super) struct Terms {
     pub(super) number: u64,
     /// The wait at which its server should send it on to another replica. The maximum if none.
     moves_after_us: u16,
+    kind: Kind,
     pub(super) prefix_bytes: u32,
     pub(super) first_grant_bytes: u32,
     /// What it has set aside in the port, until its response begins.
@@ -40,7 +42,7 @@ impl Terms {
         Announce {
             attempt: self.number,
             method: call.method,
-            kind: if call.is_write { Kind::Write } else { Kind::Read },
+            kind: self.kind,
             is_traced: call.is_traced,
             priority: call.priority,
             size: call.payload.len() as u32,
@@ -62,6 +64,8 @@ pub(super) struct Attempt {
     pub(super) terms: Terms,
     /// An earlier attempt may yet answer, so this one asks only for spare capacity.
     pub(super) is_hedge: bool,
+    /// The keys of the calls that wait behind it.
+    pub(super) followers: Vec<usize>,
 
     pub(super) request: Outbound,
     pub(super) clearance: Clearance,
@@ -153,7 +157,11 @@ impl<T> Caller<T> {
         self.sessions.keep_alive(now, session_key, time_left);
         let session = &mut self.sessions[session_key];
 
-        let prefix_bytes = prefix_bytes(&self.settings, now, call, session);
+        let is_again = open.following != Following::Never && open.attempts_made == 0;
+        let prefix_bytes = match open.following {
+            Following::Recalled if is_again => call.payload.len() as u32,
+            _ => prefix_bytes(&self.settings, now, call, session),
+        };
         let estimate = origin.estimate(call.method);
         let (first_grant_bytes, expected_bytes) =
             first_grant(&self.settings, (call, estimate), session);
@@ -180,6 +188,11 @@ impl<T> Caller<T> {
             number: session.next_attempt - 1,
             moves_after_us: moves_after
                 .map_or(u16::MAX, |it| short_micros(it * open.attempts_made)),
+            kind: match (call.is_write, is_again) {
+                (true, _) => Kind::Write,
+                (false, true) => Kind::Again,
+                (false, false) => Kind::Read,
+            },
             prefix_bytes,
             first_grant_bytes,
             reserved_bytes,
@@ -196,6 +209,7 @@ impl<T> Caller<T> {
             call: call_key,
             terms,
             is_hedge: !open.attempts.is_empty(),
+            followers: Vec::new(),
             request: Outbound::new(open.call.payload.len() as u32, terms.prefix_bytes),
             clearance: Clearance::Unasked,
             response: None,
@@ -223,6 +237,7 @@ impl<T> Caller<T> {
 
     /// Removes an attempt and gives back its credit.
     pub(super) fn close_attempt(&mut self, key: usize) -> Attempt {
+        self.release_followers(key, Following::Left);
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);

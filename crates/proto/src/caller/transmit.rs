@@ -92,11 +92,21 @@ impl<T> Caller<T> {
         });
     }
 
+    /// They go ahead of new calls, which are mostly of later pages. The link's queue shows them only
+    /// once they have been sent, so until then no more follow.
     pub(super) fn release_requests(&mut self, now: Time) {
+        let is_unsent = |it: &Attempt| it.clearance == Clearance::Given && it.is_sending;
+        if now < self.send_queue.reconsider_at
+            || self.attempts.get(self.released).is_some_and(is_unsent)
+        {
+            return;
+        }
+        let mut first = None;
         let mut ahead = Duration::ZERO;
         while let Some(key) = self.send_queue.release(now, &mut ahead, |key| {
             &self.calls[self.attempts[key].call].call.replicas.origin.link.uplink
         }) {
+            self.released = *first.get_or_insert(key);
             self.attempts[key].clearance = Clearance::Given;
             self.note_progress(now, key);
             self.send(key);
@@ -108,25 +118,18 @@ impl<T> Caller<T> {
         let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
-        let datagram_bytes = session.mtu.bytes();
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
-        let mut packer = Packer::new(transmit, &mut session.header, path, datagram_bytes);
-
+        let (bytes, is_searching) = (session.mtu.bytes(), session.mtu.is_searching());
+        let mut packer = Packer::new(transmit, &mut session.header, path, bytes);
         packer.frame(Frame::Floor { attempt: floor });
         if offers_newer {
             packer.frame(Frame::MaxVersion { version: newest });
         }
-        if !is_bound && datagram_bytes != DATAGRAM_BYTES_DEFAULT || session.mtu.is_searching() {
-            packer.frame(Frame::MaxDatagram { bytes: datagram_bytes });
+        if !is_bound && bytes != DATAGRAM_BYTES_DEFAULT || is_searching {
+            packer.frame(Frame::MaxDatagram { bytes });
         }
-        session.owes_word = false;
-        session.cancels.retain(|&attempt| attempt >= floor);
-        while packer.has_room()
-            && let Some(attempt) = session.cancels.pop()
-        {
-            packer.frame(Frame::Cancel { attempt });
-        }
+        pack_cancels(&mut session.cancels, floor, &mut packer);
         let note_sent = |open: &mut OpenCall<T>| {
             if !std::mem::replace(&mut open.was_sent, true) {
                 open.call.note_own_wait(now, own_wait);
@@ -168,6 +171,12 @@ impl<T> Caller<T> {
             packer.frame(Frame::Ping { sent_at: now.stamp() });
         }
         packer.finish();
+        self.note_packed(now, key, transmit);
+    }
+
+    fn note_packed(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
+        let session = &mut self.sessions[key];
+        session.owes_word = false;
         if session.mtu.take_is_lowered() {
             transmit.is_mtu_lowered = true;
             self.counters.mtu_reductions += 1;
@@ -178,6 +187,15 @@ impl<T> Caller<T> {
         if session.has_something_to_say() || session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(key);
         }
+    }
+}
+
+fn pack_cancels(cancels: &mut Vec<u64>, floor: u64, packer: &mut Packer<'_>) {
+    cancels.retain(|&attempt| attempt >= floor);
+    while packer.has_room()
+        && let Some(attempt) = cancels.pop()
+    {
+        packer.frame(Frame::Cancel { attempt });
     }
 }
 

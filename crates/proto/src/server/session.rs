@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::brief::Trace;
+use super::followers::Recalled;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
@@ -49,6 +50,7 @@ pub(super) struct Session {
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
+    pub(super) recalled: Recalled,
     pub(super) brief: Trace,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
@@ -68,6 +70,12 @@ impl Session {
     /// Whether an attempt that has no record may have had one.
     pub(super) fn has_forgotten(&self, attempt: u64) -> bool {
         attempt < self.forgotten_before && !self.gaps.contains(attempt)
+    }
+
+    /// Makes sure that a new attempt is never taken again, although it gets no record.
+    pub(super) fn close_without_record(&mut self, attempt: u64) {
+        self.gaps.fill(attempt);
+        self.forgotten_before = self.forgotten_before.max(attempt + 1);
     }
 
     /// A caller that waits for anything says so several times in this long.
@@ -201,6 +209,7 @@ impl Sessions {
             gaps: Gaps::default(),
             swept_to: 0,
             running: 0,
+            recalled: Recalled::default(),
             brief: Trace::default(),
             sending: VecDeque::new(),
             turned_away: Vec::new(),
