@@ -82,6 +82,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [capacity-search](capacity-search.md): a search that one bad run cannot spoil.
 - [benchmark-rig](benchmark-rig.md), [rig-network](rig-network.md): a fleet's worth of load on one machine.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
+- [where-calls-miss](where-calls-miss.md): which calls are late on each rig, and what each redesign gained.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.

@@ -29,3 +29,7 @@ builder's shaper, and the largest functions of our own are the first touches of 
 within 2 ms. At 1,000 it was 1,567 µs, with 76%. The wait for the playing cores grew by only 60 µs, so the rest is the builder's.
 
 We guessed that the kernel was waking several workers on one core, and pinned each to its own. The median stayed, at 1,551 and 1,567 µs, and the generator's lateness at p99 grew from under 2.0 ms to over 2.3. They are not pinned.
+
+**The rig's queue is not a server's.** A played server took a datagram's wait in the shared socket for its own load, and deferred calls. It now counts a datagram as arriving when it is read.
+The wait still counts in the call's latency and in `handler_wait_us`, but no longer in `core_wait_max_us`, so this rig says nothing about point 5.
+That changed nothing on quiet cores, and with each core losing a tenth of its time it took calls in time from 53, 71 and 53% to 81, 80 and 83%.
