@@ -68,6 +68,10 @@ const REFUSED_MEMORY: f32 = 256.0;
 const FLOODED_DEMANDS: [f32; 2] = [1.5, 2.5];
 /// An attempt is sent only with the mean left, and this many mean deviations.
 const DEVIATIONS_NEEDED: u32 = 5;
+/// The saves of one round trip count for at most so many times the mean, or this long. Otherwise
+/// one stall would have the gate refuse all that waited behind it, with most of their time left.
+const STALL_MEANS: u32 = 4;
+const STALL_MIN: Duration = Duration::from_millis(40);
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
 /// repeat would only join that queue.
 const PATIENCE_QUEUEING: Duration = Duration::from_millis(33);
@@ -156,6 +160,8 @@ pub(super) struct Pace {
     queued: Duration,
     /// The mean deviation of the first.
     deviation: Duration,
+    /// The most that a save counts for in those. It is set anew by one that was sent after then.
+    longest: (Duration, Time),
     /// Zero while attempts are answered, and up to one while too many are silent.
     caution: f32,
     /// The share of its writers that it has lately refused.
@@ -309,7 +315,10 @@ impl Pace {
         }
         if matches!(sign, Sign::Saved(_)) {
             self.shards.note_save(shard, now);
-            let whole = now.saturating_sub(sent_at);
+            if sent_at >= self.longest.1 {
+                self.longest = ((STALL_MEANS * self.took).max(STALL_MIN), now);
+            }
+            let whole = now.saturating_sub(sent_at).min(self.longest.0);
             self.deviation = blend(self.deviation, whole.abs_diff(self.took));
             (self.took, self.saved_at) = (blend(self.took, whole), now);
         }

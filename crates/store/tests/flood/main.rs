@@ -139,6 +139,19 @@ fn one_stall_that_fails_every_open_attempt_shuts_a_gate_only_briefly() {
 }
 
 #[test]
+fn a_patient_write_that_has_waited_behind_one_slow_flush_is_still_sent() {
+    let (mut gate, mut now, timeout) = (Gate::<()>::default(), SECOND, SECOND);
+    let (size_time, mut made_at) = (Duration::ZERO, now);
+    for held in [2, 2, 2, 2, 400, 2].map(Duration::from_millis) {
+        let want = Want { shard: 0, deadline: made_at + timeout, timeout, crowd: 0, size_time };
+        assert!(matches!(gate.enter(want, now, || ()), Some(Verdict::Go { .. })), "at {now:?}");
+        let sign = Sign::Saved(Notice { held, ..Notice::default() });
+        gate.leave(0, Some(Sample { sign, sent_at: now, size_time, timeout }), now + held);
+        (made_at, now) = (now, now + held);
+    }
+}
+
+#[test]
 fn disks_that_turn_slow_close_no_gate() {
     let mut world = World::new(USUAL);
     world.run(CAPACITY * 2 / 3, SECOND / 4);
