@@ -46,6 +46,7 @@ The simulated floods in `crates/store/tests/flood` play the transport, so they c
   Attempts that sat through 20 ms without any answer are no longer counted, and a flood needs a slow attempt that came after the first was answered. A caller could also reach a rest of 500 ms from one stall, by doubling it for each attempt that was open; those now count as one.
   None of these gains was timed by itself.
 - **One slow flush is no trend.** After a stall of 400 ms the gate's margin was five sixths of a timeout of 1 s, so it refused what had waited behind that flush. Two tests of pipelines failed so when every flush was held up for that long. One round trip can now raise the mean only fourfold, or to 40 ms.
+  The test of a dead shard then passed three runs of three, where it had failed all. A long pipeline to one key still had a write refused in both runs at 400 ms, and in neither at 210. We suspect the rests that silences double, but did not trace it.
 - **A late write no longer shortens an attempt.** One that joined a waiting writer with 10 ms left gave the whole attempt that deadline, and the silence closed the gate.
 - **A full gateway starts its newer requests.** Its line stood at 30 ms, so all that it started had 10 ms left, and the gates, which needed 15 to 25, refused it all.
   With 256 connections on the shared CPUs above, `67ca83f` saved 1,074 a second. These two changes together took 137, 231 and 371 to 1,595, 818 and 1,393, and changed nothing that stood out with 4 or 32 connections.
