@@ -54,8 +54,8 @@ A first attempt at a dead leader took all of a write's 22 ms, so probes 10 ms ap
 | the same with the caller's question and one flush, before the gates were mended | | 224, 43, 310 |
 | the same once the gates were mended, in six runs | | 30, 35, 35, 55, 64, 110 |
 
-The target of 30 is missed. The longest gaps are no longer at the failures, but up to three seconds after a server has come back with an old or an empty disk. Their cause was not found.
-The lead may go back to that server while it still writes snapshots, or those may hold up the disk that all the rig's servers share.
-A failure itself costs under 30 ms, unless pulses were late just before: after one that was 7 ms late, the silence was reported at 30 ms, and the gap was 42.
+The target of 30 is missed. The longest gaps are no longer at the failures, but up to three seconds after a server has come back with an old or an empty disk. In the two that we logged, the probes were refused as overloaded, and no silence was reported.
+Who refused them was not found. A leader that slows writes for a replica that is catching up would, and so would a gate.
+A failure itself costs 24 to 32 ms, unless pulses were late just before: after one that was 7 ms late, the silence was reported at 30 ms, and the gap was 42.
 
 An idle server of 30 shards took 3.7% of a core in a build without LTO.
