@@ -36,6 +36,20 @@ that was 5,577 calls in the first millisecond. With the count it is 1,447 on the
 
 A page's repeated reads could simply share one answer, hot or not, and would then never wait for a second round trip. They do not, because a workload's repeats are an accident of drawing keys one by one, and sharing them would flatter every benchmark.
 
+`celebrity-1` held too, with seed 2: 99.945% of calls, and 99.998% of pages.
+
+## On real processes
+
+Each side is three runs, in turn. No answer was wrong.
+
+| | without | with | answered at the caller |
+|---|---|---|---|
+| `celebrity-large`, cluster of 8 at scale 0.8: within 2 ms, % | 99.93, 99.89, 99.89 | 99.98, 99.98, 99.97; the SLO held in each | 1.9% |
+| the same: the servers' outgoing links | 11% | 6% | |
+| `peak`, slice at scale 0.7: within 2 ms, % | 99.97, 99.95, 99.95 | 99.97, 99.98, 99.92 | at most 0.03% |
+
+The cluster's second build also had batches at the caller and quicker writes, so only the link's figure is this change's own. On the slice it neither gains nor costs.
+
 ## What is left
 
 The margin is thin: 450 of the first fetches are late, which is four fifths of what the SLO allows. The first value has 1.7 KB, so 2,000 copies take 2.3 ms of what three links have to spare.
