@@ -120,6 +120,7 @@ impl Attempt {
 
     /// Until now it has waited for its own host, which is no reason to probe.
     pub(super) fn note_first_send(&mut self, now: Time, call: &Call) {
+        oncue_sync::probe::sample(if call.payload.len() > 1500 { "L2_sent" } else { "S2_sent" }, now - call.started_at);
         self.progress_at = now;
         // A server may keep an announcement waiting for about as long again without a word.
         let may_be_held =

@@ -99,6 +99,7 @@ impl<T> OpenCall<T> {
 impl<T> Caller<T> {
     /// Starts a call. `token` comes back exactly once, from [`poll_ending`](Self::poll_ending).
     pub fn start(&mut self, now: Time, call: Call, token: T) {
+        oncue_sync::probe::sample(if call.payload.len() > 1500 { "L1_lane" } else { "S1_lane" }, now - call.started_at);
         assert!(call.bytes_if_too_large().is_none());
         if call.deadline - call.margin() <= now {
             call.note_own_wait(now, Duration::ZERO, &self.settings);

@@ -157,6 +157,7 @@ impl<T> Caller<T> {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {
                 let is_empty = self.calls[attempt.call].call.payload.is_empty();
+                oncue_sync::probe::sample("L3_granted", now - self.calls[attempt.call].call.started_at);
                 attempt.request.grant(limit);
                 attempt.owes_announce |= is_empty;
                 attempt.owes_unbar = true;
@@ -289,6 +290,8 @@ impl<T> Caller<T> {
             } else {
                 self.sessions[attempt.session].acknowledge(attempt.number);
             }
+            let call = &self.calls[attempt.call].call;
+            if !call.is_write { oncue_sync::probe::sample(if call.payload.len() > 1500 { "L5_answered" } else { "S5_answered" }, now - call.started_at); }
             return self.end(attempt.call, Ending::Response(status, body));
         }
         let link = &self.calls[attempt.call].call.replicas.origin.link;

@@ -173,6 +173,7 @@ impl Generator {
             while self.run_incast(incast, now_ns) <= now_ns {}
         }
         self.tasks.iter().for_each(Tasks::wait_until_offered);
+        oncue::probe::dump();
         let mut tally = self.ledger.tally();
         let in_warm_up = self.answered_at_caller_in_warm_up.get().unwrap_or(&0);
         tally.add_answered_at_caller(self.answered_at_caller() - in_warm_up);

@@ -152,6 +152,8 @@ impl Page {
             return;
         }
         let now = crate::now();
+        let (mut last_mark, is_big) = (now, unsent.len() > 100);
+        let mut mark = |name| { let at = crate::now(); if is_big { oncue_sync::probe::note(name, at - last_mark); } last_mark = at; };
         self.stages.resize_with(self.stages.len() + unsent.len(), || Stage::Open { sent_at: now });
         let reviewers = unsent.complete_drafts(&self.client);
         let Unsent { calls, steps, .. } = &mut unsent;
@@ -165,6 +167,7 @@ impl Page {
         if !late.is_empty() {
             round.finish_many(&mut late);
         }
+        mark("s1_prepare");
         if let Some(why) = self.cutoffs.refuse(now, calls) {
             self.client.identity.link.note_shed(calls.len());
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
@@ -173,8 +176,11 @@ impl Page {
             return steps.drain(..).for_each(refuse);
         }
         if !calls.is_empty() {
+ mark("s2_cutoffs");
             oncue_proto::plan_page(now, calls, &mut rand::rng());
+ mark("s3_plan");
             self.client.identity.link.start_page(calls, &round, &mut self.tickets);
+ mark("s4_hand_over");
         }
         steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
     }
