@@ -63,6 +63,11 @@ Followers' attempts are closed, and come again under new numbers, so a stale `Fo
 Three mistakes showed in simulated bursts. Followers were cut to the short prefix of a busy service, and so needed a grant each. They were refused in the last eighth of their time although their server had asked for them.
 And one that had already moved to another replica used up its six attempts. With the first two mended, 373 of 5,400 rounds had holes, against 380 without followers.
 
+**On real processes,** three runs in turn: `narrow` on four servers at twice its rate took 5 to 7% of the servers' cores for transport, where it had taken 11 to 13%, and 1.5% of the builder's, from 3.3%.
+Hand-batched gRPC takes 2 to 3% and 0.5%, so that target is still missed. The cluster of 8 at 1,600 did not change.
+
+Holding every answer of a long batch for a quarter of the limit, to share sends, is `95124a20`. It was taken out untimed, since 56 of 408 hard bursts then had holes, where 51 are allowed.
+
 A test of pages under loss also found an older fault. An attempt is not overdue while its server is answering earlier ones. When one datagram with a dozen answers was lost, each probe's answer made the rest wait again,
 and the last missed its deadline. Now no attempt is thought to wait for its turn once a datagram is known to be lost.
 
@@ -82,3 +87,4 @@ Its tail came after the grant, in the queue for the builder's own link: 2,635 µ
 | 5 times as fast | 1,703 and 1,783 | 99.92 |
 
 None was kept. But granted bytes left that queue only when their lane had nothing else to send, so a lane that was short of CPU served all the small calls of later pages first. They are now released before each send.
+On a real builder, late ranking calls then fell from 2,086, 2,722 and 1,348 in each million of all calls to 992, 455 and 530. All calls within 2 ms were 98.40, 99.18 and 99.03%, against 98.41, 98.29 and 99.31.

@@ -207,11 +207,9 @@ impl Server {
         }
     }
 
-    /// The answer to a request that met a queue waits about as long again for its caller's others,
-    /// and one of a long batch as long as any may. In a burst a send for each would take a good part
-    /// of the cores, and it is the last that counts.
-    ///
-    /// In an overload the cutoff is steered by the rate of calls, which this would make
+    /// The answer to a request that met a queue waits about as long again for its caller's others.
+    /// In a burst a send for each would take a good part of the cores, and it is the last that
+    /// counts. In an overload the cutoff is steered by the rate of calls, which this would make
     /// uneven.
     pub(super) fn send_response(&mut self, now: Time, key: usize) {
         let request = &self.requests[key];
@@ -221,8 +219,8 @@ impl Server {
             return self.send(key);
         }
         let longest = self.settings.queue_target();
-        let wait = if request.announce.is_of_a_long_batch() { longest } else { request.wait };
-        let delay = wait.min(longest).min((request.deadline() - now) / REFUSAL_MARGIN_PARTS);
+        let delay =
+            request.wait.min(longest).min((request.deadline() - now) / REFUSAL_MARGIN_PARTS);
         self.set_timer(key, now + delay);
         self.send_with_next(key);
     }

@@ -12,6 +12,9 @@ use super::{Claim, Commitment, Server};
 use crate::Time;
 use crate::wire::{Announce, Kind};
 
+/// A page with fewer other calls to the service here would gain less than the notice costs.
+const SIBLINGS_MIN: u8 = 8;
+
 /// All of them come for one grant, and land on a queue of about the target. So their work may be
 /// only this many halves of that, which leaves room under the limit for an error.
 const WORK_HALVES_MAX: u32 = 3;
@@ -42,7 +45,7 @@ impl Server {
         session: usize,
         new: &Announce,
     ) -> bool {
-        let may_follow = new.is_of_a_long_batch()
+        let may_follow = new.siblings >= SIBLINGS_MIN
             && matches!(new.kind, Kind::Read | Kind::Again)
             && new.size == new.prefix
             && new.size as usize <= self.settings.tiny_bytes()

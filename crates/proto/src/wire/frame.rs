@@ -84,11 +84,6 @@ pub(crate) struct Announce {
 }
 
 impl Announce {
-    /// Whether its page has enough calls here for a send to be saved by having them wait together.
-    pub(crate) fn is_of_a_long_batch(&self) -> bool {
-        self.siblings >= 8
-    }
-
     pub(crate) fn round_trip(&self) -> Duration {
         Duration::from_micros(self.round_trip_us.into())
     }
