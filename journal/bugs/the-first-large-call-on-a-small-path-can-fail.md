@@ -8,6 +8,6 @@
 
 **Fix.** None yet. The rules that ask sooner pass all 6,000 seeds, but each fails a seeded test of load.
 
-**Test.** `a_small_path_is_found_within_its_first_large_call`, which is expected to fail.
+**Test.** `a_small_path_is_found_within_its_first_large_call`. Shorter headers and batches changed the course of its seed, which now passes, as do all 6,000. The rule for probing is as it was, so the bug is taken to be open.
 
 **Cost.** None.
