@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::{Call, Caller, Origin, Refusal};
+use crate::Time;
 use crate::credit::{Cutoffs, Event, Overload, Reading};
 use crate::support::Dated;
-use crate::tuning::NEWS_MEMORY;
-use crate::{MethodId, Time};
+use crate::tuning::{CUTOFF_LAG, NEWS_MEMORY};
 
 /// The lowest priority that is taken. It expires, since whoever named it may never be heard again.
 #[derive(Default)]
@@ -22,11 +22,12 @@ impl Cutoff {
         self.0.set(now, priority.into());
     }
 
-    /// It hardly moves at first, so that it holds from one word of a server's to the next.
+    /// It moves slowly at first, so that it holds from one word of a server's to the next. But a
+    /// caller that sheds all its calls hears nothing until one passes.
     pub(super) fn get(&self, now: Time) -> Option<u8> {
         let (priority, age) = self.0.get(now);
-        let faded = || (priority * (1.0 - age.div_duration_f32(NEWS_MEMORY).powi(4))).round();
-        (age < NEWS_MEMORY).then(|| faded() as u8)
+        let kept = || priority * (1.0 - age.div_duration_f32(NEWS_MEMORY).powi(4));
+        (age < NEWS_MEMORY).then(|| (kept() - age.div_duration_f32(CUTOFF_LAG)).round() as u8)
     }
 }
 
@@ -43,9 +44,9 @@ impl Origin {
 pub(super) type LaterRounds = [Cutoff; 3];
 
 impl Call {
-    /// What a cutoff is held against: its method and its priority.
-    pub(super) fn rank(&self) -> (MethodId, u8) {
-        (self.method, self.priority)
+    /// What a cutoff is held against: its service and its priority.
+    pub(super) fn rank(&self) -> (u32, u8) {
+        (self.method.service, self.priority)
     }
 
     /// Whether its priority is under the cutoff of all its replicas, or under this host's own.
@@ -60,7 +61,7 @@ impl Call {
     /// The higher of those two and whose it is, if it has one to pass at all, however low.
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
         self.may_meet_a_cutoff(now).then_some(())?;
-        let theirs = self.replicas.cutoffs(now, self.method);
+        let theirs = self.replicas.cutoffs(now, self.method.service);
         let own = Some(self.overload().cutoff(now)).filter(|&it| it > 0);
         let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
         let (calls, why) = match theirs {
@@ -93,6 +94,7 @@ impl Call {
             // A page takes nearly this long to leave an idle host.
             wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max),
             is_held_up: !self.replicas.routes[self.first_replica].is_silent(),
+            is_brief: false,
             cores: Some(origin.link.busy_cores.get()),
         };
         if overload.sample(now, &origin.link, read).is_some() && overload.is_present() {

@@ -12,7 +12,7 @@ use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
 use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
+use crate::tuning::{ADMISSION_SHARE, FULL, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -114,11 +114,20 @@ impl Server {
 
     /// Lets the controller of a request's queue look at it, if that is due.
     pub(super) fn watch(&self, now: Time, target: Target, announce: &Announce) {
-        self.link.watch(now, (target, announce.method), || Reading {
+        self.link.watch(now, (target, announce.method.service), || Reading {
             wait: self.queue_wait(now, target, announce),
-            is_held_up: self.uplink_wait(now, target) > self.settings.queue_target(),
+            is_held_up: self.is_held_up(now, target),
+            is_brief: self.workers.is_brief(target),
             cores: self.workers.fullness(target),
         });
+    }
+
+    /// Whether there is a queue for the link, or a long one for grants although cores are idle.
+    /// Callers that are slow to use their grants then set the pace.
+    fn is_held_up(&self, now: Time, target: Target) -> bool {
+        self.uplink_wait(now, target) > self.settings.queue_target()
+            || self.link.busy_cores.get() < FULL
+                && self.workers.start_in(target, Commitment::Deferred) > self.settings.late_after()
     }
 
     /// How long a new request would wait in the socket, behind all the others, and for the link.
