@@ -62,6 +62,8 @@ The next design would treat a *run* of a batch's small calls to one method as on
 A core would take it whole, check the clock before each handler as a turn of brief reads does, and give back the rest if that is late. Answers would not be kept. They would leave with the next grant to that caller,
 and alone only when it has nothing more waiting here. That makes about one send each way for each run. The limit of 1 ms still forces at least two rounds of grants for such a page, so it cannot match one send.
 
+Reads went back to the C library. The test of jumping clocks shifts a process's wall clock there, with the stamps of its datagrams, and without that every datagram looked years old.
+
 ## Not built
 
 - **Prefetching the keys of a whole read of the socket.** In a fleet a read brings one or two calls, for different caches, so there is nothing to overlap. In a small cluster's batch it might save 0.4 µs a call, which is 13 µs of a page's 700.

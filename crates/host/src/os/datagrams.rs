@@ -1,5 +1,7 @@
-//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate,
-//! and the C library's take two locked instructions each, so that a thread could be cancelled.
+//! `recvmmsg` and `sendmsg` with their control messages. The libraries' versions allocate.
+//!
+//! Sends bypass the C library, which takes two locked instructions so that a thread could be
+//! cancelled. Reads do not, so that whatever shifts the wall clock there can shift their stamps.
 #![allow(unsafe_code)]
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
@@ -67,9 +69,7 @@ impl Inbox {
         (self.since, before) = emptied.before_read(now);
         // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
         // it states.
-        let read = || unsafe {
-            libc::syscall(libc::SYS_recvmmsg, fd, headers, BATCH, 0, ptr::null::<u8>())
-        };
+        let read = || unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
         let mut count = read();
         if count < 0 && Errno::last() != Errno::EAGAIN {
             // It was an ICMP error, which says nothing of what is waiting.
