@@ -46,6 +46,30 @@ about 200 µs at the median and 1,000 at p99. The played servers added about 300
 | one controller, as first merged | `swamped`, slice at 2,000, % | 38.3, 41.6, 45.5 | **34.1, 32.4, 39.3** |
 | | its timeouts, % | 0.04, 0.01, 0.05 | **0.50, 0.79, 0.16** |
 
+Retesting only mild cutoffs then took those timeouts to 0.24, 0.22 and 0.17%, with 32.2, 32.9 and 34.8% in time. In turn with it `5593d6e` had 0.05, 0.07 and 0.02%.
+
+All of them together, at `c3d0215e`, took a server's CPU at 1,200 from 1.78 times bare UDP's to 1.60 on sockets, and from 1.45 to 1.24 on the direct path.
+
+## Under real steal
+
+One guest lost up to 22% of its time throughout a comparison of `5593d6e` and `41fa6e1d`. Bare UDP at 1,200 kept 0% in three runs of six, and 88 to 99% in the others.
+No two runs met the same noise, so these show only a direction. Each cell is the steal, and then the calls in time, refused and timed out, in percent.
+
+| | `5593d6e` | `41fa6e1d` |
+|---|---|---|
+| `steady`, slice at 1,200 | 8.6: 30, 66, 0.7 | 9.4: 47, 33, 5.1 |
+| | 6.3: 57, 36, 0.4 | 6.4: 69, 14, 2.5 |
+| | 6.9: 51, 43, 0.2 | 3.0: 99.7, 0, 0 |
+| `peak`, cluster of 8 at 1,600 | 9.6: 44, 40, 0.3 | 12.6: 70, 8, 1.5 |
+| | 8.7: 51, 32, 0.3 | 10.0: 82, 3, 0.4 |
+| | 3.9: 94, 0, 0 | 2.0: 99.2, 0, 0 |
+| `peak`, slice at 2,000, which is past capacity | 5.4: 46, 46, 0 | 5.0: **18**, 18, 0.8 |
+| | 4.4: 43, 47, 0.1 | 4.1: 40, 13, 0.8 |
+| | 1.3: 46, 49, 0 | 14.0: 7, 51, 7.2 |
+
+The new controller refuses half as much or less, and more calls time out. Past capacity it answers more calls, and fewer of them in time.
+No answer was wrong. With 13% or more stolen, three runs of the new commit and one of the old had an outcome later than 50 ms.
+
 ## Gaps in writes
 
 On `faults`, quick failover took the longest gap from 122 to 133 ms down to 35 to 66. Three runs of a later commit then gave 224, 43 and 310, past the promised 200.
@@ -61,5 +85,5 @@ In three runs that logged every suspicion of a peer, none fell in that time. All
   it was 81% busy, and the SLO held. Read `builder_cpu` before blaming the server.
 - **A guest's speed drifts by a tenth within minutes.** The same commit took 67, 66 and 57% of the cores, while bare UDP took 39, 39 and 35. Only ratios to a floor in the same run compare.
 - **Real steal is far worse than injected noise.** With 9 to 10% stolen, and the old cutoffs, 47 and 81% of calls were refused while the cores were under half busy.
-  A thread that takes a tenth of each core in short stalls cost under 2%. The new controller has not met real steal in these runs.
+  A thread that takes a tenth of each core in short stalls cost under 2%.
 - **We once reported a regression that was none.** The candidate had branched before batches were merged, and its baseline had them. Compare a branch with its merge base.
