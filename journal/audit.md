@@ -450,7 +450,7 @@ half a minute before, so we suspect a slow flush, but that is not proved. The sa
 ## The audit of `6182965`
 
 Someone who did not write the code ran all eleven profiles with three new seeds: 33 runs, 9,108,267 requests and 377 faults. **No saved write was lost, none ran twice, and no answer was wrong.**
-Eight runs failed a check of time or of overload, on a machine that had 1 to 14% of its CPUs' time stolen. [The README](../README.md#known-issues) has each as a known issue.
+Eight runs failed a check of time or of overload, on a machine that had 1 to 14% of its CPUs' time stolen. Each became [a known issue](../docs/known-issues.md).
 
 | check | runs | the worst |
 |---|---|---|

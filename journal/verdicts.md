@@ -41,7 +41,7 @@ One more check fails, and the recorder tolerates it: of 134,198 requests in long
   [a trusted shard that stayed stopped](bugs/a-trusted-shard-stays-stopped-in-a-move.md), [a power cut after a founding](bugs/a-power-cut-just-after-a-founding-stops-a-shard.md) and [an async method that turned slow](bugs/an-async-method-that-turns-slow-takes-every-core.md).
 - **[The bugs](bugs/README.md) have 28 new pages, and 25 of them are of fixed ones.** Two of those had left saved writes only in `set-aside/`: [`trust` preferred a half-filled replica](bugs/trust-prefers-a-half-filled-replica.md) (P64),
   and [a second `trust` voided a snapshot](bugs/a-second-trust-voids-a-snapshot.md). The second's script no longer meets the moment that it needs, so it shows nothing either way.
-- **Six known issues were opened**, so [the README](../README.md#known-issues) has 18. One is a new find: [values that look like batches](bugs/values-that-look-like-batches-slow-the-search-after-damage.md). Five had been written down as limits:
+- **Six known issues were opened**, which made [18](../docs/known-issues.md). One is a new find: [values that look like batches](bugs/values-that-look-like-batches-slow-the-search-after-damage.md). Five had been written down as limits:
   [an idle session](bugs/a-long-idle-session-is-refused.md), [a method that turns slow](bugs/method-that-turns-slow-takes-every-core.md), [a flood's growing neighbour](bugs/growing-neighbour-of-a-flood-loses-calls.md), [a long queue](bugs/callers-that-keep-a-long-queue-are-shed.md) and [a lasting overload](bugs/calls-wait-in-a-lasting-overload.md).
 - **Five verdicts changed.** P52 held this time, with no fix. P113 is now held by the record. P80 is left with its limit, P119 has an open bug, and P126 is broken by the cost of a fix.
 - **Some breaches that were reproduced here are in no known issue** at `4610934`. The worst is P64's: a forced `trust` of a replica that is behind leaves saved keys only in `set-aside/`. The others are those of P50, P91, P109 and P128.

@@ -1,6 +1,8 @@
 # On shared CPUs, a flood can have more than 4 writes in 1,000 time out
 
 **How it showed.** It is what is left of [the collapse](write-flood-collapses.md), and shows mostly just past capacity.
+Where servers wait for CPUs, up to 4.5% of writes time out, or 7% on a very slow machine. Under 80% may be saved, or a tenth if the gateway is starved too.
+With values of 500 KB, from 0.1 to 8% time out. A machine that loses much of its time to a hypervisor may also have elections.
 
 - With four servers on two CPUs, or on four beside full gateways, one step of six had 0.6% of timeouts in one run of two.
 - On two CPUs, in both runs, one step saved only 57 to 67% of an earlier one. The lightest step saved 1,300 to 1,500 a second with 8 to 13% `Busy`, where `98c567c` saved 3,400

@@ -22,6 +22,7 @@ which no window can reach, and closed to about three places. A caller cannot tel
 - A pipeline's first write to a shard left alone, and the others waited a whole attempt for it, after which they were refused for want of time. Where attempts are slow, they now wait up to a millisecond and go together.
 
 **What is left.** With release builds and four connections, `98c567c` saved 2,500 to 7,100 a second and refused under 1%. This saved 700 to 4,700 and refused 1 to 35%, as the machine's speed drifted.
+A light load of 60 KB values can have most of its writes refused on such servers.
 These were the failures of 23,600 writes, in four of the better steps:
 
 | Refused | Why |

@@ -3,7 +3,7 @@
 This is open.
 
 **How it showed.** Two gateways shared two CPUs, and a flood of writes kept those about 80% busy. In most runs from 1 to 30 requests in 10,000 took over 50 ms, and the slowest 55 to 77.
-With faults and no flood, two runs in seven had a few replies of up to 54 ms.
+With faults and no flood, two runs in seven had a few replies of up to 54 ms. On a machine that lost CPU time to its neighbours, a few in 100,000 took up to 85 ms without a flood.
 
 **Who found it.** Not recorded.
 

@@ -85,7 +85,7 @@ pub(crate) fn run(runs_all: bool) -> Result<()> {
         eprintln!("known bug {bug}: {test} {said}");
         mended.extend((is_certain && verdict == Some(Verdict::Passed)).then_some(test));
     }
-    let advice = "take away their marks, and their bugs from the README's known issues";
+    let advice = "take away their marks, and their bugs from docs/known-issues.md";
     ensure!(mended.is_empty(), "{} now pass; {advice}", mended.join(" and "));
     Ok(())
 }
@@ -93,6 +93,15 @@ pub(crate) fn run(runs_all: bool) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn read(page: &str) -> String {
+        std::fs::read_to_string(root().join(page)).unwrap()
+    }
+
+    fn bugs_linked_from(text: &str) -> Vec<&str> {
+        let links = text.split("journal/bugs/").skip(1);
+        links.filter_map(|rest| Some(rest.split_once(".md)")?.0)).collect()
+    }
 
     #[test]
     fn both_marks_are_found_with_their_tests() {
@@ -112,16 +121,21 @@ mod tests {
 
     #[test]
     fn the_known_issues_are_the_bugs_that_have_marked_tests() {
-        let readme = std::fs::read_to_string(root().join("README.md")).unwrap();
-        let issues = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
-        let pages = issues.split("(journal/bugs/").skip(1).filter_map(|it| it.split_once(".md)"));
-        let (listed, all) = (Vec::from_iter(pages.map(|(bug, _)| bug)), all());
+        let issues = read("docs/known-issues.md");
+        let (listed, all) = (bugs_linked_from(&issues), all());
         for Known { bug, test, .. } in &all {
-            assert!(listed.contains(&&**bug), "link {bug} from the README's known issues");
+            assert!(listed.contains(&&**bug), "link {bug} from docs/known-issues.md");
             assert!(issues.contains(&format!("`{test}`")), "name {test} in the known issues");
         }
         for bug in listed {
             assert!(all.iter().any(|known| known.bug == bug), "{bug} has no marked test");
         }
+    }
+
+    #[test]
+    fn the_readme_names_just_the_bugs_that_can_lose_data() {
+        let issues = read("docs/known-issues.md");
+        let worst = issues.split("\n## ").find(|it| it.starts_with("Can lose")).unwrap();
+        assert_eq!(bugs_linked_from(&read("README.md")), bugs_linked_from(worst));
     }
 }
