@@ -45,7 +45,7 @@ No answer was wrong. **By the medians, a write takes 1.6 times as long on `peak`
 ## At `430d6d6`
 
 The two took turns on a quiet AMD EPYC guest of 32 vCPUs, in three runs of 8 s each, with new seeds. Every run is shown. That machine is too slow for `peak` and `writes` on either commit, so these
-are figures at and past capacity, and [the README's](../README.md#how-fast) are of another machine.
+are figures at and past capacity, and the README's were of another machine.
 
     sudo target/release/oncue bench workloads/peak.toml --on slice --seconds 8
 
