@@ -53,3 +53,6 @@ The binary protocol's fuzzer has run 16,503 inputs in 46 s, and found nothing. I
 Neither gateway sends tickets now. Connections are long-lived, so resumption gained little.
 
 The meta commands' `q` had the hole of the quiet binary writes, at `67ca83f` too: meta-memcache's `no_reply` skips all that comes before its `MN`, and 316 of 3,000 sets were missing after a pause. It has the same fix.
+
+That fix brought a wrong reply, which an audit under full disks found once in 23,664 answers. On a full shard a later delete passes the waiting writes that it would erase, and they used to share its reply, which `noreply` had hidden. So `ms … q` could get `NF`.
+Such a write now ends as superseded: it replies `busy`, since it never ran, and keeps its connection, since nothing is lost.

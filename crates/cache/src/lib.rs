@@ -46,7 +46,8 @@ mod wire;
 
 pub use admin::{Capacity, MapSeen, ReplicaStatus};
 pub use client::{
-    Batch, Cache, Entry, Found, Item, Portion, Position, Quota, ReadSink, Reader, Session,
+    Batch, Cache, Entry, Found, Item, Portion, Position, Quota, ReadSink, Reader, SUPERSEDED,
+    Session,
 };
 pub use error::Error;
 pub use map::{

@@ -126,10 +126,14 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
-    /// Counts the outcome of a `noreply` write. It is an error only if the write was dropped.
+    /// Counts the outcome of a `noreply` write. It is an error only if it was dropped or superseded.
     pub(crate) fn settle(&self, result: Result<Reply, Failure>) -> Result<Reply, Failure> {
         let all = &self.share.all;
         match &result {
+            Err(failure) if failure.is_superseded() => {
+                all.shards[self.shard].lock().moved_at = oncue::now();
+                return result;
+            }
             Ok(_) => all.shards[self.shard].lock().moved_at = oncue::now(),
             Err(failure) => all.stats.count_failure(failure),
         }
@@ -152,5 +156,51 @@ impl Drop for Permit {
         bytes.fetch_sub(self.bytes, Relaxed);
         all.bytes.fetch_sub(self.bytes, Relaxed);
         all.shards[self.shard].lock().writes -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use oncue::{CallError, ErrorKind, Outcome};
+    use oncue_cache::{Change, SUPERSEDED, Write};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+    use crate::store::{Portions, Store};
+    use crate::{Call, Limits, serve_one};
+
+    /// A delete supersedes every other write.
+    #[derive(Clone)]
+    struct Full;
+
+    impl Store for Full {
+        fn shards(&self) -> usize {
+            1
+        }
+
+        fn write_by(&self, _: Time, _: usize, write: Write) -> Call<Outcome<Reply>> {
+            let result = match write.change {
+                Change::Delete => Ok(Reply::NotFound),
+                _ => Err(CallError { kind: ErrorKind::Service, message: SUPERSEDED.into() }),
+            };
+            Box::pin(async { Outcome::Response(result) })
+        }
+
+        fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
+            unreachable!("nothing is read")
+        }
+    }
+
+    #[tokio::test]
+    async fn a_superseded_write_is_busy_if_it_has_a_reply_and_keeps_its_connection() {
+        let limits = Limits { timeout: Duration::from_secs(50), ..Limits::default() };
+        let (mut client, stream) = duplex(1 << 16);
+        tokio::spawn(serve_one(stream, Full, limits));
+        let requests = b"ms k 1 q\r\nx\r\nset k 0 0 1 noreply\r\nx\r\ndelete k\r\nmn\r\nquit\r\n";
+        client.write_all(requests).await.unwrap();
+        let mut replies = String::new();
+        client.read_to_string(&mut replies).await.unwrap();
+        assert_eq!(replies, "SERVER_ERROR busy\r\nNOT_FOUND\r\nMN\r\n");
     }
 }

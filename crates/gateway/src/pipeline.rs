@@ -514,9 +514,14 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
             self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
         }
-        if let (Some(_), Err(failure)) = (&step.permit, &result) {
-            self.drop_write(step.place.request, &reply::failure(failure));
-        }
+        let result = result.map_err(|failure| {
+            if failure.is_superseded() {
+                return Failure::Busy;
+            } else if step.permit.is_some() {
+                self.drop_write(step.place.request, &reply::failure(&failure));
+            }
+            failure
+        });
         self.queue.record(step.place, result);
         self.order.end(step);
         self.start_waiting(shard, now);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Entry, Reply};
+use oncue_cache::{Change, Entry, Reply, SUPERSEDED};
 
 use crate::background::Permit;
 use crate::look::Look;
@@ -105,6 +105,13 @@ pub(crate) enum Failure {
     /// The gateway has no room for the keys or the values of a `get`.
     OutOfMemory,
     Error(String),
+}
+
+impl Failure {
+    /// Whether the write has not run only because a later one has erased all that it could do.
+    pub(crate) fn is_superseded(&self) -> bool {
+        matches!(self, Self::Error(message) if message == SUPERSEDED)
+    }
 }
 
 pub(crate) fn result_of<T>(outcome: Outcome<T>) -> Result<T, Failure> {

@@ -181,6 +181,7 @@ fn patient_writes_run_once_and_in_order_while_the_others_keep_their_deadlines() 
                 Ending::Saved(_) => runs[number] == 1,
                 Ending::Busy => runs[number] == 0 && retry == Retry::Briefly,
                 Ending::Timeout => retry == Retry::Briefly,
+                Ending::Superseded => unreachable!("no patient write is erased here"),
             };
             assert!(is_true, "seed {seed}: {number} is {ending:?}, and ran {} times", runs[number]);
             assert!(at <= deadline + PAUSE, "seed {seed}: {number} ended {:?} late", at - deadline);
@@ -243,11 +244,13 @@ fn a_full_shard_takes_the_deletes_and_flushes_that_come_after_refused_writes() {
     world.run(Health::Full, 500);
     let delete = world.push(Write::delete("a"), Retry::Briefly);
     world.run(Health::Full, 40);
-    assert!(world.is_saved(delete) && world.is_saved(a) && !world.ended.contains_key(&b));
-    world.push(flush.clone(), Retry::Briefly);
+    assert!(world.is_saved(delete) && !world.ended.contains_key(&b));
+    assert_eq!(world.ended[&a].0, Ending::Superseded);
+    let flushed = world.push(flush.clone(), Retry::Briefly);
     let later = world.push(append("later"), Retry::Patiently);
     world.run(Health::Full, 40);
-    assert!((0..later).all(|tag| world.is_saved(tag)));
+    assert!((0..delete).all(|tag| world.ended[&tag].0 == Ending::Superseded));
+    assert!(world.is_saved(flushed) && !world.ended.contains_key(&later));
     world.run(Health::Well, 500);
     assert_eq!(world.shard.log, [Write::delete("a"), flush, append("later")]);
 }

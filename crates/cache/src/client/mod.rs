@@ -32,6 +32,7 @@ pub use position::Position;
 pub use quota::Quota;
 pub use read::{Item, ReadSink, Reader};
 pub use session::Session;
+pub use write::SUPERSEDED;
 
 use self::gates::Gates;
 use self::place::ShardPlace;

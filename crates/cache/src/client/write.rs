@@ -23,8 +23,12 @@ use super::routes::Routes;
 use super::strangers::Strangers;
 use super::writers::Writers;
 use crate::unique::unique;
-use crate::wire::join;
+use crate::wire::{call_error, join};
 use crate::{Reply, Write};
+
+/// The message of the error that ends a [patient](Retry::Patiently) write which has not run, once a
+/// later write that would have erased it is saved. Nothing is lost.
+pub const SUPERSEDED: &str = "a later delete or flush has made this write needless";
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
@@ -148,6 +152,9 @@ impl ShardWriter {
                 (Ending::Busy, Some(error)) => Outcome::Response(Err(error.clone())),
                 (Ending::Busy, None) => Outcome::Busy(self.last_refusal.load()),
                 (Ending::Timeout, _) => Outcome::Timeout,
+                (Ending::Superseded, _) => {
+                    Outcome::Response(Err(call_error(ErrorKind::Service, SUPERSEDED)))
+                }
             });
         }
     }

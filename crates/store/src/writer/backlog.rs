@@ -122,7 +122,7 @@ impl<Tag> Backlog<Tag> {
     }
 
     /// Takes out the deletes and immediate flushes, in order, with the earlier writes that they
-    /// would erase. Those need never run: their patient callers share the outcome of the write that
+    /// would erase. Those need never run: their patient callers wait for the write that
     /// erases them, and the others are refused.
     pub(super) fn take_erasing(&mut self, ended: &mut Ended<Tag>) -> Vec<Pending<Tag>> {
         let (mut erasing, mut kept) = (Vec::<Pending<Tag>>::new(), Vec::new());

@@ -56,7 +56,7 @@ pub enum Retry {
     /// caller learns the outcome.
     OnceInDoubt,
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
-    /// full shard refuses it and a later write would erase it, it ends with that write's outcome.
+    /// full shard refuses it and a later write would erase it, it never runs, and ends with that one.
     Patiently,
 }
 
@@ -69,6 +69,8 @@ pub enum Ending {
     Busy,
     /// It may have run, or may yet, once.
     Timeout,
+    /// It was patient and has not run, and a later write that would have erased it is saved.
+    Superseded,
 }
 
 /// What a writer has learned of its shard.

@@ -32,6 +32,8 @@ impl Due {
 struct Caller<Tag> {
     deadline: Time,
     retry: Retry,
+    /// Its own write has been dropped for this one, whose reply would not be true of that.
+    is_adopted: bool,
     tag: Tag,
 }
 
@@ -57,7 +59,7 @@ pub(super) struct Callers<Tag> {
 impl<Tag> Callers<Tag> {
     pub(super) fn new(deadline: Time, retry: Retry, tag: Tag) -> Self {
         let timed_at = (retry == Retry::Patiently).then(|| deadline.saturating_sub(RETRY_TIME));
-        Self { list: smallvec![Caller { deadline, retry, tag }], timed_at }
+        Self { list: smallvec![Caller { deadline, retry, is_adopted: false, tag }], timed_at }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -78,11 +80,14 @@ impl<Tag> Callers<Tag> {
     }
 
     pub(super) fn adopt(&mut self, others: Self) {
-        self.list.extend(others.list);
+        self.list.extend(others.list.into_iter().map(|it| Caller { is_adopted: true, ..it }));
     }
 
     pub(super) fn end(self, ending: Ending, ended: &mut Ended<Tag>) {
-        ended.extend(self.list.into_iter().map(|caller| (caller.tag, ending)));
+        ended.extend(self.list.into_iter().map(|caller| match ending {
+            Ending::Saved(_) if caller.is_adopted => (caller.tag, Ending::Superseded),
+            _ => (caller.tag, ending),
+        }));
     }
 
     pub(super) fn end_due(&mut self, due: Due, may_have_run: bool, ended: &mut Ended<Tag>) {

@@ -157,6 +157,7 @@ impl Shard {
                 }
                 Ending::Busy => self.tally.busy += 1,
                 Ending::Timeout => self.tally.timeouts += 1,
+                Ending::Superseded => unreachable!("no patient write is erased here"),
             }
         }
     }
