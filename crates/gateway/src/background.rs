@@ -126,7 +126,7 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
-    /// Counts the outcome of a `noreply` write. It is an error only if it was dropped or superseded.
+    /// Counts the outcome. It is an error only if the write was dropped or superseded.
     pub(crate) fn settle(&self, result: Result<Reply, Failure>) -> Result<Reply, Failure> {
         let all = &self.share.all;
         match &result {

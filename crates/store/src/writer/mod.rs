@@ -56,7 +56,7 @@ pub enum Retry {
     /// caller learns the outcome.
     OnceInDoubt,
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
-    /// full shard refuses it and a later write would erase it, it never runs, and ends with that one.
+    /// full shard refuses it and a later write would erase it, it ends unrun with that one.
     Patiently,
 }
 
