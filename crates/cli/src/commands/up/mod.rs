@@ -131,8 +131,12 @@ fn wait_until_ready(
         }
         if let Some(status) = founding.as_mut().and_then(Process::exit_status) {
             ensure!(status.success(), "the cluster could not be founded; the reason is above");
+            founding = None;
         }
-        let Some(delay) = members.iter().find_map(Member::why_not_ready) else { return Ok(true) };
+        // The servers can hear of the founding from etcd before it is in the map's file.
+        let delay = members.iter().find_map(Member::why_not_ready);
+        let delay = delay.or_else(|| founding.as_ref().map(|_| "the founding".into()));
+        let Some(delay) = delay else { return Ok(true) };
         if last_progress.elapsed() >= PROGRESS_INTERVAL {
             eprintln!("waiting for {delay}");
             last_progress = Instant::now();
