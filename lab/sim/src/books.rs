@@ -6,7 +6,7 @@ use oncue_history::Record;
 
 use crate::world::World;
 
-/// One rack's. Merging them in any order gives the same figures.
+/// One group's. Merging them in any order gives the same figures.
 pub(crate) struct Books {
     pub(crate) tally: Tally,
     pub(crate) pulse: Pulse,

@@ -108,6 +108,8 @@ fn workload(seed: u64, burst: &Burst) -> Workload {
             cores: burst.leaf_cores,
             link_gbit,
             port_buffer_kb: port_buffer_bytes >> 10,
+            rack_servers: 1,
+            uplinks: None,
             mtu,
         },
         pages_per_server_per_second: 0.0,

@@ -13,7 +13,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::books::Books;
 use crate::builder::Builder;
-use crate::hardware::{Packet, Wires};
+use crate::hardware::{Fabric, Packet, Wires};
 use crate::host::{Host, Surroundings};
 use crate::reports::Reports;
 use crate::world::World;
@@ -30,29 +30,29 @@ const CALLS_A_THREAD_MIN: f64 = 30.0;
 const SHARED_PACKETS_MIN: usize = 100;
 
 /// More than one, so that a thread that is held up leaves work for the others to take.
-const RACKS_A_THREAD: usize = 2;
+const GROUPS_A_THREAD: usize = 2;
 
 /// How old the reports of [`Balance::LeastLoaded`] are.
 const REPORT_AGE_NS: u64 = 50_000;
 
 /// The hosts whose numbers leave the same remainder. One thread at a time runs them.
-struct Rack {
+struct Group {
     hosts: Vec<Host>,
     /// When anything next happens on each, so that quiet ones need not be touched.
     due_times_ns: Vec<u64>,
-    /// One list from each rack that has sent it any in the last window.
+    /// One list from each group that has sent it any in the last window.
     arrivals: Vec<Vec<Packet>>,
     wires: Wires,
     books: Books,
     transmit: Transmit,
 }
 
-impl Rack {
+impl Group {
     /// Returns when anything next happens on its hosts, or to what they have sent.
     fn run(&mut self, world: &World, until_ns: u64) -> u64 {
         let Self { hosts, due_times_ns, arrivals, wires, books, transmit } = self;
         for packet in arrivals.drain(..).flatten() {
-            let place = packet.to / wires.to_rack.len();
+            let place = packet.to / wires.to_group.len();
             due_times_ns[place] = due_times_ns[place].min(packet.at_ns);
             hosts[place].port.expect(packet);
         }
@@ -71,7 +71,8 @@ pub(crate) struct Fleet {
     pub(crate) world: World,
     /// Everything before this has happened.
     pub(crate) now_ns: u64,
-    racks: Vec<Rack>,
+    pub(crate) fabric: Option<Fabric>,
+    groups: Vec<Group>,
     threads: Option<ThreadPool>,
     /// How many were sent in the last window.
     last_packets: usize,
@@ -82,22 +83,27 @@ pub(crate) struct Fleet {
 impl Fleet {
     pub(crate) fn new(world: World) -> Result<Self> {
         let threads = world.options.threads.unwrap_or_else(|| useful_threads(&world));
-        let count = if threads > 1 { threads * RACKS_A_THREAD } else { 1 };
-        let rack = |first| Rack {
+        let count = if threads > 1 { threads * GROUPS_A_THREAD } else { 1 };
+        let group = |first| Group {
             hosts: (first..world.hosts()).step_by(count).map(|it| Host::new(it, &world)).collect(),
             due_times_ns: (first..world.hosts()).step_by(count).map(|_| 0).collect(),
             arrivals: Vec::new(),
-            wires: Wires { to_rack: vec![Vec::new(); count], used: Vec::new(), earliest_ns: NEVER },
+            wires: Wires {
+                to_group: vec![Vec::new(); count],
+                used: Vec::new(),
+                earliest_ns: NEVER,
+            },
             books: Books::new(&world),
             transmit: Transmit::default(),
         };
-        let racks = (0..count).map(rack).collect();
+        let groups = (0..count).map(group).collect();
         let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build());
         let young_reports = VecDeque::new();
         Ok(Self {
+            fabric: Fabric::new(&world.plan, world.placement.servers..world.hosts()),
             world,
             now_ns: 0,
-            racks,
+            groups,
             threads: pool.transpose()?,
             last_packets: 0,
             young_reports,
@@ -121,24 +127,33 @@ impl Fleet {
             }
             let world = &self.world;
             let end_ns = until_ns.min(self.now_ns + window_ns(world));
-            let run = |rack: &mut Rack| rack.run(world, end_ns);
-            let due_ns = if self.racks.len() > 1 && self.last_packets >= SHARED_PACKETS_MIN {
-                self.racks.par_iter_mut().map(run).min()
+            if let Some(fabric) = &mut self.fabric {
+                let mut lists = vec![Vec::new(); self.groups.len()];
+                fabric.forward(end_ns, |packet| lists[packet.to % self.groups.len()].push(packet));
+                self.groups.iter_mut().zip(lists).for_each(|(it, list)| it.arrivals.push(list));
+            }
+            let run = |group: &mut Group| group.run(world, end_ns);
+            let due_ns = if self.groups.len() > 1 && self.last_packets >= SHARED_PACKETS_MIN {
+                self.groups.par_iter_mut().map(run).min()
             } else {
-                self.racks.iter_mut().map(run).min()
+                self.groups.iter_mut().map(run).min()
             };
             self.hand_over_packets();
-            self.now_ns = due_ns.unwrap_or(NEVER).clamp(end_ns, until_ns);
+            let fabric_due_ns = self.fabric.as_ref().map_or(NEVER, Fabric::due_ns);
+            self.now_ns = due_ns.unwrap_or(NEVER).min(fabric_due_ns).clamp(end_ns, until_ns);
         }
     }
 
     fn hand_over_packets(&mut self) {
         self.last_packets = 0;
-        for from in 0..self.racks.len() {
-            while let Some(to) = self.racks[from].wires.used.pop() {
-                let packets = std::mem::take(&mut self.racks[from].wires.to_rack[to]);
+        for from in 0..self.groups.len() {
+            while let Some(to) = self.groups[from].wires.used.pop() {
+                let packets = std::mem::take(&mut self.groups[from].wires.to_group[to]);
                 self.last_packets += packets.len();
-                self.racks[to].arrivals.push(packets);
+                match &mut self.fabric {
+                    Some(fabric) => packets.into_iter().for_each(|packet| fabric.enter(packet)),
+                    None => self.groups[to].arrivals.push(packets),
+                }
             }
         }
     }
@@ -157,7 +172,7 @@ impl Fleet {
     }
 
     pub(crate) fn host(&self, host: usize) -> &Host {
-        &self.racks[host % self.racks.len()].hosts[host / self.racks.len()]
+        &self.groups[host % self.groups.len()].hosts[host / self.groups.len()]
     }
 
     pub(crate) fn running_builders(&self) -> impl Iterator<Item = &Builder> {
@@ -174,26 +189,26 @@ impl Fleet {
         host: usize,
         action: impl FnOnce(&mut Host, &mut Surroundings) -> T,
     ) -> T {
-        let racks = self.racks.len();
-        let Rack { hosts, due_times_ns, wires, books, transmit, .. } =
-            &mut self.racks[host % racks];
-        due_times_ns[host / racks] = self.now_ns;
-        let host = &mut hosts[host / racks];
+        let groups = self.groups.len();
+        let Group { hosts, due_times_ns, wires, books, transmit, .. } =
+            &mut self.groups[host % groups];
+        due_times_ns[host / groups] = self.now_ns;
+        let host = &mut hosts[host / groups];
         host.disturb(self.now_ns);
         action(host, &mut Surroundings { world: &self.world, books, wires, transmit })
     }
 
     pub(crate) fn books(&self) -> impl Iterator<Item = &Books> {
-        self.racks.iter().map(|rack| &rack.books)
+        self.groups.iter().map(|group| &group.books)
     }
 }
 
 /// A large fleet is tens of millions of allocations, which one thread takes seconds to free.
 impl Drop for Fleet {
     fn drop(&mut self) {
-        let racks = std::mem::take(&mut self.racks);
+        let groups = std::mem::take(&mut self.groups);
         if let Some(threads) = &self.threads {
-            threads.install(|| racks.into_par_iter().for_each(drop));
+            threads.install(|| groups.into_par_iter().for_each(drop));
         }
     }
 }

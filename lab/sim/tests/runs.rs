@@ -88,6 +88,31 @@ fn servers_catch_up_after_every_kind_of_fault() {
 }
 
 #[test]
+fn uplinks_drop_packets_only_past_their_rate_and_repeat_on_any_number_of_threads() {
+    let report = |scale, threads| {
+        let mut workload = workload("oversubscribed", scale, 0.02);
+        workload.fleet.rack_servers = 333;
+        run(&workload, &Options { threads: Some(threads), ..on(12) })
+    };
+    let (light, heavy) = (report(0.25, 1), report(2.0, 1));
+    assert!(light.servers.port_drops * 100 < heavy.servers.port_drops, "{light}\n{heavy}");
+    assert_eq!(light.calls.responses, light.calls.offered, "{light}");
+    assert!(heavy.servers.link.inward < 0.34, "{heavy}");
+    assert_eq!(heavy.to_json(), report(2.0, 2).to_json());
+}
+
+#[test]
+fn shards_that_lose_several_replicas_at_once_answer_nothing_wrong_and_recover() {
+    let event =
+        "[[event]]\nkind = 'kill'\nat = 0.1\nfor_ms = 100\nservers = 750\nmay_overlap = true";
+    let report = run(&workload_with("peak", event, 0.002, 4.0), &on(4));
+    let faults = &report.setting.faults;
+    assert!(faults.len() == 3 && faults[0].at_seconds == faults[2].at_seconds, "{faults:?}");
+    assert!(faults.iter().all(|fault| fault.caught_up_at_seconds.is_some()), "{faults:?}");
+    assert!(report.servers.write_gap_max_ms.unwrap() >= 100.0, "{report}");
+}
+
+#[test]
 fn an_incast_drops_packets_only_without_grants_or_with_a_full_prefix() {
     let drops = |grants, prefix| {
         let mut workload = workload("incast", 0.01, 0.05);

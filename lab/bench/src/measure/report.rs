@@ -184,8 +184,8 @@ impl Report {
     ) -> Self {
         let calls = CallFigures::new(plan, tally);
         let slo_checks = slo.checks(&calls, &servers);
-        let events = plan.workload.events.iter().map(|event| {
-            let servers = event.effect.hits_servers().then(|| plan.event_server_count(event));
+        let events = plan.events().map(|(index, event, _)| {
+            let servers = event.effect.hits_servers().then(|| plan.event_servers(index).len());
             let share_of_fleet = servers.map(|count| count as f64 / plan.size.servers as f64);
             EventReach { kind: event.effect.kind(), servers, share_of_fleet }
         });

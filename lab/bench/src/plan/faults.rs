@@ -1,8 +1,8 @@
-//! Which server a fault hits, and when, so that no shard loses two replicas at once.
+//! Whom a fault hits, and when. Only one that may overlap takes a second replica of a shard.
 
 use std::collections::BTreeSet;
 
-use super::{Placement, Plan};
+use super::{Domains, Placement, Plan};
 use crate::workload::{Effect, Fault};
 
 /// One fault, on one server.
@@ -22,6 +22,8 @@ pub struct FaultQueue {
     placement: Placement,
     /// In the order in which they are due.
     occurrences: Vec<Occurrence>,
+    /// The rest of the rack that is being hit.
+    chosen: Vec<Strike>,
     /// Hit, and not yet caught up.
     down: BTreeSet<usize>,
 }
@@ -31,7 +33,9 @@ struct Occurrence {
     due_ns: u64,
     fault: Fault,
     length_ns: u64,
-    /// Those that it has not hit yet, in the order that the seed drew.
+    domains: Domains,
+    may_overlap: bool,
+    /// The domains that it has not hit yet, in the order that the seed drew.
     candidates: Vec<usize>,
     strikes_left: usize,
 }
@@ -42,35 +46,52 @@ impl FaultQueue {
         let mut occurrences = Vec::new();
         for (index, event, window) in plan.events() {
             let Effect::Fault(fault) = event.effect else { continue };
+            let (domains, strikes_left) = plan.event_domains(event);
             occurrences.extend(window.starts_ns().zip(0..).map(|(due_ns, occurrence)| {
                 Occurrence {
                     due_ns,
                     fault,
                     length_ns: window.length_ns,
-                    candidates: plan.server_order(index, occurrence),
-                    strikes_left: plan.event_server_count(event),
+                    domains,
+                    may_overlap: event.may_overlap,
+                    candidates: plan.event_order(index, occurrence),
+                    strikes_left,
                 }
             }));
         }
         occurrences.sort_by_key(|occurrence| occurrence.due_ns);
         let placement = Placement { servers: plan.size.servers };
-        Self { placement, occurrences, down: BTreeSet::new() }
+        Self { placement, occurrences, chosen: Vec::new(), down: BTreeSet::new() }
     }
 
-    /// A fault that is due and safe to make. Its server is down until [`Self::caught_up`].
+    /// A fault that is due and may be made. Its server is down until [`Self::caught_up`].
     pub fn strike(&mut self, now_ns: u64) -> Option<Strike> {
-        let is_safe = |&server: &usize| {
-            self.down.iter().all(|&down| !self.placement.share_a_shard(server, down))
-        };
+        if self.chosen.is_empty() {
+            self.chosen = self.choose(now_ns)?;
+            self.occurrences.retain(|each| each.strikes_left > 0);
+            self.down.extend(self.chosen.iter().map(|strike| strike.server));
+        }
+        self.chosen.pop()
+    }
+
+    /// One server, or all of one rack.
+    fn choose(&mut self, now_ns: u64) -> Option<Vec<Strike>> {
         let mut due = self.occurrences.iter_mut().take_while(|each| each.due_ns <= now_ns);
-        let strike = due.find_map(|each| {
-            let server = each.candidates.remove(each.candidates.iter().position(is_safe)?);
+        due.find_map(|each| {
+            let Occurrence { fault, length_ns, domains, may_overlap, .. } = *each;
+            let clash = |server, down| {
+                if may_overlap {
+                    server == down
+                } else {
+                    self.placement.share_a_shard(server, down)
+                }
+            };
+            let is_free = |server| !self.down.iter().any(|&down| clash(server, down));
+            let place = each.candidates.iter().position(|&it| domains.servers(it).all(is_free))?;
             each.strikes_left -= 1;
-            Some(Strike { server, fault: each.fault, length_ns: each.length_ns })
-        })?;
-        self.occurrences.retain(|each| each.strikes_left > 0);
-        self.down.insert(strike.server);
-        Some(strike)
+            let servers = domains.servers(each.candidates.remove(place));
+            Some(servers.map(|server| Strike { server, fault, length_ns }).collect())
+        })
     }
 
     /// Ends the fault on `server`.

@@ -4,6 +4,7 @@
 
 mod arrivals;
 mod calls;
+mod domains;
 mod faults;
 mod keys;
 mod placement;
@@ -18,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use arrivals::{Arrivals, IncastStart};
 pub use calls::{Call, Operation};
+pub use domains::Domains;
 pub use faults::{FaultQueue, Strike};
 pub use keys::{Key, PRELOADED};
 pub use placement::{Placement, REPLICAS};
@@ -109,23 +111,18 @@ impl Plan {
         events.map(|(index, event)| (index, event, self.windows[index]))
     }
 
-    /// How many of the running servers an event hits: its share of the fleet, and at least one.
-    pub fn event_server_count(&self, event: &Event) -> usize {
-        let share = |count: usize| count as f64 / self.workload.fleet.servers as f64;
-        ((event.servers.map_or(1.0, share) * self.size.servers as f64).round() as usize).max(1)
-    }
-
     /// The servers that an event hits.
     pub fn event_servers(&self, event: usize) -> Vec<usize> {
-        let mut servers = self.server_order(event, 0);
-        servers.truncate(self.event_server_count(&self.workload.events[event]));
-        servers
+        let (domains, count) = self.event_domains(&self.workload.events[event]);
+        let hit = self.event_order(event, 0).into_iter().take(count);
+        hit.flat_map(|domain| domains.servers(domain)).collect()
     }
 
-    /// All servers, in the order in which one occurrence of an event prefers to hit them.
-    pub fn server_order(&self, event: usize, occurrence: u64) -> Vec<usize> {
+    /// All servers or racks, in the order in which one occurrence of an event prefers to hit them.
+    fn event_order(&self, event: usize, occurrence: u64) -> Vec<usize> {
+        let (Domains { count, .. }, _) = self.event_domains(&self.workload.events[event]);
         let mut random = self.random(Purpose::EventServers, event as u64, occurrence);
-        seq::index::sample(&mut random, self.size.servers, self.size.servers).into_vec()
+        seq::index::sample(&mut random, count, count).into_vec()
     }
 
     /// When a service on a server is slowed, and by what factor.

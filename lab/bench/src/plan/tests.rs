@@ -119,3 +119,43 @@ fn a_fault_waits_rather_than_take_a_second_replica_of_a_shard() {
     hit.sort_unstable();
     assert_eq!(hit, [0, 1, 2, 3, 4, 5, 6, 7]);
 }
+
+fn racked_plan(servers: usize, events: &str) -> Plan {
+    let text = format!("{}\n{events}", include_str!("../../../../workloads/rack-dead.toml"));
+    Plan::new(text.parse().unwrap(), Size { servers, ..CLUSTER })
+}
+
+fn all_strikes(plan: &Plan) -> Vec<usize> {
+    let mut queue = FaultQueue::new(plan);
+    std::iter::from_fn(|| queue.strike(plan.end_ns())).map(|strike| strike.server).collect()
+}
+
+#[test]
+fn no_rack_has_two_replicas_of_a_shard_however_many_servers_run() {
+    for servers in (3..130).chain([999, 1000]) {
+        let (racks, placement) = (racked_plan(servers, "").racks(), Placement { servers });
+        for shard in 0..servers {
+            let [a, b, c] = placement.replicas(shard).map(|server| racks.of(server));
+            assert!(a != b && b != c && c != a, "shard {shard} of {servers}");
+        }
+    }
+}
+
+#[test]
+fn a_rack_dies_whole_and_is_the_same_share_of_a_smaller_fleet() {
+    for (servers, expected) in [(1000, 40), (100, 4), (8, 1)] {
+        let plan = racked_plan(servers, "");
+        let (dead, racks) = (all_strikes(&plan), plan.racks());
+        assert_eq!(dead.len(), expected);
+        assert!(dead.iter().all(|&server| racks.of(server) == racks.of(dead[0])));
+    }
+}
+
+#[test]
+fn only_a_fault_that_may_overlap_takes_further_replicas_and_none_hits_a_server_that_is_down() {
+    let pause = "[[event]]\nkind = 'pause'\nat = 0.5";
+    assert_eq!(all_strikes(&racked_plan(5, pause)).len(), 1);
+    let mut hit = all_strikes(&racked_plan(5, &format!("{pause}\nmay_overlap = true")));
+    hit.sort_unstable();
+    assert_eq!(hit, [0, 1, 2, 3, 4]);
+}

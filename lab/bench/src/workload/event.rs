@@ -13,10 +13,21 @@ pub struct Event {
     pub for_ms: Option<f64>,
     /// How often it starts; `None` is once.
     pub every_ms: Option<f64>,
-    /// How many of the full-size fleet's servers it hits; `None` is all.
-    pub servers: Option<usize>,
+    /// How much of the full-size fleet it hits.
+    pub reach: Reach,
+    /// Whether a fault may take a replica of a shard that has already lost one.
+    pub may_overlap: bool,
     /// What happens.
     pub effect: Effect,
+}
+
+/// What an event hits, drawn by the seed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Reach {
+    /// That many servers, wherever they are.
+    Servers(usize),
+    /// All the servers of that many racks.
+    Racks(usize),
 }
 
 /// What an event does. A `service` is an index into the workload's services.

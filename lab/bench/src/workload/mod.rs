@@ -11,7 +11,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub use distribution::Distribution;
-pub use event::{Disk, Effect, Event, Fault, Incast, Loss};
+pub use event::{Disk, Effect, Event, Fault, Incast, Loss, Reach};
 pub use portion::Portion;
 pub use section::WorkloadError;
 
@@ -59,6 +59,19 @@ pub struct Fleet {
     pub port_buffer_kb: usize,
     /// The largest IP packet.
     pub mtu: usize,
+    /// How many servers share a rack.
+    pub rack_servers: usize,
+    /// Without a limit on these, the fabric never queues.
+    pub uplinks: Option<Uplinks>,
+}
+
+/// What joins a rack to the others, in each direction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Uplinks {
+    /// The rate of all the links of a rack's hosts, over that of its uplinks.
+    pub oversubscription: f64,
+    /// What may queue for them.
+    pub buffer_kb: usize,
 }
 
 /// One service that pages call.

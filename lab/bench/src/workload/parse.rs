@@ -7,9 +7,10 @@ use toml::de::DeTable;
 
 use super::section::{Entry, Result, Section, WorkloadError};
 use super::{
-    Cache, Compute, Disk, Distribution, Effect, Event, Fault, Fleet, Incast, Loss, Service,
-    ServiceKind, Workload, ZipfOver,
+    Cache, Compute, Disk, Distribution, Effect, Event, Fault, Fleet, Incast, Loss, Reach, Service,
+    ServiceKind, Uplinks, Workload, ZipfOver,
 };
+use crate::plan::REPLICAS;
 
 const MESSAGE_BYTES_MAX: f64 = (1 << 20) as f64;
 const WORK_US_MAX: f64 = 1e6;
@@ -56,7 +57,9 @@ fn workload(root: &Section) -> Result<Workload> {
 }
 
 fn fleet(section: &Section) -> Result<Fleet> {
-    section.allow_only(&["servers", "builders", "cores", "link_gbit", "port_buffer_kb", "mtu"])?;
+    let hosts = ["servers", "builders", "cores", "link_gbit", "port_buffer_kb", "mtu"];
+    let racks = ["rack_servers", "oversubscription", "uplink_buffer_kb"];
+    section.allow_only(&[&hosts[..], &racks].concat())?;
     let servers = section.get("servers")?.count(1..=100_000)?;
     Ok(Fleet {
         servers,
@@ -65,7 +68,19 @@ fn fleet(section: &Section) -> Result<Fleet> {
         link_gbit: section.number("link_gbit", 0.001..=1000.0)?.unwrap_or(10.0),
         port_buffer_kb: section.count("port_buffer_kb", 2..=1 << 20)?.unwrap_or(512),
         mtu: section.count("mtu", 576..=9216)?.unwrap_or(1500),
+        rack_servers: section.count("rack_servers", 1..=(servers / REPLICAS).max(1))?.unwrap_or(1),
+        uplinks: uplinks(section)?,
     })
+}
+
+fn uplinks(fleet: &Section) -> Result<Option<Uplinks>> {
+    let buffer_kb = fleet.count("uplink_buffer_kb", 64..=1 << 24)?;
+    if buffer_kb.is_none() && fleet.get("oversubscription").is_err() {
+        return Ok(None);
+    }
+    fleet.get("rack_servers")?;
+    let oversubscription = fleet.get("oversubscription")?.number(1.0..=1000.0)?;
+    Ok(Some(Uplinks { oversubscription, buffer_kb: buffer_kb.unwrap_or(8192) }))
 }
 
 fn services(entry: &Entry, fleet: &Fleet) -> Result<Vec<Service>> {
@@ -127,14 +142,14 @@ fn service(section: &Section) -> Result<Service> {
 fn event(section: &Section, fleet: &Fleet, services: &[Service]) -> Result<Event> {
     let kinds: [(_, &[_]); _] = [
         ("surge", &["factor", "service"]),
-        ("slow", &["service", "factor", "servers"]),
+        ("slow", &["service", "factor", "servers", "racks"]),
         ("hot_key", &["service", "share"]),
         ("incast", &["service", "senders", "within_us", "request_bytes"]),
-        ("busy_cores", &["cores", "servers"]),
-        ("loss", &["percent", "reorder_percent", "duplicate_percent", "servers"]),
-        ("kill", &["servers", "disk"]),
-        ("pause", &["servers"]),
-        ("partition", &["servers"]),
+        ("busy_cores", &["cores", "servers", "racks"]),
+        ("loss", &["percent", "reorder_percent", "duplicate_percent", "servers", "racks"]),
+        ("kill", &["servers", "racks", "may_overlap", "disk"]),
+        ("pause", &["servers", "racks", "may_overlap"]),
+        ("partition", &["servers", "racks", "may_overlap"]),
     ];
     let keys = section.get("kind")?.choice(kinds)?;
     section.allow_only(&[&["kind", "at", "for_ms", "every_ms"], keys].concat())?;
@@ -142,9 +157,23 @@ fn event(section: &Section, fleet: &Fleet, services: &[Service]) -> Result<Event
         at: section.get("at")?.number(SHARE)?,
         for_ms: section.number("for_ms", MILLISECONDS)?,
         every_ms: section.number("every_ms", MILLISECONDS)?,
-        servers: section.count("servers", 1..=fleet.servers)?,
+        reach: reach(section, fleet)?,
+        may_overlap: section.optional("may_overlap", |entry| entry.flag())?.unwrap_or(false),
         effect: effect(section, fleet, services)?,
     })
+}
+
+fn reach(event: &Section, fleet: &Fleet) -> Result<Reach> {
+    match (event.count("servers", 1..=fleet.servers)?, event.get("racks")) {
+        (servers, Err(_)) => Ok(Reach::Servers(servers.unwrap_or(fleet.servers))),
+        (Some(_), Ok(racks)) => Err(racks.error("cannot go with `servers`")),
+        (None, Ok(racks)) if fleet.rack_servers == 1 => {
+            Err(racks.error("needs `rack_servers` of 2 or more under [fleet]"))
+        }
+        (None, Ok(racks)) => {
+            racks.count(1..=fleet.servers.div_ceil(fleet.rack_servers)).map(Reach::Racks)
+        }
+    }
 }
 
 fn effect(section: &Section, fleet: &Fleet, services: &[Service]) -> Result<Effect> {

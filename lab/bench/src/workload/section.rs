@@ -111,6 +111,10 @@ impl<'a> Entry<'a> {
         usize::from_str_radix(integer.as_str(), integer.radix()).ok()
     }
 
+    pub(super) fn flag(&self) -> Result<bool> {
+        self.value.get_ref().as_bool().ok_or_else(|| self.error("must be true or false"))
+    }
+
     pub(super) fn text(&self) -> Result<&'a str> {
         self.value.get_ref().as_str().ok_or_else(|| self.error("must be text in quotes"))
     }

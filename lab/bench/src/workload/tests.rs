@@ -31,6 +31,7 @@ fn a_mistake_is_named_with_its_key_and_line() {
         ("mtu = 1500", "mut = 1500", "unknown key `mut`"),
         ("mtu = 1500", "mtu = -1", "`mtu` must be a whole number"),
         ("mtu = 1500", "cores = 2", "duplicate key `cores`"),
+        ("mtu = 1500", "rack_servers = 334", "`rack_servers` must be a whole number from 1 to 333"),
         ("seconds = 20", "seconds = nan", "`seconds` must be a number"),
         ("zipf = 0.7", "request_bytes = 7", "unknown key `request_bytes`"),
         ("zipf_over = \"shard\"", "zipf_over = \"rack\"", "`zipf_over` is \"rack\""),
@@ -57,6 +58,9 @@ fn an_event_must_fit_its_kind_and_its_service() {
         ("kind = 'surge'", "needs the key `factor`"),
         ("kind = 'pause'\ndisk = 'old'", "unknown key `disk`"),
         ("kind = 'kill'\nservers = 1001", "`servers` must be a whole number from 1 to 1000"),
+        ("kind = 'kill'\nracks = 1", "`racks` needs `rack_servers`"),
+        ("kind = 'kill'\nracks = 1\nservers = 1", "`racks` cannot go with `servers`"),
+        ("kind = 'kill'\nmay_overlap = 1", "`may_overlap` must be true or false"),
         ("kind = 'slow'\nfactor = 2\nservice = 'mail'", "`service` is \"mail\""),
         ("kind = 'hot_key'\nshare = 1\nservice = 'ads-rank'", "`service` must name a cache"),
     ] {

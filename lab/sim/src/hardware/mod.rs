@@ -3,11 +3,13 @@
 mod clock;
 mod cpu;
 mod disk;
+mod fabric;
 mod network;
 
 pub(crate) use clock::Clock;
 pub(crate) use cpu::{Cpu, STALL_MEAN_NS};
 pub(crate) use disk::{Disk, Files};
+pub(crate) use fabric::Fabric;
 pub(crate) use network::{Packet, Port, Wires, address_of_host, flight_ns, host_of_address};
 
 /// What things cost. `docs/simulator.md` says where each default comes from.

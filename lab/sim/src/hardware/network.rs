@@ -1,4 +1,4 @@
-//! Links and switch ports. The fabric between them has a delay with jitter, and drops nothing.
+//! Links and switch ports. The way between two has a delay, with jitter.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
@@ -91,10 +91,10 @@ impl PartialEq for Packet {
 
 impl Eq for Packet {}
 
-/// What some hosts have sent in one window, by the rack that it is for.
+/// What some hosts have sent in one window, by the group that it is for.
 pub(crate) struct Wires {
-    pub(crate) to_rack: Vec<Vec<Packet>>,
-    /// The racks for which there is any.
+    pub(crate) to_group: Vec<Vec<Packet>>,
+    /// The groups for which there is any.
     pub(crate) used: Vec<usize>,
     pub(crate) earliest_ns: u64,
 }
@@ -102,11 +102,11 @@ pub(crate) struct Wires {
 impl Wires {
     fn push(&mut self, packet: Packet) {
         self.earliest_ns = self.earliest_ns.min(packet.at_ns);
-        let rack = packet.to % self.to_rack.len();
-        if self.to_rack[rack].is_empty() {
-            self.used.push(rack);
+        let group = packet.to % self.to_group.len();
+        if self.to_group[group].is_empty() {
+            self.used.push(group);
         }
-        self.to_rack[rack].push(packet);
+        self.to_group[group].push(packet);
     }
 }
 

@@ -34,7 +34,7 @@ use crate::hardware::{Clock, Cpu, Port, Wires};
 use crate::server::Server;
 use crate::world::{METHODS, World};
 
-/// What a host shares with the others of its rack.
+/// What a host shares with the others of its group.
 pub(crate) struct Surroundings<'a> {
     pub(crate) world: &'a World,
     pub(crate) books: &'a mut Books,

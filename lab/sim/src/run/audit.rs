@@ -13,7 +13,7 @@ use crate::fleet::Fleet;
 /// The tally of the whole run, in which every broken promise counts as a wrong answer.
 pub(super) fn audit(fleet: &Fleet) -> Tally {
     let mut books = Books::new(&fleet.world);
-    fleet.books().for_each(|rack| books.merge(rack));
+    fleet.books().for_each(|group| books.merge(group));
     let Books { mut tally, mut history, write_calls, write_calls_run, .. } = books;
     for open_calls in fleet.running_builders().map(Builder::open_calls).filter(|&count| count > 0) {
         tally.count_wrong(&format!("{open_calls} calls had no outcome 50 ms after they started"));

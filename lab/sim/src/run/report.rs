@@ -10,23 +10,26 @@ use oncue_bench::workload::Effect;
 
 use super::faults::Faults;
 use crate::fleet::Fleet;
+use crate::hardware::Fabric;
 use crate::host::Totals;
 
 /// The sums over the servers and over the builders, at one instant.
 pub(super) struct Reading {
     servers: Totals,
     builders: Totals,
+    uplink_drops: u64,
 }
 
 impl Reading {
     pub(super) fn take(fleet: &mut Fleet) -> Self {
         let (servers, builders) = (0..fleet.world.plan.size.servers, fleet.world.builders.clone());
+        let uplink_drops = fleet.fabric.as_ref().map_or(0, Fabric::drops);
         let mut sum = |hosts: Range<usize>| {
             let mut totals = Totals::new();
             hosts.for_each(|host| fleet.act_on(host, |host, _| host.add_totals(&mut totals)));
             totals
         };
-        Self { servers: sum(servers), builders: sum(builders) }
+        Self { servers: sum(servers), builders: sum(builders), uplink_drops }
     }
 }
 
@@ -51,6 +54,7 @@ pub(super) fn report(fleet: &Fleet, tally: &Tally, readings: &[Reading], faults:
     let core_wait_max_ns = fleet.hosts().map(|host| host.core_wait_max_ns()).max();
     let handler_waits: Latencies = fleet.books().map(|books| &books.handler_waits).sum();
     let other_drops = |name| if world.builders.start > 0 { builders[name] } else { 0 };
+    let uplink_drops = last.uplink_drops - first.uplink_drops;
     let figures = ServerFigures {
         core_wait_max_us: core_wait_max_ns.unwrap_or(0).div_ceil(1000),
         handler_wait_us: handler_waits.recorded_quantiles(),
@@ -59,7 +63,7 @@ pub(super) fn report(fleet: &Fleet, tally: &Tally, readings: &[Reading], faults:
         cpu: cpu_shares(&servers),
         builder_cpu: cpu_shares(&builders),
         link: LinkShares { inward: link_share("bytes_in"), outward: link_share("bytes_out") },
-        port_drops: servers["port_drops"] + other_drops("port_drops"),
+        port_drops: servers["port_drops"] + other_drops("port_drops") + uplink_drops,
         socket_drops: servers["socket_drops"] + other_drops("socket_drops"),
         calls_per_send: servers["calls_answered"] as f64 / servers["sends"].max(1) as f64,
         core_moves_per_second: servers["core_moves"] as f64 / server_seconds,

@@ -2,7 +2,7 @@
 
 use oncue_bench::measure::Slo;
 use oncue_bench::workload::{
-    Cache, Compute, Distribution, Effect, Event, Fleet, Incast, Loss, Service, ServiceKind,
+    Cache, Compute, Distribution, Effect, Event, Fleet, Incast, Loss, Reach, Service, ServiceKind,
     Workload, ZipfOver,
 };
 use oncue_proto::{Grants, Prefix};
@@ -48,8 +48,11 @@ impl Scenario {
             link_gbit: pick(&[10.0, 10.0, 40.0], random),
             port_buffer_kb: pick(&[64, 512], random),
             mtu: pick(&[576, 1500, 1500, 9000], random),
+            rack_servers: 1,
+            uplinks: None,
         };
-        let mut events = vec![throughout(Effect::Surge { service: None, factor: TROUBLE_SURGE })];
+        let mut events =
+            vec![throughout(&fleet, Effect::Surge { service: None, factor: TROUBLE_SURGE })];
         events.extend((0..random.random_range(0..4)).map(|_| event(&fleet, random)));
         let workload = Workload {
             name: "swarm".into(),
@@ -153,8 +156,15 @@ fn compute(random: &mut impl Rng) -> Service {
     }
 }
 
-fn throughout(effect: Effect) -> Event {
-    Event { at: 0.0, for_ms: Some(TROUBLE_MS), every_ms: None, servers: None, effect }
+fn throughout(fleet: &Fleet, effect: Effect) -> Event {
+    Event {
+        at: 0.0,
+        for_ms: Some(TROUBLE_MS),
+        every_ms: None,
+        reach: Reach::Servers(fleet.servers),
+        may_overlap: false,
+        effect,
+    }
 }
 
 fn event(fleet: &Fleet, random: &mut impl Rng) -> Event {
@@ -176,7 +186,7 @@ fn event(fleet: &Fleet, random: &mut impl Rng) -> Event {
     Event {
         at: from_ms / 1e3 / SECONDS,
         for_ms: Some(random.random_range(1.0..TROUBLE_MS - from_ms)),
-        servers: Some(random.random_range(1..=fleet.servers)),
-        ..throughout(effect)
+        reach: Reach::Servers(random.random_range(1..=fleet.servers)),
+        ..throughout(fleet, effect)
     }
 }
