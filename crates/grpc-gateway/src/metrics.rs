@@ -5,39 +5,20 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use http::Response;
+use oncue::ErrorCode;
 use oncue_operate::metrics::{Durations, Page};
 use oncue_tonic::WholeBody;
 use tonic::Code;
 
 use crate::Shared;
 
-/// By their numbers.
-const CODES: [&str; 17] = [
-    "OK",
-    "CANCELLED",
-    "UNKNOWN",
-    "INVALID_ARGUMENT",
-    "DEADLINE_EXCEEDED",
-    "NOT_FOUND",
-    "ALREADY_EXISTS",
-    "PERMISSION_DENIED",
-    "RESOURCE_EXHAUSTED",
-    "FAILED_PRECONDITION",
-    "ABORTED",
-    "OUT_OF_RANGE",
-    "UNIMPLEMENTED",
-    "INTERNAL",
-    "UNAVAILABLE",
-    "DATA_LOSS",
-    "UNAUTHENTICATED",
-];
-
 #[derive(Default)]
 pub(crate) struct Counts {
     pub(crate) open_connections: AtomicU64,
     pub(crate) connections: AtomicU64,
     pub(crate) failed_handshakes: AtomicU64,
-    calls: [AtomicU64; CODES.len()],
+    /// By their codes' numbers, from `OK`.
+    calls: [AtomicU64; 1 + ErrorCode::COUNT],
     call_times: Durations,
 }
 
@@ -77,7 +58,8 @@ impl Monitor {
         ] {
             page.counter(&format!("gateway_{name}"), help, &[], read(count));
         }
-        for (code, count) in CODES.iter().zip(&counts.calls) {
+        let codes = std::iter::once("OK").chain(ErrorCode::all().map(ErrorCode::name));
+        for (code, count) in codes.zip(&counts.calls) {
             let help = "Calls whose clients waited for their end, by their status code.";
             page.counter("gateway_calls", help, &[("code", code)], read(count));
         }

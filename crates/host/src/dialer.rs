@@ -13,6 +13,7 @@ use smallvec::smallvec;
 
 use crate::Sink;
 use crate::awake::Awake;
+use crate::call_stats::ThreadTallies;
 use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
 use crate::notes::Notes;
 use crate::os::RouteMtus;
@@ -60,6 +61,7 @@ pub struct Dialer {
     stuck_lanes: AtomicU64,
     /// The calls of the pages that were refused whole, which no lane has seen.
     pub(crate) shed: AtomicU64,
+    pub(crate) tallies: ThreadTallies,
 }
 
 impl Dialer {
@@ -85,6 +87,7 @@ impl Dialer {
             is_stopped: AtomicBool::new(false),
             stuck_lanes: AtomicU64::new(0),
             shed: AtomicU64::new(0),
+            tallies: ThreadTallies::default(),
         }
     }
 
@@ -134,10 +137,10 @@ impl Dialer {
         let mut piece = Piece::new(sink, cancel_id, 1);
         piece.push(call, token);
         if let Some(bytes) = too_large {
-            piece.refuse(|| Ending::too_large(bytes));
+            piece.refuse(self, || Ending::too_large(bytes));
         } else if is_flooded {
             self.note_shed(1);
-            piece.refuse(|| Ending::Busy(Refusal::CallerOverloaded));
+            piece.refuse(self, || Ending::Busy(Refusal::CallerOverloaded));
         } else {
             self.post(lane, piece);
         }
@@ -165,13 +168,16 @@ impl Dialer {
         let started_at = latest.started_at;
         if (0..self.lanes()).any(|lane| calls_left[lane] > 0 && self.is_flooded(lane, latest)) {
             self.note_shed(calls.len());
-            let refuse = |(_, token)| (token, Ending::Busy(Refusal::CallerOverloaded).into());
+            let ending = || Ending::Busy(Refusal::CallerOverloaded);
+            self.count_unsent(calls.iter().map(|(call, _)| call.method), &ending());
+            let refuse = |(_, token)| (token, ending().into());
             return finish_at_once(Arc::clone(sink), calls.drain(..).map(refuse).collect());
         }
         let mut pieces: Vec<_> = calls_left.iter().map(|_| None).collect();
         tickets.reserve(self.lanes().min(calls.len()));
         for ((call, token), lane) in calls.drain(..).zip(lanes) {
             if let Some(bytes) = call.bytes_if_too_large() {
+                self.count_unsent([call.method], &Ending::too_large(bytes));
                 let outcome = Ending::too_large(bytes).into();
                 finish_at_once(Arc::clone(sink), vec![(token, outcome)]);
             } else {
@@ -218,14 +224,14 @@ impl Dialer {
 
     fn post(&self, lane: usize, piece: Piece) {
         if self.is_stopped() {
-            return piece.refuse(|| Ending::Busy(Refusal::Stopped));
+            return piece.refuse(self, || Ending::Busy(Refusal::Stopped));
         }
         let (duties, refusal) = (&self.duties[lane], || Ending::Busy(Refusal::CallerOverloaded));
-        let Some(duty) = duties.reserve() else { return piece.refuse(refusal) };
+        let Some(duty) = duties.reserve() else { return piece.refuse(self, refusal) };
         let (positions, mut outcomes) = (0..piece.len(), Vec::new());
-        if self.callers[lane].post(thread_stripe(), piece.into_command(duties, duty)).is_ok() {
-            return self.wake(lane);
-        }
+        let posted = self.callers[lane].post(thread_stripe(), piece.into_command(duties, duty));
+        let Err(Command::Start { calls, .. }) = posted else { return self.wake(lane) };
+        self.count_unsent(calls.iter().map(|call| call.method), &refusal());
         if let Some(sink) = duties.report(duty, positions.map(|at| (at, refusal())), &mut outcomes)
         {
             finish_at_once(sink, outcomes);

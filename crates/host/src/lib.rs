@@ -11,6 +11,7 @@
 
 mod advice;
 mod awake;
+mod call_stats;
 mod config;
 mod core;
 mod dialer;
@@ -21,6 +22,7 @@ mod handler;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod lane;
+mod method_names;
 mod notes;
 mod os;
 mod outcome;
@@ -38,12 +40,14 @@ mod stats;
 mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
+pub use call_stats::CallStats;
 pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Ticket, new_cancel_id};
 pub use error::Error;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};
 pub use lane::finish_at_once;
+pub use method_names::{MethodName, method_name, name_method};
 pub use notes::{Listener, Messenger};
 pub use os::{fresh_salt, now, pin_to};
 pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use oncue_proto::Counters;
 use serde::{Deserialize, Serialize};
 
-use crate::ServiceStats;
+use crate::{CallStats, ServiceStats};
 
 /// A figure that one core writes and any thread reads.
 #[derive(Default)]
@@ -50,6 +50,9 @@ macro_rules! stats {
             pub granted_bytes: u64,
             /// Each service, in the order added.
             pub services: Vec<ServiceStats>,
+            /// Each method that it has called.
+            #[serde(default)]
+            pub calls: Vec<CallStats>,
         }
 
         impl Stats {

@@ -6,6 +6,9 @@ use oncue_proto::MethodId;
 
 use crate::Buffer;
 
+/// Stands for both names of a method that has not kept them.
+const UNNAMED: &str = "?";
+
 /// How a type is turned into a message and back.
 pub(crate) struct Codec<T> {
     pub(crate) encode: fn(T) -> Buffer,
@@ -55,6 +58,15 @@ impl<Request, Response> Method<Request, Response> {
     ) -> Self {
         Self { service, name, id: MethodId::new(service, name), is_write, request, response }
     }
+
+    /// Its identifier, for a call that is to be counted under its names.
+    #[inline]
+    pub(crate) fn id_to_call(&self) -> MethodId {
+        if self.service != UNNAMED {
+            oncue_host::name_method(self.id, self.service, self.name);
+        }
+        self.id
+    }
 }
 
 impl<Request, Response> Method<Request, Response>
@@ -85,10 +97,16 @@ impl RawMethod {
     }
 
     /// For a caller that learns the names only as it runs. It does not keep them, so it cannot be
-    /// given a handler.
+    /// given a handler, and its figures and spans are `?`'s unless it is [known](Self::make_known).
     pub fn raw_to_call(service: &str, name: &str, is_write: bool) -> Self {
         let id = MethodId::new(service, name);
-        Self { id, ..Self::new("?", "?", is_write, Codec::RAW, Codec::RAW) }
+        Self { id, ..Self::new(UNNAMED, UNNAMED, is_write, Codec::RAW, Codec::RAW) }
+    }
+
+    /// Lets this process's figures and spans have a method's names. Each name is kept for good, so
+    /// do not let an outsider choose it.
+    pub fn make_known(service: &str, name: &str) {
+        oncue_host::name_method(MethodId::new(service, name), service, name);
     }
 
     /// Whether a server would take it for one of [`STORE_SERVICE`](crate::STORE_SERVICE). Do not

@@ -68,7 +68,7 @@ impl Inner {
         &self,
         client: Client,
         request: Request<Source>,
-    ) -> Result<Started, Status>
+    ) -> Result<(Started, RawMethod), Status>
     where
         Source: Body<Data = Bytes, Error: Into<BoxError>>,
     {
@@ -88,14 +88,15 @@ impl Inner {
         let body = WholeBody::read(pin!(body), Until::FirstMessage).or(expiry).await?.data;
         let request = Envelope { headers: metadata.into_headers(), body, ..Envelope::default() };
         let request = request.encode_request(head.uri.path());
-        Ok(Started::new(&client.with_deadline(deadline), (&shard, method), request))
+        Ok((Started::new(&client.with_deadline(deadline), (&shard, method), request), method))
     }
 
     fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;
-        match self.schema.kind(service, method) {
+        match self.schema.kind(service, method).inspect(|_| RawMethod::make_known(service, method))
+        {
             Some(Kind::Streaming) => Err(status::streaming(service, method)),
             kind => match RawMethod::raw_to_call(service, method, kind != Some(Kind::Read)) {
                 // A gateway's clients choose the path.
@@ -139,8 +140,9 @@ where
             let default = chosen.is_none().then_some(default_timeout);
             let advise = |status| timeout::advise(status, default);
             let client = chosen.unwrap_or_else(|| inner.client.with_timeout(default_timeout));
-            let started = inner.start(client, request).await.map_err(advise)?;
+            let (started, method) = inner.start(client, request).await.map_err(advise)?;
             let response = Envelope::decode(started.response().await.map_err(advise)?)?;
+            status::error_in(&response).inspect(|&code| inner.client.count_error(method, code));
             let Envelope { mut headers, mut trailers, body } = response;
             for fields in [&mut headers, &mut trailers] {
                 timeout::advise_in(fields, default);

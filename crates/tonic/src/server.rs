@@ -8,8 +8,8 @@ use futures_lite::FutureExt;
 use http::{Method, Request, Response, Uri, Version};
 use http_body::Body;
 use oncue::{Buffer, Context, Error, ErrorCode, Failure, RawMethod, Service};
+use tonic::Status;
 use tonic::server::NamedService;
-use tonic::{Code, Status};
 
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
@@ -115,10 +115,7 @@ async fn handle(
 
 /// A response's bytes, and the code of the error that it reports, if any.
 fn encode(response: &Envelope) -> (Buffer, Option<ErrorCode>) {
-    let fields = [&response.headers, &response.trailers];
-    let status = fields.into_iter().find_map(|it| it.get(Status::GRPC_STATUS));
-    let code = status.map(|it| Code::from_bytes(it.as_bytes())).filter(|&it| it != Code::Ok);
-    (response.encode(), code.map(|it| ErrorCode::new(it as u8)))
+    (response.encode(), status::error_in(response))
 }
 
 async fn answer(

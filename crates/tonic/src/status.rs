@@ -8,8 +8,10 @@ use std::error::Error;
 use std::sync::Arc;
 
 use http::HeaderMap;
-use oncue::{ErrorKind, Unanswered};
+use oncue::{ErrorCode, ErrorKind, Unanswered};
 use tonic::{Code, Status};
+
+use crate::envelope::Envelope;
 
 /// The source of a status whose handler says that it has changed nothing.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +38,14 @@ pub fn unchanged(status: Status) -> Status {
 
 pub(crate) fn is_busy(status: &Status) -> bool {
     status.source().is_some_and(|source| source.is::<Unchanged>())
+}
+
+/// The code of the error that a response reports, if any.
+pub(crate) fn error_in(response: &Envelope) -> Option<ErrorCode> {
+    let fields = [&response.headers, &response.trailers];
+    let status = fields.into_iter().find_map(|it| it.get(Status::GRPC_STATUS))?;
+    let code = Code::from_bytes(status.as_bytes());
+    (code != Code::Ok).then(|| ErrorCode::new(code as u8))
 }
 
 /// Turns the `UNAVAILABLE` of a write that has run into `INTERNAL`, since clients retry the first.

@@ -166,6 +166,7 @@ impl Shared {
             mail_turned_away: turned_away.sum(),
             granted_bytes: self.dialer.link.granted_bytes().into(),
             services: self.service_stats(),
+            calls: self.dialer.call_stats(),
             ..Stats::gather(self.figures.iter().map(|it| &**it), servers.chain(callers).sum())
         }
     }

@@ -11,6 +11,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{Duties, Duty, Ended, Half};
+use crate::call_stats::{Row, Tallies};
 
 /// With more than this, the earliest ends before its time.
 const TIMERS_MAX: usize = 1 << 16;
@@ -52,13 +53,16 @@ impl Proxy<Place> for Arc<Duties> {
 struct OpenPiece {
     duty: Duty,
     /// Each call's, until it ends.
-    keys: SmallVec<[Option<CallKey>; 1]>,
+    keys: SmallVec<[Option<(CallKey, Row)>; 1]>,
     open_calls: usize,
     cancel_id: Option<u64>,
+    started_at: Time,
+    is_given_up: bool,
 }
 
 pub(crate) struct HostCaller {
     pub(crate) calls: Caller<Place>,
+    pub(crate) tallies: Tallies,
     duties: Arc<Duties>,
     pieces: Slab<OpenPiece>,
     piece_of_cancel_id: FxHashMap<u64, usize>,
@@ -78,6 +82,7 @@ impl HostCaller {
         let (timer_of_cancel_id, called_off, shed, timers_set, now) = Default::default();
         Self {
             calls: calls.with_proxy(Box::new(Arc::clone(&duties))),
+            tallies: Tallies::default(),
             duties,
             pieces,
             piece_of_cancel_id,
@@ -98,15 +103,14 @@ impl HostCaller {
         // `now` may be from before a stall, so it does not show what has been refused since.
         let (refused_until, piece) = (self.duties.start(duty), self.pieces.vacant_key());
         self.calls.prefetch(&calls);
+        let started_at = calls.first().map_or(now, |call| call.started_at);
         let start = |(position, call): (usize, Call)| {
+            let (row, place) = (self.tallies.row(call.method), Place { piece, position, duty });
             if call.deadline > refused_until {
-                return Some(self.calls.start_cancellable(
-                    now,
-                    call,
-                    Place { piece, position, duty },
-                ));
+                return Some((self.calls.start_cancellable(now, call, place), row));
             }
             let ending = Ending::Busy(Refusal::CallerOverloaded);
+            self.tallies.count(row, &ending, now - started_at, false);
             self.called_off.push(Ended::new(duty, position, ending));
             self.shed += 1;
             None
@@ -115,7 +119,9 @@ impl HostCaller {
         let open_calls = keys.iter().flatten().count();
         if open_calls > 0 {
             self.piece_of_cancel_id.extend(cancel_id.map(|id| (id, piece)));
-            self.pieces.insert(OpenPiece { duty, keys, open_calls, cancel_id });
+            let open =
+                OpenPiece { duty, keys, open_calls, cancel_id, started_at, is_given_up: false };
+            self.pieces.insert(open);
         }
     }
 
@@ -126,8 +132,9 @@ impl HostCaller {
         }
         let Some(&piece) = self.piece_of_cancel_id.get(&cancel_id) else { return };
         let duty = self.pieces[piece].duty;
+        self.pieces[piece].is_given_up = true;
         for (position, key) in self.pieces[piece].keys.iter().enumerate() {
-            key.inspect(|&key| self.calls.cancel(key, &Place { piece, position, duty }));
+            key.inspect(|&(key, _)| self.calls.cancel(key, &Place { piece, position, duty }));
         }
     }
 }
@@ -188,7 +195,8 @@ impl Half for HostCaller {
         }
         let (Place { piece, position, .. }, ending) = self.calls.poll_ending()?;
         let open = &mut self.pieces[piece];
-        open.keys[position].take().expect("a call ends once");
+        let (_, row) = open.keys[position].take().expect("a call ends once");
+        self.tallies.count(row, &ending, self.now - open.started_at, open.is_given_up);
         open.open_calls -= 1;
         let mut ended = Ended::new(open.duty, position, ending);
         if !matches!(ended.ending, Ending::Response(..)) {

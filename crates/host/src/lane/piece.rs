@@ -6,7 +6,7 @@ use oncue_proto::{Call, Ending};
 use smallvec::SmallVec;
 
 use super::{Command, Duties, Duty, Untold, finish_at_once};
-use crate::Sink;
+use crate::{Dialer, Sink};
 
 /// Calls that reach a lane together, have one sink, and are given up together.
 pub(crate) struct Piece {
@@ -32,7 +32,8 @@ impl Piece {
     }
 
     /// Ends calls that never reached their lane.
-    pub(crate) fn refuse(self, ending: impl Fn() -> Ending) {
+    pub(crate) fn refuse(self, dialer: &Dialer, ending: impl Fn() -> Ending) {
+        dialer.count_unsent(self.calls.iter().map(|call| call.method), &ending());
         let outcomes = self.untold.iter().flatten().map(|&(token, _)| (token, ending().into()));
         finish_at_once(self.sink, outcomes.collect());
     }

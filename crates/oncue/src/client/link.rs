@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use oncue_attach::Uplink;
 use oncue_host::{Dialer, Ticket};
-use oncue_proto::{Call, Downlink, Origin, Settings};
+use oncue_proto::{Call, Downlink, Ending, MethodId, Origin, Settings};
 
 use crate::{Sink, Time};
 
@@ -62,6 +62,12 @@ impl Link {
     pub(super) fn note_shed(&self, calls: usize) {
         if let Self::Own(dialer) = self {
             dialer.note_shed(calls);
+        }
+    }
+
+    pub(super) fn count_unsent(&self, methods: impl IntoIterator<Item = MethodId>, ending: Ending) {
+        if let Self::Own(dialer) = self {
+            dialer.count_unsent(methods, &ending);
         }
     }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use oncue_attach::{Resolve, Uplink};
 use oncue_host::{Dialer, Ticket, finish_at_once};
-use oncue_proto::{Call, PageClass, TIMEOUT_MAX};
+use oncue_proto::{Call, Ending, PageClass, TIMEOUT_MAX};
 
 pub use self::endpoint::{Answering, Endpoint};
 use self::link::Link;
@@ -27,7 +27,7 @@ use self::pending::Slot;
 pub use self::pool::Pool;
 use self::shard::Identity;
 pub use self::shard::Shard;
-use crate::{Buffer, Error, Method, Outcome, RawMethod, Sink, Time, Trace, trailer};
+use crate::{Buffer, Error, ErrorCode, Method, Outcome, RawMethod, Sink, Time, Trace, trailer};
 
 /// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -265,6 +265,14 @@ impl Client {
         Endpoint { client: self.clone(), shard: shard.clone(), method }
     }
 
+    /// Counts a response of `method` among its [errors](crate::CallStats::errors). It is for a
+    /// protocol such as gRPC, whose responses report errors in their own bytes.
+    pub fn count_error(&self, method: RawMethod, code: ErrorCode) {
+        if let Link::Own(dialer) = &self.identity.link {
+            dialer.count_error(method.id, code);
+        }
+    }
+
     /// When a call that starts at `now` times out.
     pub fn deadline_from(&self, now: Time) -> Time {
         self.deadline.min(now + self.timeout())
@@ -280,6 +288,7 @@ impl Client {
         let now = crate::now();
         let mut call = self.describe(shard, method, payload, self.deadline_from(now));
         if call.deadline <= now {
+            self.identity.link.count_unsent([call.method], Ending::Timeout);
             // A caller that has fallen behind must not load its host's cores further. Nothing
             // cancels a call that has ended, so its ticket is never used.
             finish_at_once(sink, vec![(token, Outcome::Timeout)]);
@@ -310,7 +319,7 @@ impl Client {
             stripe: 0,
             siblings: 0,
             started_at: Time::ZERO,
-            method: method.id,
+            method: method.id_to_call(),
             is_write: method.is_write,
             is_traced: trailer::append(&mut payload, self.trace.as_deref(), shard.1),
             payload,

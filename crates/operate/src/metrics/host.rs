@@ -1,6 +1,6 @@
 //! The names of a host's figures.
 
-use oncue::{ErrorCode, MethodStats, ServiceStats, Stats};
+use oncue::{CallStats, ErrorCode, MethodStats, ServiceStats, Stats};
 
 use super::{Page, seconds};
 
@@ -26,7 +26,37 @@ impl Page {
             page.add_totals(service);
             service.methods.iter().for_each(|method| page.add_method(&service.name, method));
         }
+        stats.calls.iter().for_each(|calls| page.add_calls(calls));
         page
+    }
+
+    fn add_calls(&mut self, calls: &CallStats) {
+        let labels = [("service", &*calls.service), ("method", &calls.method)];
+        let mut add = |name, help, label, count: u64| {
+            self.counter(name, help, &[labels[0], labels[1], label], count as f64)
+        };
+        for (outcome, count) in [
+            ("response", calls.responses),
+            ("busy", calls.busy.values().sum()),
+            ("timeout", calls.timeouts),
+            ("cancelled", calls.cancelled),
+        ] {
+            add("client_calls", "Calls made, by how they ended.", ("outcome", outcome), count);
+        }
+        for (code, &count) in &calls.errors {
+            let help = "Responses that were errors, by their gRPC status code.";
+            add("client_errors", help, ("code", code), count);
+        }
+        for (reason, &count) in &calls.busy {
+            add(
+                "client_busy",
+                "Calls that were refused, by the reason.",
+                ("reason", reason),
+                count,
+            );
+        }
+        let help = "From a call being handed to the host to its response or its timeout.";
+        self.histogram("client_latency_seconds", help, &labels, &calls.latency);
     }
 
     fn add_state(&mut self, service: &ServiceStats) {

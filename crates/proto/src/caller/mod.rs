@@ -125,7 +125,7 @@ pub enum Ending {
 }
 
 /// Why a call was refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Refusal {
     /// Its service is overloaded, and takes only pages of a higher priority for now.
     Overloaded,

@@ -22,11 +22,12 @@ const NAMES: [&str; ErrorCode::COUNT] = [
 ];
 
 /// One of gRPC's status codes, other than `OK`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ErrorCode(u8);
 
 impl ErrorCode {
-    pub(super) const COUNT: usize = 16;
+    /// How many there are.
+    pub const COUNT: usize = 16;
 
     const UNKNOWN: Self = Self(2);
     const RESOURCE_EXHAUSTED: Self = Self(8);
@@ -58,7 +59,7 @@ impl ErrorCode {
     }
 
     /// The code that a gRPC caller is given for it.
-    pub(super) fn of(status: Status) -> Option<Self> {
+    pub fn of(status: Status) -> Option<Self> {
         match status {
             Status::Ok => None,
             Status::UnknownMethod => Some(Self::UNIMPLEMENTED),

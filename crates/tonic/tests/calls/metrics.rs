@@ -6,6 +6,7 @@ use std::net::TcpStream;
 
 use oncue::{AttachConfig, Attachable, Attachment, Host, Service};
 use oncue_operate::Operator;
+use oncue_operate::metrics::Page;
 use oncue_testing::wait_until;
 use oncue_tonic_fixture::Note;
 use oncue_tonic_fixture::notes_server::NotesServer;
@@ -39,6 +40,12 @@ async fn fail_in_every_way(server: &Host) {
     assert_eq!((service.answered, service.failed), (1, 18));
     let counted = service.errors.iter().map(|(code, &count)| (code.replace('_', ""), count));
     assert_eq!(BTreeMap::from_iter(counted), seen);
+
+    let stats = caller.stats();
+    assert_eq!(stats.calls[0].errors, service.errors);
+    let line =
+        r#"oncue_client_calls_total{service="notes.Notes",method="Put",outcome="response"} 19"#;
+    assert!(Page::of(&stats).to_string().lines().any(|it| it == line));
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use oncue_host::Ticket;
-use oncue_proto::PageCutoffs;
+use oncue_proto::{Ending, PageCutoffs};
 
 use self::compound::Round;
 pub use self::compound::{Drafter, Resolver, Reviewer, Step};
@@ -160,12 +160,15 @@ impl Page {
         let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));
         // A caller that has fallen behind must not load its host's cores further.
         let late = calls.extract_if(.., |(call, _)| call.deadline <= now);
+        let link = &self.client.identity.link;
+        let late = late.inspect(|(call, _)| link.count_unsent([call.method], Ending::Timeout));
         let mut late: Vec<_> = late.map(|(_, token)| (token, Outcome::Timeout)).collect();
         if !late.is_empty() {
             round.finish_many(&mut late);
         }
         if let Some(why) = self.cutoffs.refuse(now, calls) {
             self.client.identity.link.note_shed(calls.len());
+            link.count_unsent(calls.iter().map(|(call, _)| call.method), Ending::Busy(why));
             round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
             let refuse =
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
