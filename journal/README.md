@@ -36,6 +36,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
 - [isolation](isolation.md): what it costs for a service to be its own process.
+- [cancellation](cancellation.md): stopping a handler whose caller has gone, at no cost to the others.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
 
 ## The store and the fleet

@@ -74,6 +74,10 @@ pub(crate) enum ToService<'a> {
         call: u64,
         verdict: Verdict<'a>,
     },
+    /// On the line only, and once for a request: its caller has given it up.
+    Cancelled {
+        request: u64,
+    },
 }
 
 /// What a process needs to start its workers.

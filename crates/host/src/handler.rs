@@ -7,7 +7,7 @@ use std::sync::Arc;
 use oncue_proto::{Answer, Buffer, Status, Time};
 use oncue_sched::ServiceSpec;
 
-use crate::Guest;
+use crate::{Cancellation, Guest};
 
 const PANIC_TEXT_BYTES_MAX: usize = 4096;
 
@@ -24,6 +24,8 @@ pub struct Request {
     pub deadline: Time,
     /// Its page's priority.
     pub priority: u8,
+    /// Whether its caller has given it up since.
+    pub cancellation: Cancellation,
 }
 
 /// How far a handler got in its first turn.

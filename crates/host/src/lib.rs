@@ -12,6 +12,7 @@
 mod advice;
 mod awake;
 mod call_stats;
+mod cancellation;
 mod config;
 mod core;
 mod dialer;
@@ -41,6 +42,7 @@ mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use call_stats::CallStats;
+pub use cancellation::Cancellation;
 pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Ticket, new_cancel_id};
 pub use error::Error;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use oncue_host::{Handler, Hosted, Request as RawRequest, Started};
+use oncue_host::{Cancellation, Handler, Hosted, Request as RawRequest, Started};
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
@@ -51,6 +51,7 @@ pub struct Context {
     deadline: Time,
     priority: u8,
     trace: Option<Arc<Trace>>,
+    cancellation: Cancellation,
 }
 
 impl Context {
@@ -63,6 +64,12 @@ impl Context {
     /// When the caller stops waiting.
     pub fn deadline(&self) -> Time {
         self.deadline
+    }
+
+    /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for a
+    /// handler that computes for long, or a write that has a safe place to stop.
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_set() || crate::now() > self.deadline
     }
 
     /// The trace context that came with the call, if any did.
@@ -153,6 +160,9 @@ impl Service {
     ///
     /// The host's own cores poll it, and it may use tokio's timers, sockets and `spawn`. Those run
     /// on the multi-threaded runtime in which the host was started, or else on one of its own.
+    ///
+    /// Once its caller [has gone](Context::is_cancelled), a read's future is dropped where it next
+    /// waits, and so are the calls that it has open. A write's runs to its end.
     pub fn handle_async<Request: 'static, Response: 'static, Answering>(
         self,
         method: Method<Request, Response>,
@@ -229,21 +239,25 @@ impl Service {
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
         let bind = |handler: Unbound| -> Handler {
             let (client, addressee) = (client.clone(), Arc::clone(&addressee));
-            Box::new(
-                move |RawRequest { mut payload, is_traced, arrived_at, deadline, priority }| {
-                    let trailer = is_traced.then(|| trailer::split(&mut payload));
-                    let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
-                        return undecodable("the request's trailer is malformed".into());
-                    };
-                    if part.is_some_and(|part| !addressee.serves(part)) {
-                        return Started::Done(Answer::Declined);
-                    }
-                    let trace = trace.map(Arc::new);
-                    let client =
-                        CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
-                    handler(Context { client, arrived_at, deadline, priority, trace }, payload)
-                },
-            )
+            Box::new(move |request: RawRequest| {
+                let RawRequest {
+                    mut payload, arrived_at, deadline, priority, cancellation, ..
+                } = request;
+                let trailer = request.is_traced.then(|| trailer::split(&mut payload));
+                let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
+                    return undecodable("the request's trailer is malformed".into());
+                };
+                if part.is_some_and(|part| !addressee.serves(part)) {
+                    return Started::Done(Answer::Declined);
+                }
+                let trace = trace.map(Arc::new);
+                let client =
+                    CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
+                handler(
+                    Context { client, arrived_at, deadline, priority, trace, cancellation },
+                    payload,
+                )
+            })
         };
         let handlers = self.handlers.into_iter().map(bind).collect();
         Ok(Hosted { spec: self.spec, handlers, guest: None })

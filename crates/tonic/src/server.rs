@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::pin::pin;
 
 use bytes::Bytes;
-use futures_lite::FutureExt;
 use http::{Method, Request, Response, Uri, Version};
 use http_body::Body;
 use oncue::{Buffer, Context, Error, ErrorCode, Failure, RawMethod, Service};
@@ -14,7 +13,7 @@ use tonic::server::NamedService;
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
 use crate::schema::Kind;
-use crate::{Schema, WholeBody, status, timeout};
+use crate::{Schema, WholeBody, status};
 
 tokio::task_local! {
     /// The call whose handler is running, for the calls that it makes.
@@ -57,8 +56,8 @@ impl Schema {
     /// Makes a service of a generated server, to add to a host or to attach to one.
     ///
     /// Its handlers run on the host's cores, as [async ones](Service::handle_async) do, so they
-    /// must not block. Each finds its [`Context`] in its request's extensions, and is dropped if it
-    /// is still waiting at its deadline.
+    /// must not block. Each finds its [`Context`] in its request's extensions. A read's is dropped
+    /// once its caller has gone, and a write's runs to its end.
     pub fn service<Named: Server + NamedService>(&self, server: Named) -> Result<Service, Error> {
         self.service_named(Named::NAME, server)
     }
@@ -95,13 +94,8 @@ async fn handle(
     context: Context,
     request: Buffer,
 ) -> Result<(Buffer, Option<ErrorCode>), Failure> {
-    let deadline = context.deadline();
     let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
-    let expiry = async {
-        timeout::wait_until(deadline).await;
-        Err(Status::deadline_exceeded("the handler was still waiting at its deadline"))
-    };
-    let mut response = match answering.or(expiry).await {
+    let mut response = match answering.await {
         Ok(response) => response,
         Err(status) if status::is_busy(&status) => return Err(Failure::Busy),
         Err(status) => failed(status),

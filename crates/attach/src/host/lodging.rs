@@ -102,7 +102,9 @@ impl Guest for Lodging {
         let began_at = visit.tenancy().seats.seat(core).began_at();
         let started = match visit.take_answer() {
             Some(answer) => Started::Done(answer),
-            None => Started::Later(Box::pin(Answering::new(visit, Arc::clone(&self.loans)))),
+            None => {
+                Started::Later(Box::pin(Answering::new(visit, &self.loans, request.cancellation)))
+            }
         };
         (started, Some(began_at).filter(|at| (lent_at..=start_by).contains(at)))
     }

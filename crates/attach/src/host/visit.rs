@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use crossbeam_utils::CachePadded;
+use oncue_host::Cancellation;
 use oncue_proto::{Answer, Status, Time};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -158,11 +159,17 @@ pub(super) struct Answering {
     loans: Arc<[CachePadded<Mutex<Loans>>]>,
     /// The host polls it at once, when the request has just had its first turn.
     is_new: bool,
+    /// Until its process has been told of it.
+    cancellation: Option<Cancellation>,
 }
 
 impl Answering {
-    pub(super) fn new(visit: Arc<Visit>, loans: Arc<[CachePadded<Mutex<Loans>>]>) -> Self {
-        Self { visit, loans, is_new: true }
+    pub(super) fn new(
+        visit: Arc<Visit>,
+        loans: &Arc<[CachePadded<Mutex<Loans>>]>,
+        cancellation: Cancellation,
+    ) -> Self {
+        Self { visit, loans: Arc::clone(loans), is_new: true, cancellation: Some(cancellation) }
     }
 }
 
@@ -171,6 +178,9 @@ impl Future for Answering {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Answer> {
         let is_new = std::mem::take(&mut self.is_new);
+        if self.cancellation.take_if(|it| it.is_set()).is_some() {
+            self.visit.tenancy().line.tell(&ToService::Cancelled { request: self.visit.id });
+        }
         let visit = &self.visit;
         let mut state = visit.state.lock();
         state.waker = Some(context.waker().clone());

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 
-use oncue_host::{Hosted, Request, Started, now, panicked};
+use oncue_host::{Cancellation, Hosted, Request, Started, now, panicked};
 use oncue_proto::{Answer, MESSAGE_BYTES_MAX, MethodId, Status, Time};
 use oncue_sched::list_methods;
 use parking_lot::Mutex;
@@ -23,12 +23,15 @@ pub(super) struct Requests {
     /// The hash of each handler's method, and whether that is a write.
     methods: Vec<(u32, bool)>,
     waiting: Mutex<FxHashMap<u64, Task>>,
+    cancellations: Cancellation,
 }
 
 /// The future of a handler that is waiting.
 pub(super) struct Task {
     future: Pin<Box<dyn Future<Output = Answer> + Send>>,
     bell: Arc<Bell>,
+    /// Its deadline, if it is a read. A write is never cut short.
+    drop_at: Option<Time>,
 }
 
 /// A task runs only when the host gives it a turn, so to wake it is to ask for one.
@@ -52,7 +55,12 @@ impl Requests {
     pub(super) fn new(service: &Arc<Hosted>) -> Self {
         let methods = service.spec.methods.iter();
         let methods = methods.map(|it| (MethodId::new("", it.name).method, it.is_write)).collect();
-        Self { service: Arc::clone(service), methods, waiting: Mutex::default() }
+        Self {
+            service: Arc::clone(service),
+            methods,
+            waiting: Mutex::default(),
+            cancellations: Cancellation::series(),
+        }
     }
 
     /// Gives a request its first turn. Returns its answer, unless it is now waiting.
@@ -68,8 +76,15 @@ impl Requests {
             return Some(self.unknown_method());
         };
         let [arrived_at, deadline] = [incoming.arrived_at_ns, deadline_ns].map(Time::from_nanos);
-        let request =
-            Request { payload: payload.into(), is_traced, arrived_at, deadline, priority };
+        let cancellation = self.cancellations.nth(incoming.request);
+        let request = Request {
+            payload: payload.into(),
+            is_traced,
+            arrived_at,
+            deadline,
+            priority,
+            cancellation,
+        };
         // The host looked before it lent the core, but this process may have been stopped since.
         let now = now();
         if now.as_nanos() > incoming.start_by_ns {
@@ -82,7 +97,7 @@ impl Requests {
             Ok(Started::Later(future)) => {
                 let (session, request) = (Arc::downgrade(session), incoming.request);
                 let bell = Arc::new(Bell { session, request, has_turn_coming: true.into() });
-                self.poll(Task { future, bell })
+                self.poll(Task { future, bell, drop_at: (!is_write).then_some(deadline) })
             }
         }
     }
@@ -94,7 +109,25 @@ impl Requests {
         Some(task)
     }
 
-    pub(super) fn poll(&self, mut task: Task) -> Option<Answer> {
+    /// Only a turn may run the service's code, so a read that waits asks for one to be dropped in.
+    pub(super) fn cancel(&self, request: u64) {
+        self.cancellations.nth(request).set();
+        let bell_of_read = |task: &Task| task.drop_at.map(|_| Arc::clone(&task.bell));
+        let bell = self.waiting.lock().get(&request).and_then(bell_of_read);
+        bell.into_iter().for_each(Wake::wake);
+    }
+
+    /// Gives a task a further turn, or drops it if it is a read whose caller has gone.
+    pub(super) fn resume(&self, task: Task) -> Option<Answer> {
+        let cancellation = self.cancellations.nth(task.bell.request);
+        if task.drop_at.is_some_and(|at| cancellation.is_set() || now() > at) {
+            let _ = catch_unwind(AssertUnwindSafe(|| drop(task)));
+            return Some(Answer::Declined);
+        }
+        self.poll(task)
+    }
+
+    fn poll(&self, mut task: Task) -> Option<Answer> {
         task.bell.has_turn_coming.swap(false, SeqCst);
         let waker = Waker::from(Arc::clone(&task.bell));
         let poll = || task.future.as_mut().poll(&mut Context::from_waker(&waker));
@@ -102,7 +135,12 @@ impl Requests {
             Ok(Poll::Ready(answer)) => Some(within_limit(answer)),
             Err(panic) => Some(panicked(&*panic)),
             Ok(Poll::Pending) => {
-                self.waiting.lock().insert(task.bell.request, task);
+                let request = task.bell.request;
+                self.waiting.lock().insert(request, task);
+                // The word may have come during this turn, and found nothing waiting.
+                if self.cancellations.nth(request).is_set() {
+                    self.cancel(request);
+                }
                 None
             }
         }

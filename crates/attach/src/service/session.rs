@@ -103,6 +103,7 @@ impl Session {
                 Ok(ToService::Attached) => self.was_attached.store(true, SeqCst),
                 Ok(ToService::Released) => self.is_released.store(true, SeqCst),
                 Ok(ToService::Ended { call, verdict }) => self.end_call(call, verdict.into()),
+                Ok(ToService::Cancelled { request }) => self.requests.cancel(request),
                 _ => return self.end(),
             }
         }

@@ -157,7 +157,7 @@ impl Worker {
                         session.end_call(call, verdict.into());
                     }
                 }
-                Ok(requests.poll(task))
+                Ok(requests.resume(task))
             }
             _ => Err(Garbled),
         }

@@ -14,7 +14,7 @@ const RELAYED_MAX: usize = 16;
 
 /// The engine's end of a handler's wait. If it is dropped, the answer is [`Answer::Unknown`].
 pub(super) struct Waiter {
-    sender: oneshot::Sender<(Noted, Vec<(Waiter, Noted)>)>,
+    sender: oneshot::Sender<(Noted, Relay)>,
     /// Set once the engine has taken its write or barrier.
     visit: Option<(Kind, Visit)>,
 }
@@ -32,16 +32,22 @@ pub(super) struct Ushers([Usher; 2]);
 /// An answer, and the word to its caller's gate.
 type Noted = (Answer, Notice);
 
+/// The answers that one handler passes on. They go when this is dropped, since a barrier's handler
+/// may itself be dropped before it has looked at them.
+struct Relay(Vec<(Waiter, Noted)>);
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|(waiter, answer)| waiter.send(answer));
+    }
+}
+
 /// A waiter, and the answer that it will be given.
 pub(super) fn wait() -> (Waiter, impl Future<Output = Noted>) {
     let (sender, receiver) = oneshot::channel();
     let waiter = Waiter { sender, visit: None };
     let answer = async move {
-        let Ok((answer, relayed)) = receiver.await else {
-            return (Answer::Unknown, Notice::default());
-        };
-        relayed.into_iter().for_each(|(waiter, answer)| waiter.send(answer));
-        answer
+        receiver.await.map_or((Answer::Unknown, Notice::default()), |(answer, _relay)| answer)
     };
     (waiter, answer)
 }
@@ -58,7 +64,7 @@ impl Waiter {
 
     fn send(self, answer: Noted) {
         // This fails only if the handler has stopped waiting.
-        let _ = self.sender.send((answer, Vec::new()));
+        let _ = self.sender.send((answer, Relay(Vec::new())));
     }
 }
 
@@ -71,11 +77,7 @@ impl Ushers {
             (waiter, (answer, notice.unwrap_or_default()))
         });
         while let Some((Waiter { sender, .. }, answer)) = answers.next() {
-            if let Err((_, relayed)) =
-                sender.send((answer, answers.by_ref().take(RELAYED_MAX).collect()))
-            {
-                relayed.into_iter().for_each(|(waiter, answer)| waiter.send(answer));
-            }
+            let _ = sender.send((answer, Relay(answers.by_ref().take(RELAYED_MAX).collect())));
         }
     }
 }
@@ -87,6 +89,15 @@ mod tests {
     use oncue_store::Refusal;
 
     use super::*;
+
+    #[test]
+    fn a_handler_that_is_dropped_with_its_answer_unread_still_passes_the_others_on() {
+        let answer = |number| Answer::Refused(Refusal::TooHeavy(number));
+        let [(first, unread), (second, read)] = [(); 2].map(|()| wait());
+        Ushers::default().send_all([first, second].into_iter().zip((0..).map(answer)));
+        drop(unread);
+        assert!(block_on(read).0 == answer(1));
+    }
 
     #[test]
     fn each_gets_its_own_answer_although_others_have_stopped_waiting() {

@@ -48,10 +48,13 @@ impl Core<'_> {
         }
         let BriefRead { handle, target, payload, is_traced, arrived_at, deadline, priority } = read;
         self.restore.exit_if_restored();
-        let request = Request { payload, is_traced, arrived_at, deadline, priority };
+        let cancellation = shared.cancellations.of(lane, handle);
+        let request = Request { payload, is_traced, arrived_at, deadline, priority, cancellation };
         let answer = match shared.call_handler(target, request) {
             Started::Done(answer) => Some(answer),
-            Started::Later(future) => task::poll_once(self.shared, (lane, handle), target, future),
+            Started::Later(future) => {
+                task::poll_once(self.shared, (lane, handle, deadline), target, future)
+            }
         };
         let took = self.meter.lap(Spent::Handlers) - now;
         let course = Course { goes_on: answer.is_none(), ..Course::default() };

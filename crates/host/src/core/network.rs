@@ -179,6 +179,7 @@ impl Core<'_> {
         }
         (self.network.ends, self.network.jobs) = (ends, jobs);
         if !self.network.abandoned.is_empty() {
+            self.network.abandoned.iter().for_each(|&it| shared.cancellations.cancel(lane, it));
             shared.scheduler.drop_abandoned(lane, &mut self.network.abandoned, &mut &**shared);
             self.network
                 .abandoned

@@ -13,6 +13,7 @@ use oncue_sched::{Lanes, Scheduler};
 
 use super::overdue::Overdue;
 use super::review::{Presence, Review};
+use crate::cancellation::Cancellations;
 use crate::direct::Direct;
 use crate::lane::{Lane, Queue, Work};
 use crate::service_stats::CoreWaits;
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     pub(super) scheduler: Arc<Scheduler>,
     /// For each service, the handlers that have started and are waiting for something.
     pub(super) tasks: Box<[CachePadded<AtomicUsize>]>,
+    pub(super) cancellations: Cancellations,
     /// One for each method, numbered as the scheduler numbers them.
     pub(super) handlers: Box<[Handler]>,
     /// One for each service.
@@ -61,6 +63,7 @@ impl Shared {
                 .map(|_| Queue::new(services.len(), config.core_wait_max))
                 .collect(),
             tasks: services.iter().map(|_| CachePadded::default()).collect(),
+            cancellations: Cancellations::new(lanes.len()),
             guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),

@@ -1,4 +1,6 @@
 //! Handlers that wait. Between their turns they hold no core, only a place in a bounded count.
+//!
+//! A read is dropped at its next turn once its caller has gone. A write runs to its end.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -9,13 +11,12 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use async_task::Runnable;
-use futures_lite::FutureExt;
 use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
 use oncue_sched::Course;
 
 use super::Shared;
 use crate::lane::{JobEnd, Work};
-use crate::panicked;
+use crate::{Cancellation, panicked};
 
 /// How many of a service's requests may be waiting at once. More are refused.
 pub const TASKS_A_SERVICE_MAX: usize = 1 << 16;
@@ -26,12 +27,25 @@ struct Place {
     service: usize,
     /// Its lane and request, until it has an answer. A task that nothing can wake is dropped.
     unanswered: Option<(usize, RequestHandle)>,
+    /// What it is to be woken by, once it has waited.
+    watched: Option<Cancellation>,
+}
+
+impl Place {
+    fn watch(&mut self, cancellation: Cancellation, waker: &Waker) {
+        if self.watched.replace(cancellation).is_none()
+            && let Some(shared) = self.shared.upgrade()
+        {
+            shared.cancellations.watch(cancellation, waker);
+        }
+    }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         if let Some(shared) = self.shared.upgrade() {
             shared.tasks[self.service].fetch_sub(1, Relaxed);
+            self.watched.and_then(|it| shared.cancellations.unwatch(it));
             if let Some((lane, handle)) = self.unanswered {
                 shared.post_end(lane, JobEnd::Dropped(handle));
                 shared.dialer.sleep.wake_one();
@@ -71,7 +85,7 @@ pub(super) fn run(task: Runnable) -> (Option<Finished>, Course) {
 /// does, and that task is queued at once, to be polled with a real waker.
 pub(super) fn poll_once(
     shared: &Arc<Shared>,
-    request: (usize, RequestHandle),
+    request @ (lane, handle, _): (usize, RequestHandle, Time),
     target: Target,
     mut future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Option<Answer> {
@@ -79,6 +93,7 @@ pub(super) fn poll_once(
     match catch_unwind(AssertUnwindSafe(poll)) {
         Ok(Poll::Ready(answer)) => Some(answer),
         Ok(Poll::Pending) => {
+            shared.post_end(lane, JobEnd::Waits(handle));
             spawn(shared, request, (target, None), future).schedule();
             None
         }
@@ -89,19 +104,37 @@ pub(super) fn poll_once(
 /// Makes a task of a handler's `future`, ready for a turn, which may have begun at `started_at`.
 pub(super) fn spawn(
     shared: &Arc<Shared>,
-    (lane, handle): (usize, RequestHandle),
+    (lane, handle, deadline): (usize, RequestHandle, Time),
     (target, started_at): (Target, Option<Time>),
-    future: Pin<Box<dyn Future<Output = Answer> + Send>>,
+    mut future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Runnable {
     shared.tasks[target.service].fetch_add(1, Relaxed);
     let (service, unanswered) = (target.service, Some((lane, handle)));
-    let place = Place { shared: Arc::downgrade(shared), service, unanswered };
+    let place = Place { shared: Arc::downgrade(shared), service, unanswered, watched: None };
+    let cancellation = shared.cancellations.of(lane, handle);
+    // A guest's future stands for one in another process, so it is woken to pass the word on.
+    let is_guest = shared.guests[service].is_some();
+    let may_drop = !(is_guest || target.is_write);
     let finish = async move {
         let mut place = place;
-        let result = with_course(AssertUnwindSafe(future).catch_unwind(), started_at).await;
-        let answer = result.unwrap_or_else(|panic| panicked(&*panic));
-        place.unanswered.take();
-        FINISHED.set(Some(Finished { lane, handle, answer }));
+        let turn = |now, context: &mut Context<'_>| {
+            if may_drop && (now > deadline || place.watched.is_some_and(Cancellation::is_set)) {
+                return Poll::Ready(None);
+            }
+            let poll = catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(context)));
+            let poll = poll.unwrap_or_else(|panic| Poll::Ready(panicked(&*panic)));
+            if poll.is_pending() && (may_drop || is_guest) {
+                place.watch(cancellation, context.waker());
+            }
+            poll.map(Some)
+        };
+        let answer = with_course(turn, started_at).await;
+        // This gives up its nested calls. It runs the handler's own code too, which may panic.
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(future)));
+        if let Some(answer) = answer {
+            place.unanswered.take();
+            FINISHED.set(Some(Finished { lane, handle, answer }));
+        }
     };
     let shared = Arc::downgrade(shared);
     let (task, join) = async_task::spawn(finish, move |task| resume(&shared, lane, target, task));
@@ -109,15 +142,15 @@ pub(super) fn spawn(
     task
 }
 
-/// Times the turns of `future`, and leaves word of them for the core after each.
-fn with_course<F: Future + Unpin>(
-    mut future: F,
+/// Times each `turn`, which is told when it began, and leaves word of them for the core after each.
+fn with_course<T>(
+    mut turn: impl FnMut(Time, &mut Context<'_>) -> Poll<T>,
     started_at: Option<Time>,
-) -> impl Future<Output = F::Output> {
+) -> impl Future<Output = T> {
     let (mut course, mut first_at) = (Course::default(), started_at);
     poll_fn(move |context| {
         let began_at = first_at.take().unwrap_or_else(crate::now);
-        let poll = future.poll(context);
+        let poll = turn(began_at, context);
         COURSE.set(Some(Course { goes_on: poll.is_pending(), ..course }));
         if poll.is_pending() {
             course = course.after(crate::now() - began_at);
@@ -150,7 +183,7 @@ mod tests {
     #[test]
     fn each_turn_tells_of_those_before_it_and_whether_more_follow() {
         const WORK: Duration = Duration::from_millis(2);
-        let handler = Box::pin(async {
+        let mut handler = Box::pin(async {
             for _ in 0..2 {
                 std::thread::sleep(WORK);
                 yield_now().await;
@@ -158,7 +191,8 @@ mod tests {
         });
         let (queue, woken) = std::sync::mpsc::channel();
         let schedule = move |task| queue.send(task).unwrap();
-        let (task, _join) = async_task::spawn(with_course(handler, None), schedule);
+        let turn = move |_, context: &mut Context<'_>| handler.as_mut().poll(context);
+        let (task, _join) = async_task::spawn(with_course(turn, None), schedule);
         task.schedule();
         for (turn, goes_on) in [(0, true), (1, true), (2, false)] {
             let (_, course) = run(woken.try_recv().unwrap());

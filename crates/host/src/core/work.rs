@@ -104,7 +104,8 @@ impl Core<'_> {
             return (claim, None);
         };
         let Target { service, is_write, .. } = claim.target;
-        let request = Request { payload, is_traced, arrived_at, deadline, priority };
+        let cancellation = shared.cancellations.of(lane, handle);
+        let request = Request { payload, is_traced, arrived_at, deadline, priority, cancellation };
         let started = if let Some(guest) = &shared.guests[service] {
             let (started, at) =
                 guest.start(self.index, Order { method, is_write, start_by, request });
@@ -116,13 +117,17 @@ impl Core<'_> {
         let (finished, course) = match started {
             Started::Done(answer) => (Some(Finished { lane, handle, answer }), Course::default()),
             Started::Later(future) if shared.scheduler.ends_in_one_turn(claim.target) => {
-                let answer = task::poll_once(shared, (lane, handle), claim.target, future);
+                let answer =
+                    task::poll_once(shared, (lane, handle, deadline), claim.target, future);
                 let course = Course { goes_on: answer.is_none(), ..Course::default() };
                 (answer.map(|answer| Finished { lane, handle, answer }), course)
             }
-            Started::Later(future) => {
-                task::run(task::spawn(shared, (lane, handle), (claim.target, Some(now)), future))
-            }
+            Started::Later(future) => task::run(task::spawn(
+                shared,
+                (lane, handle, deadline),
+                (claim.target, Some(now)),
+                future,
+            )),
         };
         self.end_turn(service, finished);
         self.count_start(service, waited);

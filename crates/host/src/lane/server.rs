@@ -16,6 +16,8 @@ pub(crate) enum JobNews {
 pub(crate) enum JobEnd {
     Answered(RequestHandle, Answer),
     Dropped(RequestHandle),
+    /// It was expected to end in its first turn, and has not.
+    Waits(RequestHandle),
     NotRun(BriefRead),
 }
 
@@ -39,6 +41,7 @@ impl Half for Server {
         match end {
             JobEnd::Answered(handle, answer) => _ = self.answer(now, handle, answer),
             JobEnd::Dropped(handle) => self.let_go(handle),
+            JobEnd::Waits(handle) => self.note_waiting(now, handle),
             JobEnd::NotRun(read) => self.queue_brief_read(now, read),
         }
     }

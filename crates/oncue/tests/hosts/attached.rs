@@ -330,3 +330,14 @@ fn a_name_is_only_for_its_users() {
     assert!(refusal("theirs").contains("may not attach as theirs"));
     assert!(refusal("far").contains("does not expect"));
 }
+
+#[tokio::test]
+async fn cancellation_reaches_an_attached_service() {
+    if is_in_own_process() {
+        let (site, events) = (Site::new(config()), crate::cancellation::Events::default());
+        let (attachment, thread) = site.attach(events.service());
+        crate::cancellation::check(&site.pair, &events).await;
+        attachment.stop();
+        thread.join().unwrap().unwrap();
+    }
+}

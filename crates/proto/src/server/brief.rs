@@ -260,6 +260,15 @@ impl Server {
         self.close_brief(handle);
     }
 
+    /// `None` unless `handle` names a brief read that is open. Otherwise its record, if it got one.
+    pub(super) fn record_running_brief(
+        &mut self,
+        now: Time,
+        handle: RequestHandle,
+    ) -> Option<Option<usize>> {
+        self.close_brief(handle).map(|open| self.record_brief(now, &open))
+    }
+
     fn close_brief(&mut self, handle: RequestHandle) -> Option<Open> {
         self.briefs.open.get(handle.key).filter(|open| open.serial == handle.serial)?;
         let open = self.briefs.open.remove(handle.key);

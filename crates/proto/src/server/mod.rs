@@ -155,6 +155,7 @@ impl Server {
     /// short wait before the next transmit may put their answers in one send.
     pub fn answer(&mut self, now: Time, handle: RequestHandle, answer: Answer) -> bool {
         let Some(answer) = self.answer_brief(now, handle, answer) else { return false };
+        let handle = self.orphans.end_of(handle);
         let is_awaited = |request: &&Request| {
             request.serial == handle.serial && matches!(request.stage, Stage::Running { .. })
         };

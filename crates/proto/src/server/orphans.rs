@@ -5,12 +5,14 @@ use rustc_hash::FxHashMap;
 use super::peers::{Account, Table};
 use super::request::Stage;
 use super::{RequestHandle, Server, Target};
+use crate::Time;
 
 /// What a handler is charged besides its request, so that empty ones have a limit too.
 const HANDLER_BYTES: usize = 1 << 10;
 
-/// Beyond this many that the host has not asked for, abandoned jobs are left to run.
-const ABANDONED_MAX: usize = 1 << 12;
+/// Beyond this many that the host has not asked for, abandoned jobs are left to run. One `Floor`
+/// can give up all of a caller's, so it is as many as a lane has records.
+const ABANDONED_MAX: usize = 1 << 16;
 
 struct Orphan {
     account: Account,
@@ -23,27 +25,63 @@ pub(super) struct Orphans {
     charged: FxHashMap<RequestHandle, Orphan>,
     /// Those that the host has yet to hear of.
     abandoned: Vec<RequestHandle>,
+    /// The records that were made for brief reads while they ran, by those reads' handles.
+    late_records: FxHashMap<RequestHandle, usize>,
     /// For each service its [version](super::Workers::version), and the last serial before that.
     versions: Vec<(u64, u64)>,
 }
 
 impl Orphans {
+    fn report(&mut self, handle: RequestHandle) {
+        if self.abandoned.len() < ABANDONED_MAX {
+            self.abandoned.push(handle);
+        }
+    }
+
     pub(super) fn has_abandoned(&self) -> bool {
         !self.abandoned.is_empty()
+    }
+
+    /// The handle by which the server knows a job that has just ended.
+    #[inline]
+    pub(super) fn end_of(&mut self, handle: RequestHandle) -> RequestHandle {
+        if self.late_records.is_empty() {
+            return handle;
+        }
+        RequestHandle { key: self.late_records.remove(&handle).unwrap_or(handle.key), ..handle }
+    }
+}
+
+impl RequestHandle {
+    /// No other request of its server has this number.
+    pub fn serial(self) -> u64 {
+        self.serial
     }
 }
 
 impl Server {
     /// A job whose caller has given up. If it has not started, the host should drop it, release its
-    /// claim and [let go](Self::let_go) of it.
+    /// claim and [let go](Self::let_go) of it. One that has is known by its
+    /// [serial](RequestHandle::serial) alone.
     pub fn poll_abandoned(&mut self) -> Option<RequestHandle> {
         self.orphans.abandoned.pop()
+    }
+
+    /// Says that a handler has begun to wait. If it is a brief read's, that gets a record, so that
+    /// it is abandoned as a job is: when its caller gives up, or its deadline has passed.
+    pub fn note_waiting(&mut self, now: Time, handle: RequestHandle) {
+        let Some(record) = self.record_running_brief(now, handle) else { return };
+        let Some(key) = record else { return self.orphans.report(handle) };
+        self.requests[key].serial = handle.serial;
+        self.enter(key, Stage::Running { has_handler: true });
+        self.orphans.late_records.insert(handle, key);
     }
 
     /// Ends a job that will have no [answer](Self::answer). Until one or the other, its request
     /// counts toward its caller's share of memory.
     pub fn let_go(&mut self, handle: RequestHandle) {
         self.drop_brief(handle);
+        let handle = self.orphans.end_of(handle);
         if let Some(request) = self.requests.get_mut(handle.key)
             && request.serial == handle.serial
             && let Stage::Running { has_handler } = &mut request.stage
@@ -61,9 +99,7 @@ impl Server {
         let (request, orphans) = (&self.requests[key], &mut self.orphans);
         let (handle, service) =
             (RequestHandle { key, serial: request.serial }, request.target().service);
-        if orphans.abandoned.len() < ABANDONED_MAX {
-            orphans.abandoned.push(handle);
-        }
+        orphans.report(handle);
         if orphans.versions.get(service).is_none_or(|&(_, serial)| serial < handle.serial) {
             let (account, bytes) =
                 (request.account, request.announce.size as usize + HANDLER_BYTES);

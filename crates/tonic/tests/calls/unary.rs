@@ -129,7 +129,7 @@ async fn a_call_has_the_shortest_timeout_that_was_set() {
 }
 
 #[tokio::test]
-async fn a_handler_that_waits_past_its_deadline_is_dropped() {
+async fn a_read_that_waits_past_its_deadline_is_dropped() {
     let (sender, mut started) = mpsc::unbounded_channel();
     let server = serve(move |_| {
         let (held, released) = tokio::sync::oneshot::channel::<()>();
@@ -142,7 +142,7 @@ async fn a_handler_that_waits_past_its_deadline_is_dropped() {
     let (caller, mut timeout) = (caller(), Duration::from_millis(50));
     // On a loaded machine the first calls may end before they reach the handler.
     let (status, released) = loop {
-        let status = connect(&caller, &server).put(within(timeout, note(""))).await.unwrap_err();
+        let status = connect(&caller, &server).get(within(timeout, note(""))).await.unwrap_err();
         match started.try_recv() {
             Ok(released) if status.code() != Code::Unavailable => break (status, released),
             _ => timeout *= 2,
@@ -150,6 +150,25 @@ async fn a_handler_that_waits_past_its_deadline_is_dropped() {
     };
     assert_eq!(status.code(), Code::DeadlineExceeded);
     tokio::time::timeout(PATIENCE, released).await.unwrap().unwrap_err();
+}
+
+#[tokio::test]
+async fn a_write_runs_to_its_end_past_its_deadline() {
+    let (sender, mut ended) = mpsc::unbounded_channel();
+    let server = serve(move |request: Request<oncue_tonic_fixture::Note>| {
+        let sender = sender.clone();
+        async move {
+            let context = request.extensions().get::<oncue::Context>().unwrap();
+            tokio::time::sleep(context.deadline() - oncue::now() + Duration::from_millis(100))
+                .await;
+            sender.send(context.is_cancelled()).unwrap();
+            echo(request).await
+        }
+    });
+    let (caller, request) = (caller(), within(Duration::from_secs(1), note("")));
+    let status = connect(&caller, &server).put(request).await.unwrap_err();
+    assert_eq!(status.code(), Code::DeadlineExceeded);
+    assert_eq!(tokio::time::timeout(PATIENCE, ended.recv()).await, Ok(Some(true)));
 }
 
 #[tokio::test]
