@@ -66,8 +66,8 @@ impl Context {
         self.deadline
     }
 
-    /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for a
-    /// handler that computes for long, or a write that has a safe place to stop.
+    /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for
+    /// a handler that computes for long, or a write that has a safe place to stop.
     pub fn is_cancelled(&self) -> bool {
         self.cancellation.is_set() || crate::now() > self.deadline
     }

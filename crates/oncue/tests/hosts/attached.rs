@@ -115,13 +115,15 @@ async fn its_handlers_use_tokio() {
 #[tokio::test]
 async fn a_handler_that_wakes_long_after_its_deadline_does_not_have_it_detached() {
     const HANG_LIMIT: Duration = Duration::from_secs(5);
+    // A read would be dropped at its deadline.
+    const CHANGE: Method<(), String> = Method::write("test", "change");
     static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
     static HAS_ENDED: AtomicBool = AtomicBool::new(false);
     if !is_in_own_process() {
         return;
     }
     let site = Site::with_hang_limit(config(), HANG_LIMIT);
-    let (attachment, thread) = site.attach(echo().handle_async(ASK, |context, ()| async move {
+    let (attachment, thread) = site.attach(echo().handle_async(CHANGE, |context, ()| async move {
         HAS_BEGUN.store(true, SeqCst);
         let left = context.deadline() - oncue::now();
         tokio::time::sleep(left + HANG_LIMIT + Duration::from_millis(100)).await;
@@ -134,7 +136,7 @@ async fn a_handler_that_wakes_long_after_its_deadline_does_not_have_it_detached(
     }));
     let Pair { client, shard, .. } = &site.pair;
     while !HAS_BEGUN.load(SeqCst) {
-        _ = client.with_timeout(Duration::from_millis(200)).call(shard, ASK, ()).await;
+        _ = client.with_timeout(Duration::from_millis(200)).call(shard, CHANGE, ()).await;
     }
     wait_until("it has ended", || {
         assert!(attachment.is_attached());
