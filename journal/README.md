@@ -37,6 +37,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
 - [isolation](isolation.md): what it costs for a service to be its own process.
 - [cancellation](cancellation.md): stopping a handler whose caller has gone, at no cost to the others.
+- [tracing](tracing.md): a caller's own figures, and spans that only sampled pages pay for.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
 
 ## The store and the fleet

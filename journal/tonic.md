@@ -61,3 +61,18 @@ grants of 4 MiB fit the link at once, so a broken peer took several times as lon
 `oncue-names` as the workspace does would have made every user of tonic build etcd's client.
 
 **A wrong guess.** The channel dropped its copy of a request once that was sent, to free tonic's 8 KiB buffer. The body still held the same buffer until the response came.
+
+## tonic's successor
+
+tonic's repository, now `grpc/grpc-rust`, has a new official crate named `grpc`. We read it at `f942524b`, of 30 December 2026, and built nothing against it.
+
+**It can run on oncue, at the same level as tonic does.**
+
+| side | where oncue would go in | why not lower |
+|---|---|---|
+| client | Generated clients take any `grpc::client::Invoke`, which is public. It gives a pair of streams whose messages encode themselves. A unary adapter would keep the one message, and make its call when that has been sent. | The transport under its `Channel` is exported only with the feature `__unstable`. It is also for one address that the balancer has chosen, so oncue could neither hedge nor choose a page's replicas together. |
+| server | `Service::register_methods` gives each path with a handler, and the trait `Handle` is public. `Service::descriptor` lists the methods, which tonic's code never did. | `Listener` is sealed, so nothing from outside can be put under its `Server`. |
+
+So its name resolution, balancing and channel credentials would be left out, as tonic's are. Our envelope holds only gRPC's own headers and bytes, so a client of one library could call a server of the other.
+
+No adapter is written, since version 0.10 calls itself a preview that is not for production. Nothing outside `crates/tonic`, the gRPC gateway and the client for etcd would have to change when tonic goes.

@@ -32,6 +32,7 @@ mod method;
 mod part;
 mod placement;
 mod service;
+mod spans;
 mod trace;
 mod trailer;
 
@@ -60,4 +61,5 @@ pub use oncue_sched::Lending;
 pub use part::{Part, Serving};
 pub use placement::scatter;
 pub use service::{Context, Failure, Service};
+pub use spans::{Span, SpanSubject, Tracer, set_tracer};
 pub use trace::Trace;

@@ -237,8 +237,9 @@ impl Service {
             )));
         }
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
-        let bind = |handler: Unbound| -> Handler {
+        let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
             let (client, addressee) = (client.clone(), Arc::clone(&addressee));
+            let name = [self.spec.name, method.name];
             Box::new(move |request: RawRequest| {
                 let RawRequest {
                     mut payload, arrived_at, deadline, priority, cancellation, ..
@@ -250,16 +251,17 @@ impl Service {
                 if part.is_some_and(|part| !addressee.serves(part)) {
                     return Started::Done(Answer::Declined);
                 }
-                let trace = trace.map(Arc::new);
                 let client =
                     CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
-                handler(
-                    Context { client, arrived_at, deadline, priority, trace, cancellation },
-                    payload,
-                )
+                crate::spans::handle(name, trace, |trace| {
+                    let trace = trace.map(Arc::new);
+                    let context =
+                        Context { client, arrived_at, deadline, priority, trace, cancellation };
+                    handler(context, payload)
+                })
             })
         };
-        let handlers = self.handlers.into_iter().map(bind).collect();
+        let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
         Ok(Hosted { spec: self.spec, handlers, guest: None })
     }
 }

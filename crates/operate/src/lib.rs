@@ -14,6 +14,8 @@ mod endpoints;
 pub mod metrics;
 mod operator;
 mod report;
+#[cfg(feature = "opentelemetry")]
+mod spans;
 #[cfg(feature = "tls")]
 mod tls;
 mod visitors;
@@ -23,6 +25,8 @@ use std::net::SocketAddr;
 use oncue::{Error, Host};
 pub use operator::{Operated, Operator};
 pub use report::{Report, Usage};
+#[cfg(feature = "opentelemetry")]
+pub use spans::record_spans;
 #[cfg(feature = "tls")]
 pub use tls::Tls;
 pub use visitors::{displaced_connections, serve_http};

@@ -18,7 +18,7 @@ use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
 use crate::page::Started;
 use crate::schema::{Kind, split_path};
-use crate::{Locate, Schema, WholeBody, locate, server, status, timeout};
+use crate::{Locate, Schema, WholeBody, locate, server, status, timeout, trace};
 
 /// Leaves room under the promised 50 ms for the way to the caller, and for a core that stalls.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
@@ -28,7 +28,8 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
 /// A call ends by the earliest of its request's timeout and the client's
 /// [timeout](Client::with_timeout) and [deadline](Client::with_deadline), and within a minute. With
 /// none it has [40 ms](Self::with_default_timeout). One that a tonic handler makes also has that
-/// handler's deadline, page and trace context, unless it is made from a spawned task.
+/// handler's deadline, page and trace context, unless it is made from a spawned task. A
+/// `traceparent` in a call's metadata takes the place of that context.
 ///
 /// A call that is refused is `UNAVAILABLE` and has not run. One that times out is
 /// `DEADLINE_EXCEEDED`, and may have. Such a status has an [`oncue::Unanswered`] as its source,
@@ -72,7 +73,9 @@ impl Inner {
     where
         Source: Body<Data = Bytes, Error: Into<BoxError>>,
     {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        let client =
+            trace::take_from(&mut head.headers).map(|it| client.with_trace(it)).unwrap_or(client);
         let (service, method) = self.method(head.uri.path())?;
         let metadata = MetadataMap::from_headers(head.headers);
         let shard = self.hosts.locate(service, locate::key_of(&metadata)?.as_deref())?;

@@ -33,6 +33,7 @@ mod schema;
 mod server;
 mod status;
 mod timeout;
+mod trace;
 
 pub use body::WholeBody;
 pub use channel::{Channel, DEFAULT_TIMEOUT};

@@ -13,7 +13,7 @@ use tonic::server::NamedService;
 use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
 use crate::schema::Kind;
-use crate::{Schema, WholeBody, status};
+use crate::{Schema, WholeBody, status, trace};
 
 tokio::task_local! {
     /// The call whose handler is running, for the calls that it makes.
@@ -118,7 +118,8 @@ async fn answer(
     context: Context,
     request: Buffer,
 ) -> Result<Envelope, Status> {
-    let Envelope { headers, body: data, .. } = Envelope::decode_request(request, uri.path())?;
+    let Envelope { mut headers, body: data, .. } = Envelope::decode_request(request, uri.path())?;
+    context.trace().inspect(|it| trace::put_in(&mut headers, it));
     let mut request =
         Request::new(tonic::body::Body::new(WholeBody { data, ..Default::default() }));
     (*request.method_mut(), *request.version_mut()) = (Method::POST, Version::HTTP_2);

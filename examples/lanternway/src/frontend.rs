@@ -4,10 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join, join_all};
-use oncue::{Client, Host, Outcome, Time};
+use oncue::{Client, Host, Outcome, PageClass, Time};
 use oncue_cache::{Cache, Session, ShardMap, Write};
 use oncue_names::Names;
 use oncue_tonic::{Channel, Schema, keyed};
+use opentelemetry::Context;
+use opentelemetry::trace::{FutureExt, TraceContextExt, Tracer, TracerProvider};
 use tonic::Request;
 
 use crate::latencies::Latencies;
@@ -22,6 +24,8 @@ const FRIENDS_A_RANKER: u64 = 7;
 pub(crate) const CALLS_A_RANKER: u64 = 2 * FRIENDS_A_RANKER + 1;
 /// A line is printed for each of this many parts of the pages.
 pub(crate) const PARTS: u64 = 10;
+const PAGES_A_SEARCH: u64 = 100;
+const PAGES_A_TRACE: u64 = 1000;
 const START_TIME: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -43,6 +47,8 @@ struct Frontend {
     profiles: Session,
     posts: PostsClient<Channel>,
     rankers: RankerClient<Channel>,
+    /// An overload sheds all of its calls before any of a page's.
+    background_rankers: RankerClient<Channel>,
 }
 
 /// Why each call that a page had to do without has failed. A page is better with a hole than late.
@@ -52,7 +58,8 @@ impl Frontend {
     fn connect(place: &Place, client: &Client) -> Result<Self> {
         let (schema, names) =
             (Schema::new(DESCRIPTORS)?, Names::open(place.folder.join(NAMES_FILE))?);
-        let channel = |service| {
+        let background = client.with_class(PageClass::Background);
+        let channel = |service, client| {
             let hosts = names.find(service, client)?;
             hosts.wait_until_whole(START_TIME)?;
             anyhow::Ok(Channel::new(client, &schema, hosts))
@@ -60,8 +67,12 @@ impl Frontend {
         let cache = Cache::new(&ShardMap::load(&place.folder.join(MAP_FILE))?, store::CACHE)?;
         Ok(Self {
             profiles: cache.session(client.clone()),
-            posts: PostsClient::new(channel(posts_server::SERVICE_NAME)?),
-            rankers: RankerClient::new(channel(ranker_server::SERVICE_NAME)?),
+            posts: PostsClient::new(channel(posts_server::SERVICE_NAME, client)?),
+            rankers: RankerClient::new(channel(ranker_server::SERVICE_NAME, client)?),
+            background_rankers: RankerClient::new(channel(
+                ranker_server::SERVICE_NAME,
+                &background,
+            )?),
         })
     }
 
@@ -75,6 +86,20 @@ impl Frontend {
             }
         }
         Ok(())
+    }
+
+    /// Builds a page, and for a few viewers searches meanwhile. To drop that call cancels it.
+    async fn view(&self, viewer: u64, friends: &[u64], deadline: Time) -> Result<Holes> {
+        let search = async {
+            let request =
+                until(deadline + Duration::from_secs(1), Request::new(Author { user: viewer }));
+            let _ = self.background_rankers.clone().discover(request).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            holes = oncue_tonic::page(self.build_page(viewer, friends, deadline)) => holes,
+            never = search, if viewer % PAGES_A_SEARCH == PAGES_A_SEARCH - 1 => never,
+        }
     }
 
     /// Reads the friends' profiles and posts, and then has the posts ranked.
@@ -127,6 +152,8 @@ fn until<Message>(deadline: Time, mut request: Request<Message>) -> Request<Mess
 
 #[tokio::main]
 pub(crate) async fn run(Arguments { place, pages, calls, deadline_ms }: Arguments) -> Result<()> {
+    let spans = crate::spans::record(&place)?;
+    let tracer = spans.tracer("frontend");
     let host = Host::bind(place.config()?)?.start()?;
     let frontend = Frontend::connect(&place, &host.client())?;
     frontend.save_profiles().await?;
@@ -140,12 +167,15 @@ pub(crate) async fn run(Arguments { place, pages, calls, deadline_ms }: Argument
             let friends = Vec::from_iter(content::friends(viewer, friend_count));
             let (started, deadline) =
                 (Instant::now(), oncue::now() + Duration::from_millis(deadline_ms));
-            let holes = oncue_tonic::page(frontend.build_page(viewer, &friends, deadline)).await?;
+            let span = viewer.is_multiple_of(PAGES_A_TRACE).then(|| tracer.start("view"));
+            let context = span.map_or_else(Context::new, Context::current_with_span);
+            let holes = frontend.view(viewer, &friends, deadline).with_context(context).await?;
             these.record(started.elapsed(), &holes);
         }
         println!("{}", these.row(&format!("{} to {}", viewers.start + 1, viewers.end)));
         all.absorb(these);
     }
     println!("{}", all.row(&format!("all {pages}")));
+    spans.shutdown()?;
     all.verdict()
 }

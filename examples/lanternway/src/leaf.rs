@@ -1,6 +1,8 @@
 //! A leaf: some shards of the posts, and a ranker. The two services are as they would be for gRPC.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::Result;
 use oncue::Host;
@@ -16,6 +18,11 @@ use crate::proto::ranker_server::{self, Ranker, RankerServer};
 use crate::proto::{Author, Candidates, DESCRIPTORS, PostList, Ranked};
 
 pub(crate) const SHARD_COUNT: usize = 4;
+/// Each takes 10 ms.
+pub(crate) const STEPS_A_SEARCH: u64 = 50;
+
+static SEARCHES: AtomicU64 = AtomicU64::new(0);
+static SEARCH_STEPS: AtomicU64 = AtomicU64::new(0);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -45,9 +52,22 @@ impl Ranker for Model {
         let Candidates { viewer, posts } = request.into_inner();
         Ok(Response::new(content::best(viewer, &posts)))
     }
+
+    /// It is a read, so it is dropped at its next `await` once its caller has gone.
+    async fn discover(&self, request: Request<Author>) -> Result<Response<Ranked>, Status> {
+        let (Author { user }, mut posts) = (request.into_inner(), Vec::new());
+        SEARCHES.fetch_add(1, Relaxed);
+        for stranger in content::friends(user + 1, STEPS_A_SEARCH) {
+            SEARCH_STEPS.fetch_add(1, Relaxed);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            posts.extend(content::posts(stranger));
+        }
+        Ok(Response::new(content::best(user, &posts)))
+    }
 }
 
 pub(crate) fn run(Arguments { place, shards }: Arguments) -> Result<()> {
+    let _spans = crate::spans::record(&place)?;
     let shards = Shards::of(SHARD_COUNT, shards);
     let users = (0..content::USERS).filter(|&user| shards.holds(content::key(user)));
     let index = Index(users.map(|user| (user, content::posts(user))).collect());
@@ -63,6 +83,10 @@ pub(crate) fn run(Arguments { place, shards }: Arguments) -> Result<()> {
         names.announce(posts_server::SERVICE_NAME, host.address(), shards)?,
         names.announce(ranker_server::SERVICE_NAME, host.address(), Shards::stateless())?,
     ];
-    operator.before_drain(|| drop(announcements)).start(host).wait();
+    let metrics = || {
+        let [searches, steps] = [&SEARCHES, &SEARCH_STEPS].map(|it| it.load(Relaxed));
+        format!("searches_total {searches}\nsearch_steps_total {steps}\n")
+    };
+    operator.with_metrics(metrics).before_drain(|| drop(announcements)).start(host).wait();
     Ok(())
 }

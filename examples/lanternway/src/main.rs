@@ -9,6 +9,9 @@
 //! Each is a process of its own. The services are stock tonic code, from `lanternway.proto`, and
 //! nothing is tuned. Read `leaf.rs` and `frontend.rs` first. `show` only plays the part of
 //! Kubernetes: it starts the processes, kills a leaf, adds another and drains a third.
+//!
+//! One page in 100 also starts a slow search in the background, and cancels it when the page is
+//! done. One in 1,000 is traced through all the processes.
 
 mod content;
 mod frontend;
@@ -16,6 +19,7 @@ mod latencies;
 mod leaf;
 mod place;
 mod show;
+mod spans;
 mod store;
 
 use std::io::stderr;

@@ -12,6 +12,7 @@ pub(crate) const HTTP_PORT: u16 = 7480;
 pub(crate) const SECRET_FILE: &str = "secret";
 pub(crate) const NAMES_FILE: &str = "names.toml";
 pub(crate) const MAP_FILE: &str = "map.toml";
+pub(crate) const SPANS_FILE: &str = "spans";
 
 #[derive(clap::Args)]
 pub(crate) struct Place {

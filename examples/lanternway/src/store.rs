@@ -27,6 +27,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(Arguments { place, name, memory_dir }: Arguments) -> Result<()> {
+    let _spans = crate::spans::record(&place)?;
     let source = MapSource::open(&place.folder.join(MAP_FILE), None)?;
     let (map, binding) = (ShardMap::clone(&source.latest()), Host::bind(place.config()?)?);
     let config =

@@ -13,6 +13,13 @@ fn run(flags: &[&str]) -> String {
     let output = show.output().unwrap();
     let [printed, logged] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(output.status.success() && printed.contains("all 2000"), "{printed}{logged}");
+    for method in ["lanternway.Posts/Recent", "lanternway.Ranker/Best", "profiles/get"] {
+        let is_traced = |line: &str| line.contains("  view > ") && line.contains(method);
+        assert!(printed.lines().any(is_traced), "{printed}");
+    }
+    let searches = printed.lines().find(|line| line.starts_with("Searches")).unwrap();
+    let steps = Vec::from_iter(searches.split([' ', '.']).flat_map(str::parse::<u64>));
+    assert!(steps[0] < steps[1] / 2, "{searches}");
     logged
 }
 

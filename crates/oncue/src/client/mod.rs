@@ -287,6 +287,7 @@ impl Client {
     ) -> Ticket {
         let now = crate::now();
         let mut call = self.describe(shard, method, payload, self.deadline_from(now));
+        let sink = crate::spans::watch(self.trace.as_deref(), (&mut call, token), sink);
         if call.deadline <= now {
             self.identity.link.count_unsent([call.method], Ending::Timeout);
             // A caller that has fallen behind must not load its host's cores further. Nothing

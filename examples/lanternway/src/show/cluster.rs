@@ -13,7 +13,7 @@ use oncue_fleet::{MapSource, Terms};
 use oncue_rig::{Launch, Process, Scratch};
 
 use crate::leaf::SHARD_COUNT;
-use crate::place::{CALL_PORT, HTTP_PORT, MAP_FILE, NAMES_FILE, SECRET_FILE};
+use crate::place::{CALL_PORT, HTTP_PORT, MAP_FILE, NAMES_FILE, SECRET_FILE, SPANS_FILE};
 use crate::store::CACHE;
 
 const STORE_SERVERS: usize = 3;
@@ -157,20 +157,30 @@ impl Cluster {
         self.leaves.iter().chain(&self.stores).map(|it| it.http().to_string()).collect()
     }
 
-    /// By its own `/metrics`.
     pub(super) fn calls_to_last_leaf(&self) -> u64 {
-        let metrics = self.leaves.last().and_then(|leaf| get(leaf.http(), "/metrics"));
-        let metrics = metrics.unwrap_or_default();
-        let is_due =
-            |line: &&str| line.starts_with("oncue_method_requests") && line.contains("answered");
-        let count = |line: &str| line.rsplit(' ').next()?.parse::<u64>().ok();
-        metrics.lines().filter(is_due).filter_map(count).sum()
+        self.leaves.last().map_or(0, |leaf| leaf.count(&["oncue_method_requests", "answered"]))
+    }
+
+    /// The sum of a metric over the leaves that are left.
+    pub(super) fn count(&self, metric: &str) -> u64 {
+        self.leaves.iter().map(|leaf| leaf.count(&[metric])).sum()
+    }
+
+    pub(super) fn spans(&self) -> Result<String> {
+        Ok(std::fs::read_to_string(self.folder.path().join(SPANS_FILE))?)
     }
 }
 
 impl Member {
     fn http(&self) -> SocketAddr {
         (self.ip, HTTP_PORT).into()
+    }
+
+    /// The sum of the lines of its `/metrics` that have all of `words`.
+    fn count(&self, words: &[&str]) -> u64 {
+        let metrics = get(self.http(), "/metrics").unwrap_or_default();
+        let lines = metrics.lines().filter(|line| words.iter().all(|word| line.contains(word)));
+        lines.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
     }
 
     fn wait_until_ready(&mut self) -> Result<()> {

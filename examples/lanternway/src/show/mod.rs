@@ -1,6 +1,7 @@
 //! Runs the whole example on this machine, and does to its leaves what production would.
 
 mod cluster;
+mod traces;
 
 use std::io::{BufRead, BufReader};
 use std::thread::available_parallelism;
@@ -60,5 +61,12 @@ pub(crate) fn run(&Arguments { pages, calls, deadline_ms, etcd }: &Arguments) ->
     ensure!(frontend.wait().success(), "the frontend failed; its reason is above");
     let calls = cluster.calls_to_last_leaf();
     println!("\nEvery page was whole and right. The added leaf answered {calls} calls.");
+    let [searches, steps] = ["searches_total", "search_steps_total"].map(|it| cluster.count(it));
+    let all_steps = searches * crate::leaf::STEPS_A_SEARCH;
+    println!("Searches that were cancelled with their pages took {steps} steps of {all_steps}.");
+    println!("The handlers of the pages that were traced:");
+    for (chain, handlers) in traces::handlers_by_chain(&cluster.spans()?) {
+        println!("{handlers:>8}  {chain}");
+    }
     Ok(())
 }

@@ -19,6 +19,7 @@ pub(super) use self::record::Record;
 use self::unsent::Unsent;
 pub use self::waiting::FanOut;
 use super::{Client, Shard};
+use crate::spans::PageSpan;
 use crate::{Buffer, Method, Outcome, Refusal, Sink, Time};
 
 /// The calls of one page view, of any methods. Make it with [`Client::page`].
@@ -72,6 +73,7 @@ pub struct Page {
     tickets: Vec<Ticket>,
     /// No call that has been sent is open after this.
     ends_by: Time,
+    span: Option<Box<PageSpan>>,
 }
 
 enum Stage {
@@ -82,9 +84,9 @@ enum Stage {
 
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
-        let priority = Some(client.draw_priority());
+        let mut client = Client { priority: Some(client.draw_priority()), ..client.clone() };
         Self {
-            client: Client { priority, ..client.clone() },
+            span: PageSpan::start(&mut client.trace),
             id: oncue_host::new_cancel_id(),
             record: Arc::new(Record::new(client.identity.link.cores())),
             stages: Vec::new(),
@@ -94,6 +96,7 @@ impl Page {
             unnamed: VecDeque::new(),
             tickets: Vec::new(),
             ends_by: Time::ZERO,
+            client,
         }
     }
 
@@ -158,6 +161,7 @@ impl Page {
         let last = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
         self.ends_by = if steps.is_empty() && reviewers.is_empty() { last } else { Time::NEVER };
         let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));
+        let round = if let Some(span) = &self.span { span.watch(calls, round) } else { round };
         // A caller that has fallen behind must not load its host's cores further.
         let late = calls.extract_if(.., |(call, _)| call.deadline <= now);
         let link = &self.client.identity.link;

@@ -1,0 +1,75 @@
+//! OpenTelemetry's spans. A process has one tracer, so this is one test.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use futures_lite::future::block_on;
+use oncue::{Config, Failure, Host, Method, Service, Trace};
+use opentelemetry::trace::{Status, Tracer, TracerProvider};
+use opentelemetry_sdk::error::OTelSdkResult;
+use opentelemetry_sdk::trace::{SdkTracerProvider, SpanData, SpanExporter};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Writes, so that each handler runs once.
+const OUTER: Method<(), ()> = Method::write("test", "outer");
+const INNER: Method<(), ()> = Method::write("test", "inner");
+
+#[derive(Debug)]
+struct Exporter(mpsc::Sender<SpanData>);
+
+impl SpanExporter for Exporter {
+    async fn export(&self, spans: Vec<SpanData>) -> OTelSdkResult {
+        spans.into_iter().for_each(|span| self.0.send(span).unwrap());
+        Ok(())
+    }
+}
+
+fn path_of(span: &SpanData, all: &[SpanData]) -> String {
+    let parent = all.iter().find(|it| it.span_context.span_id() == span.parent_span_id);
+    let mark = if matches!(span.status, Status::Error { .. }) { "!" } else { "" };
+    let own = format!("{:?} {}{mark}", span.span_kind, span.name).replace("Internal ", "");
+    parent.map_or(own.clone(), |parent| format!("{} > {own}", path_of(parent, all)))
+}
+
+#[test]
+fn a_sampled_page_is_one_tree_of_spans_and_another_has_none() {
+    let (sender, ended) = mpsc::channel();
+    let provider = SdkTracerProvider::builder().with_simple_exporter(Exporter(sender)).build();
+    oncue_operate::record_spans(&provider).unwrap();
+    assert!(oncue_operate::record_spans(&provider).is_err());
+
+    let config = Config { core_wait_max: PATIENCE, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    let (binding, tracer) = (Host::bind(config).unwrap(), provider.tracer("test"));
+    let (own_tracer, shard) =
+        (tracer.clone(), binding.client().shard(&[binding.address()]).unwrap());
+    let own_shard = shard.clone();
+    let service = Service::new("test")
+        .handle(INNER, move |_, ()| own_tracer.in_span("own", |_| Err(Failure::Error("no".into()))))
+        .handle_async(OUTER, move |context, ()| {
+            let call = context.client().call(&own_shard, INNER, ());
+            async { call.await.into_result().or(Ok(())) }
+        });
+    let host = binding.service(service).start().unwrap();
+    let client = host.client().with_timeout(PATIENCE);
+
+    tracer.in_span("view", |_| block_on(client.fan_out(OUTER, [(&shard, ()); 3])));
+    for client in [client.with_trace(Trace::new(1, 2, 0)), client] {
+        block_on(client.fan_out(OUTER, [(&shard, ())]));
+    }
+
+    let (spans, mut paths) = (Vec::from_iter(ended.try_iter()), BTreeMap::new());
+    spans.iter().for_each(|span| *paths.entry(path_of(span, &spans)).or_insert(0) += 1);
+    // The program's own sampler takes the spans that it starts in the pages that were not sampled.
+    let mut expected = vec![("own".to_owned(), 2), ("view".into(), 1), ("view > page".into(), 1)];
+    for step in [
+        "Client test/outer",
+        "Server test/outer",
+        "Client test/inner!",
+        "Server test/inner!",
+        "own",
+    ] {
+        expected.push((format!("{} > {step}", expected.last().unwrap().0), 3));
+    }
+    assert_eq!(Vec::from_iter(paths), expected);
+}
