@@ -1,14 +1,15 @@
-//! The pages of `workloads/narrow.toml`, with the same generated code on HTTP/2 and on oncue.
+//! The pages of `workloads/narrow.toml`, through each interface of oncue and of tonic.
 //!
-//!     cargo run --release --manifest-path interop/Cargo.toml --bin narrow -- oncue
+//!     cargo run --release --manifest-path interop/Cargo.toml --bin narrow -- page
 //!
-//! Four leaves are processes with two CPUs each, and the builder has four more. Both transports
+//! The leaves are processes with two CPUs each, and the builder has four more. Both transports
 //! have their defaults, so oncue encrypts and HTTP/2 does not.
 
 mod builder;
 mod leaf;
+mod pages;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -21,19 +22,38 @@ use oncue::{Host, Secret};
 use oncue_interop::{DESCRIPTORS, Listener, config};
 use oncue_tonic::{Channel, Schema};
 
-const LEAVES: usize = 4;
 const CPUS_A_LEAF: usize = 2;
 const BUILDER_CPUS: usize = 4;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
-enum Transport {
+enum Interface {
+    /// tonic on HTTP/2, with a request for each call.
     Http2,
+    /// tonic on HTTP/2, with the calls batched by hand.
+    Batched,
+    /// tonic on oncue.
     Oncue,
+    /// A `Page`, and plain handlers.
+    Page,
+    /// A `Page`, and async handlers.
+    PageAsync,
+    /// A `Page`, and an attached service.
+    Attached,
+    /// Single calls, and plain handlers.
+    Calls,
 }
 
 #[derive(Parser)]
 struct Arguments {
-    transport: Transport,
+    interface: Interface,
+    #[command(flatten)]
+    shape: pages::Shape,
+    /// How many leaves share a page.
+    #[arg(long, default_value_t = 4)]
+    leaves: usize,
+    /// How many requests `batched` makes of one leaf's calls. By default each CPU has one.
+    #[arg(long, default_value_t = CPUS_A_LEAF)]
+    batches_a_leaf: usize,
     /// Pages start at random at this rate, and are timed from when they should have.
     #[arg(long, default_value_t = 100.0)]
     pages_per_second: f64,
@@ -51,42 +71,59 @@ struct Arguments {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     if let Some(secret_file) = &arguments.leaf {
-        return leaf::serve(arguments.transport, secret_file);
+        return leaf::serve(arguments.interface, secret_file);
     }
     let folder = tempfile::tempdir()?;
     let secret_file = folder.path().join("secret");
     Secret::generate().save(&secret_file)?;
     let mut cpus = allowed_cpus()?.into_iter().rev();
     let mut leaves = Vec::new();
-    for _ in 0..LEAVES {
+    for _ in 0..arguments.leaves {
         take_cpus(&mut cpus, CPUS_A_LEAF)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(std::env::args_os().skip(1)).arg("--leaf").arg(&secret_file);
         leaves.push(Listener::spawn(&mut command)?);
     }
     take_cpus(&mut cpus, BUILDER_CPUS)?;
-    let addresses = Vec::from_iter(leaves.iter().map(|leaf| leaf.address));
+    tokio::runtime::Runtime::new()?.block_on(measure(&arguments, &secret_file, &mut leaves))
+}
 
-    tokio::runtime::Runtime::new()?.block_on(async {
-        match arguments.transport {
-            Transport::Http2 => {
-                let connect = |address| {
-                    let endpoint =
-                        tonic::transport::Channel::from_shared(format!("http://{address}"));
-                    Ok(endpoint?.connect_lazy())
-                };
-                let channels = addresses.iter().map(connect).collect::<Result<_>>()?;
-                builder::measure(&arguments, channels, &mut leaves).await
-            }
-            Transport::Oncue => {
-                let host = Host::bind(config(&secret_file)?)?.start()?;
-                let (client, schema) = (host.client(), Schema::new(DESCRIPTORS)?);
-                let connect = |&it| Ok(Channel::new(&client, &schema, client.shard(&[it])?));
-                let channels = addresses.iter().map(connect).collect::<Result<_>>()?;
-                builder::measure(&arguments, channels, &mut leaves).await
-            }
+async fn measure(arguments: &Arguments, secret_file: &Path, leaves: &mut [Listener]) -> Result<()> {
+    let (shape, addresses) = (arguments.shape, Vec::from_iter(leaves.iter().map(|it| it.address)));
+    let over_http2 = |channels_a_leaf| -> Result<&'static [_]> {
+        let connect = |address| {
+            let endpoint = tonic::transport::Channel::from_shared(format!("http://{address}"));
+            Ok(endpoint?.connect_lazy())
+        };
+        let channels = addresses.repeat(channels_a_leaf).into_iter().map(connect);
+        Ok(channels.collect::<Result<Vec<_>>>()?.leak())
+    };
+    let start_host = || anyhow::Ok(Host::bind(config(secret_file)?)?.start()?);
+    match arguments.interface {
+        Interface::Http2 => {
+            let channels = over_http2(1)?;
+            builder::measure(arguments, leaves, move || shape.by_tonic(channels)).await
         }
-    })
+        Interface::Batched => {
+            let channels = over_http2(arguments.batches_a_leaf)?;
+            builder::measure(arguments, leaves, move || shape.batched_by_hand(channels)).await
+        }
+        Interface::Oncue => {
+            let host = start_host()?;
+            let (client, schema) = (host.client(), Schema::new(DESCRIPTORS)?);
+            let connect = |&it| Ok(Channel::new(&client, &schema, client.shard(&[it])?));
+            let channels = &*addresses.iter().map(connect).collect::<Result<Vec<_>>>()?.leak();
+            builder::measure(arguments, leaves, move || shape.by_tonic(channels)).await
+        }
+        native => {
+            let (host, is_page) = (start_host()?, !matches!(native, Interface::Calls));
+            let client = &*Box::leak(Box::new(host.client().with_timeout(pages::TIMEOUT)));
+            let shards = addresses.iter().map(|&address| client.shard(&[address]));
+            let shards = &*shards.collect::<Result<Vec<_>, _>>()?.leak();
+            builder::measure(arguments, leaves, move || shape.natively(client, shards, is_page))
+                .await
+        }
+    }
 }
 
 fn allowed_cpus() -> Result<Vec<usize>> {
@@ -98,7 +135,7 @@ fn allowed_cpus() -> Result<Vec<usize>> {
 fn take_cpus(cpus: &mut impl Iterator<Item = usize>, count: usize) -> Result<()> {
     let mut set = CpuSet::new();
     for _ in 0..count {
-        set.set(cpus.next().context("this needs 12 CPUs")?)?;
+        set.set(cpus.next().context("this needs four CPUs, and two for each leaf")?)?;
     }
     Ok(sched_setaffinity(Pid::from_raw(0), &set)?)
 }
