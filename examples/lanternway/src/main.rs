@@ -27,7 +27,7 @@ use std::io::stderr;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
-#[allow(unreachable_pub, reason = "tonic generates this")]
+#[allow(unreachable_pub, clippy::too_many_lines, reason = "tonic generates this")]
 mod proto {
     tonic::include_proto!("lanternway");
 
