@@ -1,8 +1,9 @@
-//! The product stands without the lab, and the two halves of the tests leave none out.
+//! The product stands without the lab, its server has layers, and no test is left out.
 
 #[path = "../src/tree.rs"]
 mod tree;
 
+use std::collections::BTreeMap;
 use std::process::Command;
 
 use tree::{files, root};
@@ -28,4 +29,28 @@ fn every_test_is_either_quick_or_slow() {
     let config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
     let filter = |name: &str| config["profile"][name]["default-filter"].as_str().unwrap();
     assert_eq!(filter("quick"), format!("not ({})", filter("slow")));
+}
+
+/// Then a newcomer can read them in some order. A folder counts as its `mod.rs`.
+#[test]
+fn the_modules_of_the_stores_server_import_each_other_in_no_circle() {
+    let imports_of = |path: std::path::PathBuf| {
+        let file = if path.is_dir() { path.join("mod.rs") } else { path.clone() };
+        let text = std::fs::read_to_string(file).unwrap();
+        let lines = text.lines().filter_map(|line| line.strip_prefix("use super::"));
+        let words = lines.flat_map(|line| line.split("::").take(1).flat_map(|it| it.split(',')));
+        let names = words.map(|word| word.trim_matches(['{', '}', ' ', ';']).to_owned());
+        (path.file_stem().unwrap().display().to_string(), Vec::from_iter(names))
+    };
+    let paths = std::fs::read_dir(root().join("crates/cache/src/server")).unwrap();
+    let mut left = BTreeMap::from_iter(paths.map(|entry| imports_of(entry.unwrap().path())));
+    for (module, imports) in &left {
+        assert!(imports.iter().all(|it| left.contains_key(it)), "{module} imports from its parent");
+    }
+    let is_leaf =
+        |left: &BTreeMap<_, _>, imports: &[_]| !imports.iter().any(|it| left.contains_key(it));
+    while let Some(leaf) = left.iter().find(|it| is_leaf(&left, it.1)).map(|it| it.0.clone()) {
+        left.remove(&leaf);
+    }
+    assert!(left.is_empty(), "there is a circle among {:?}", left.keys());
 }

@@ -46,6 +46,11 @@ impl Messenger {
         Self { dialer, keys: None, transmit: Transmit::default() }
     }
 
+    /// How many lanes the host has, which is one for each core.
+    pub fn lanes(&self) -> usize {
+        self.dialer.lanes()
+    }
+
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.
     pub fn listen(&self, listener: Listener) {
         self.dialer.notes.listener.store(Some(Arc::new(listener)));

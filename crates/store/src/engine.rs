@@ -1,10 +1,10 @@
-//! All of one server's replicas: which of them acts when, and where its outputs go.
+//! A group of one server's replicas: which of them acts when, and where its outputs go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::link::{Delivery, Link, receive};
+use crate::link::{Arrival, Departure, Parcel};
 use crate::{
     Answer, Headroom, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time,
 };
@@ -16,12 +16,6 @@ const HEADROOM_BYTES: u64 = 256 << 20;
 pub trait Surroundings {
     /// Whoever waits for an answer. One that is dropped unanswered cannot know what happened.
     type Waiter;
-
-    /// The slot of a shard.
-    fn slot_of(&self, shard_id: u64) -> Option<usize>;
-
-    /// The link to a server, unless that is unknown.
-    fn link_to(&mut self, server: u32) -> Option<&mut Link>;
 
     /// Shows readers what they may answer from. There is no replica once it has panicked or left.
     fn publish(&mut self, slot: usize, replica: Option<&Replica>, now: Time);
@@ -43,9 +37,9 @@ pub trait Surroundings {
 }
 
 /// The state of the server, which all its replicas heed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Conditions {
-    /// What the replicas may hold together.
+    /// What all its replicas may hold together.
     pub memory_limit_bytes: u64,
     /// Whether the disk has space.
     pub disk_has_room: bool,
@@ -53,24 +47,68 @@ pub struct Conditions {
     pub intake: Intake,
     /// Whether the server is about to stop, so that others should lead.
     pub is_handing_over: bool,
+    /// What the replicas of its other engines take.
+    pub others: Usage,
+}
+
+/// What some replicas take of their server.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Their keys and values.
+    pub memory_bytes: u64,
+    /// Their logs in memory.
+    pub log_bytes: u64,
+    /// The snapshots that they are receiving.
+    pub incoming_bytes: u64,
+    /// The servers to which they are sending a large snapshot, once for each.
+    pub snapshot_recipients: Vec<u32>,
+}
+
+impl Usage {
+    /// That of no replica.
+    pub const NONE: Self =
+        Self { memory_bytes: 0, log_bytes: 0, incoming_bytes: 0, snapshot_recipients: Vec::new() };
+
+    fn of(replica: &Replica) -> Self {
+        Self {
+            memory_bytes: replica.memory_bytes(),
+            log_bytes: replica.log_bytes(),
+            incoming_bytes: replica.incoming_bytes(),
+            snapshot_recipients: replica.snapshot_recipients().collect(),
+        }
+    }
+
+    /// Counts more replicas in.
+    pub fn add(&mut self, more: &Self) {
+        self.memory_bytes += more.memory_bytes;
+        self.log_bytes += more.log_bytes;
+        self.incoming_bytes += more.incoming_bytes;
+        self.snapshot_recipients.extend(&more.snapshot_recipients);
+    }
+
+    fn remove(&mut self, part: &Self) {
+        self.memory_bytes -= part.memory_bytes;
+        self.log_bytes -= part.log_bytes;
+        self.incoming_bytes -= part.incoming_bytes;
+        for server in &part.snapshot_recipients {
+            let at = self.snapshot_recipients.iter().position(|it| it == server);
+            self.snapshot_recipients.swap_remove(at.expect("it was added"));
+        }
+    }
 }
 
 /// One replica, and what the engine keeps beside it.
 struct Resident<Waiter> {
-    /// `None` once it has panicked or left. The server's other shards go on. It is boxed so that a
-    /// turn finds the rest of all residents in a few pages.
+    /// `None` once it has panicked or left. The server's other shards go on.
     replica: Option<Box<Replica>>,
     shard_id: u64,
     rank: usize,
-    /// It has had an input since it last advanced.
+    /// It is among [`Engine::stirred`].
     is_stirred: bool,
     is_leaving: bool,
-    /// As of when it last advanced, so that a turn does not read the memory of idle replicas.
+    /// As of when it last advanced.
     wake_at: Time,
-    memory_bytes: u64,
-    log_bytes: u64,
-    incoming_bytes: u64,
-    snapshot_recipients: Vec<u32>,
+    usage: Usage,
     /// By ticket.
     waiting: BTreeMap<u64, Waiter>,
     answers: Vec<(Waiter, Answer)>,
@@ -84,7 +122,6 @@ impl<Waiter> Resident<Waiter> {
     /// Gives the replica to `work`. A panic in there stops this replica alone.
     fn run<T>(&mut self, work: impl FnOnce(&mut Replica) -> T) -> Option<T> {
         let replica = self.replica.as_mut()?;
-        self.is_stirred = true;
         let result = catch_unwind(AssertUnwindSafe(|| work(replica))).ok();
         if result.is_none() {
             self.replica = None;
@@ -93,41 +130,38 @@ impl<Waiter> Resident<Waiter> {
         result
     }
 
-    fn note_advanced(&mut self) {
-        let replica = self.replica.as_deref();
-        self.is_stirred = false;
-        self.wake_at = replica.map_or(Time::MAX, Replica::wake_at);
-        self.memory_bytes = replica.map_or(0, Replica::memory_bytes);
-        self.log_bytes = replica.map_or(0, Replica::log_bytes);
-        self.incoming_bytes = replica.map_or(0, Replica::incoming_bytes);
-        self.snapshot_recipients =
-            replica.into_iter().flat_map(Replica::snapshot_recipients).collect();
-    }
-
-    fn carry_out(
-        &mut self,
-        slot: usize,
-        server: &mut impl Surroundings<Waiter = Waiter>,
-        now: Time,
-    ) {
-        self.pass_on(slot, server, now);
-        server.answer(self.answers.drain(..));
-        let garbage = self.replica.iter_mut().flat_map(|replica| replica.take_garbage());
-        garbage.for_each(|table| server.retire(table));
+    /// `all` is what the whole server's replicas take.
+    fn advance(&mut self, conditions: &Conditions, all: &Usage, now: Time) {
+        let bytes_max = conditions.memory_limit_bytes.saturating_add(HEADROOM_BYTES);
+        let is_used_up = all.memory_bytes + all.incoming_bytes + all.log_bytes > bytes_max;
+        let memory = all.memory_bytes < conditions.memory_limit_bytes && !is_used_up;
+        let snapshot_bytes_max =
+            bytes_max.saturating_sub(all.incoming_bytes - self.usage.incoming_bytes);
+        self.run(|replica| {
+            replica.set_headroom(Headroom { is_used_up, snapshot_bytes_max });
+            replica.set_room(Room { disk: conditions.disk_has_room, memory });
+            replica.set_intake(conditions.intake);
+            if conditions.is_handing_over {
+                replica.prepare_to_stop();
+            }
+            replica.defer_snapshots_to(&all.snapshot_recipients);
+            replica.advance(now);
+        });
     }
 
     /// Acts on the replica's outputs, but keeps its answers until it has been published.
-    fn pass_on(&mut self, slot: usize, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
+    fn pass_on(
+        &mut self,
+        slot: usize,
+        outgoing: &mut Parcel<Departure>,
+        server: &mut impl Surroundings<Waiter = Waiter>,
+    ) {
         let Some(replica) = &mut self.replica else { return };
         while let Some(output) = replica.poll_output() {
             match output {
                 Output::Send(to, envelope) => {
-                    if let Some(link) = server.link_to(to.server) {
-                        if !self.waiting.is_empty() {
-                            link.note_clients(now);
-                        }
-                        link.push((self.shard_id, self.rank), &envelope);
-                    }
+                    let has_clients = !self.waiting.is_empty();
+                    outgoing.push(to.server, (self.shard_id, self.rank), &envelope, has_clients);
                 }
                 Output::Save(save) => {
                     self.unflushed = Some(save.number);
@@ -143,60 +177,92 @@ impl<Waiter> Resident<Waiter> {
             }
         }
     }
+
+    fn is_gone(&self) -> bool {
+        self.is_leaving && self.unflushed.is_none() && !self.is_saving_snapshot
+    }
 }
 
-/// A server's replicas. Give it the inputs that have come, then [`advance`](Self::advance) it.
+/// Some of a server's replicas. Give it the inputs that have come, [`advance`](Self::advance) it,
+/// and send what is [`outgoing`](Self::outgoing). It does no work for a replica that has nothing
+/// to do.
 pub struct Engine<Waiter> {
     /// By slot.
     residents: BTreeMap<usize, Resident<Waiter>>,
+    /// The slots of those that have had an input since they last advanced, or whose time has come.
+    stirred: VecDeque<usize>,
+    /// When each wants to advance, and its slot.
+    timers: BTreeSet<(Time, usize)>,
+    usage: Usage,
+    outgoing: Parcel<Departure>,
 }
 
 impl<Waiter> Default for Engine<Waiter> {
     fn default() -> Self {
-        Self { residents: BTreeMap::new() }
+        let (residents, stirred, timers, usage, outgoing) = Default::default();
+        Self { residents, stirred, timers, usage, outgoing }
     }
 }
 
 impl<Waiter> Engine<Waiter> {
     /// Adds the replica of this `rank` in a shard.
     pub fn join(&mut self, slot: usize, (shard_id, rank): (u64, usize), replica: Replica) {
-        let memory_bytes = replica.memory_bytes();
         let resident = Resident {
+            usage: Usage::of(&replica),
             replica: Some(Box::new(replica)),
             shard_id,
             rank,
-            is_stirred: true,
+            is_stirred: false,
             is_leaving: false,
-            wake_at: Time::ZERO,
-            memory_bytes,
-            log_bytes: 0,
-            incoming_bytes: 0,
-            snapshot_recipients: Vec::new(),
+            wake_at: Time::MAX,
             waiting: BTreeMap::new(),
             answers: Vec::new(),
             last_ticket: 0,
             unflushed: None,
             is_saving_snapshot: false,
         };
-        self.residents.insert(slot, resident);
+        self.usage.add(&resident.usage);
+        assert!(self.residents.insert(slot, resident).is_none(), "the slot is in use");
+        self.stir(slot);
     }
 
     /// Takes a replica out. Its slot is in use until [`Surroundings::note_gone`].
     pub fn leave(&mut self, slot: usize) -> Option<Box<Replica>> {
-        let resident = self.residents.get_mut(&slot).expect("it joined");
-        (resident.is_leaving, resident.is_stirred) = (true, true);
+        let resident = self.stir(slot).expect("it joined");
+        resident.is_leaving = true;
         resident.waiting.clear();
         resident.replica.take()
     }
 
+    fn stir(&mut self, slot: usize) -> Option<&mut Resident<Waiter>> {
+        let resident = self.residents.get_mut(&slot)?;
+        if !std::mem::replace(&mut resident.is_stirred, true) {
+            self.stirred.push_back(slot);
+        }
+        Some(resident)
+    }
+
+    /// What its replicas take, as of when each last advanced.
+    pub fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    /// The envelopes that its replicas have sent. The server takes them, and gives them to its
+    /// [links](crate::link::Link::push).
+    pub fn outgoing(&mut self) -> &mut Parcel<Departure> {
+        &mut self.outgoing
+    }
+
     /// Gives an input to the replica in `slot`, if there is one.
     pub fn with_replica<T>(&mut self, slot: usize, work: impl FnOnce(&mut Replica) -> T) {
-        self.residents.get_mut(&slot).and_then(|resident| resident.run(work));
+        self.stir(slot).and_then(|resident| resident.run(work));
     }
 
     /// Gives one to every replica.
     pub fn with_replicas(&mut self, work: impl Fn(&mut Replica)) {
-        self.residents.values_mut().for_each(|resident| _ = resident.run(&work));
+        for slot in Vec::from_iter(self.residents.keys().copied()) {
+            self.with_replica(slot, &work);
+        }
     }
 
     /// Puts a `question` to a replica, with the ticket under which it must answer.
@@ -206,7 +272,7 @@ impl<Waiter> Engine<Waiter> {
         server: &mut impl Surroundings<Waiter = Waiter>,
         question: impl FnOnce(&mut Replica, u64),
     ) {
-        let Some(resident) = self.residents.get_mut(&slot).filter(|it| !it.is_leaving) else {
+        let Some(resident) = self.stir(slot).filter(|it| !it.is_leaving) else {
             return server.answer(once((waiter, Answer::Refused(Refusal::NotLeader(None)))));
         };
         resident.last_ticket += 1;
@@ -218,14 +284,14 @@ impl<Waiter> Engine<Waiter> {
 
     /// Takes the news that the save of this `number` is flushed.
     pub fn handle_saved(&mut self, slot: usize, number: u64, now: Time) {
-        let resident = self.residents.get_mut(&slot).expect("it stays for its disk work");
+        let resident = self.stir(slot).expect("it stays for its disk work");
         resident.unflushed.take_if(|last| *last == number);
         resident.run(|replica| replica.handle_saved(number, now));
     }
 
     /// Takes the end of a snapshot's saving.
     pub fn handle_snapshot_saved(&mut self, slot: usize, is_saved: bool, now: Time) {
-        let resident = self.residents.get_mut(&slot).expect("it stays for its disk work");
+        let resident = self.stir(slot).expect("it stays for its disk work");
         resident.is_saving_snapshot = false;
         resident.run(|replica| replica.handle_snapshot_saved(is_saved, now));
     }
@@ -235,30 +301,20 @@ impl<Waiter> Engine<Waiter> {
         self.with_replicas(|replica| replica.handle_silence(server, now));
     }
 
-    /// Takes a message from another server's link, which reached this machine at `arrived_at`.
-    pub fn handle_frame(
-        &mut self,
-        frame: &[u8],
-        arrived_at: Time,
-        server: &mut impl Surroundings,
-        now: Time,
-    ) {
-        let deliveries = receive(frame, arrived_at, |id| server.link_to(id));
-        for Delivery { shard_id, from, envelope, arrived_at } in deliveries {
-            if let Some(slot) = server.slot_of(shard_id) {
-                self.with_replica(slot, |replica| {
-                    replica.handle_envelope(from, envelope, arrived_at, now)
-                });
-            }
+    /// Takes envelopes from other servers.
+    pub fn handle_envelopes(&mut self, parcel: &Parcel<Arrival>, now: Time) {
+        for (Arrival { slot, from, arrived_at }, envelope) in parcel.decode() {
+            self.with_replica(slot, |it| it.handle_envelope(from, envelope, arrived_at, now));
         }
     }
 
     /// Starts the saves and messages that the inputs so far call for. A server that sends those on
     /// their way before [`advance`](Self::advance) has them travel while it applies entries.
     pub fn replicate(&mut self, server: &mut impl Surroundings<Waiter = Waiter>, now: Time) {
-        for (&slot, resident) in self.residents.iter_mut().filter(|(_, it)| it.is_stirred) {
+        for &slot in &self.stirred {
+            let resident = self.residents.get_mut(&slot).expect("it goes only as it advances");
             resident.run(|replica| replica.replicate(now));
-            resident.pass_on(slot, server, now);
+            resident.pass_on(slot, &mut self.outgoing, server);
             server.answer(
                 resident.answers.extract_if(.., |(_, it)| matches!(it, Answer::Refused(_))),
             );
@@ -268,65 +324,62 @@ impl<Waiter> Engine<Waiter> {
     /// Lets each replica act, carries out what it asks, and says when the first next wants a turn.
     pub fn advance(
         &mut self,
-        conditions: Conditions,
+        conditions: &Conditions,
         server: &mut impl Surroundings<Waiter = Waiter>,
         now: Time,
     ) -> Time {
-        self.advance_from(0, (conditions, || false), server, now).0
+        (0..self.line_up(now)).for_each(|_| self.advance_next(conditions, server, now));
+        self.wake_at()
     }
 
-    /// The same from `first_slot` on, but it stops after any replica if `should_stop`. It then also
-    /// gives the slot to go on from. The replicas may be given inputs before that.
-    pub fn advance_from(
+    /// Begins the same in steps. Returns how often to call [`Engine::advance_next`]. The replicas
+    /// may be given inputs in between.
+    pub fn line_up(&mut self, now: Time) -> usize {
+        while let Some(&(_, slot)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.timers.pop_first();
+            self.stir(slot).expect("one that is gone has no timer").wake_at = Time::MAX;
+        }
+        self.stirred.make_contiguous().sort_unstable();
+        self.stirred.len()
+    }
+
+    /// Lets one replica act, and carries out what it asks.
+    pub fn advance_next(
         &mut self,
-        first_slot: usize,
-        (conditions, should_stop): (Conditions, impl Fn() -> bool),
+        conditions: &Conditions,
         server: &mut impl Surroundings<Waiter = Waiter>,
         now: Time,
-    ) -> (Time, Option<usize>) {
-        let residents = self.residents.values();
-        let mut recipients: Vec<_> =
-            residents.clone().flat_map(|it| &it.snapshot_recipients).copied().collect();
-        let sum = |part: fn(&Resident<Waiter>) -> u64| residents.clone().map(part).sum::<u64>();
-        let (memory_bytes, incoming_bytes) =
-            (sum(|it| it.memory_bytes), sum(|it| it.incoming_bytes));
-        let bytes_max = conditions.memory_limit_bytes.saturating_add(HEADROOM_BYTES);
-        let is_used_up = memory_bytes + incoming_bytes + sum(|it| it.log_bytes) > bytes_max;
-        let memory = memory_bytes < conditions.memory_limit_bytes && !is_used_up;
-        let room = Room { disk: conditions.disk_has_room, memory };
-        let (mut wake_at, mut rest) = (Time::MAX, None);
-        self.residents.retain(|&slot, resident| {
-            if slot < first_slot || rest.is_some() {
-                return true;
-            }
-            if resident.is_stirred || resident.wake_at <= now {
-                let snapshot_bytes_max =
-                    bytes_max.saturating_sub(incoming_bytes - resident.incoming_bytes);
-                resident.run(|replica| {
-                    replica.set_headroom(Headroom { is_used_up, snapshot_bytes_max });
-                    replica.set_room(room);
-                    replica.set_intake(conditions.intake);
-                    if conditions.is_handing_over {
-                        replica.prepare_to_stop();
-                    }
-                    replica.defer_snapshots_to(&recipients);
-                    replica.advance(now);
-                });
-                resident.note_advanced();
-                recipients.extend(&resident.snapshot_recipients);
-                // Before any answer, so that a client finds its own write on the leader.
-                server.publish(slot, resident.replica.as_deref(), now);
-                resident.carry_out(slot, server, now);
-                rest = should_stop().then_some(slot + 1);
-            }
-            wake_at = wake_at.min(resident.wake_at);
-            let has_disk_work = resident.unflushed.is_some() || resident.is_saving_snapshot;
-            let is_gone = resident.is_leaving && !has_disk_work;
-            if is_gone {
-                server.note_gone(slot);
-            }
-            !is_gone
-        });
-        (wake_at, rest)
+    ) {
+        let Some(slot) = self.stirred.pop_front() else { return };
+        let resident = self.residents.get_mut(&slot).expect("it goes only as it advances");
+        resident.is_stirred = false;
+        let mut all = conditions.others.clone();
+        all.add(&self.usage);
+        resident.advance(conditions, &all, now);
+
+        let replica = resident.replica.as_deref();
+        self.usage.remove(&resident.usage);
+        resident.usage = replica.map_or(Usage::NONE, Usage::of);
+        self.usage.add(&resident.usage);
+        let wake_at = replica.map_or(Time::MAX, Replica::wake_at);
+        if wake_at != resident.wake_at {
+            self.timers.remove(&(std::mem::replace(&mut resident.wake_at, wake_at), slot));
+            self.timers.extend((wake_at != Time::MAX).then_some((wake_at, slot)));
+        }
+        // Before any answer, so that a client finds its own write on the leader.
+        server.publish(slot, replica, now);
+        resident.pass_on(slot, &mut self.outgoing, server);
+        server.answer(resident.answers.drain(..));
+        let garbage = resident.replica.iter_mut().flat_map(|replica| replica.take_garbage());
+        garbage.for_each(|table| server.retire(table));
+        if resident.is_gone() {
+            self.residents.remove(&slot);
+            server.note_gone(slot);
+        }
+    }
+
+    /// When it next wants to advance.
+    pub fn wake_at(&self) -> Time {
+        self.timers.first().map_or(Time::MAX, |(at, _)| *at)
     }
 }

@@ -3,8 +3,8 @@
 //! A [`Replica`] is one of the (usually three) copies of a shard. It takes the time and an input,
 //! and gives back [`Output`]s: messages to send, things to flush, and answers. Reads do not go
 //! through it: they use an immutable [`View`], which any thread may hold. A [`Writer`] is a
-//! client's half of the write protocol, and a [`Reading`] of a read. An [`Engine`] runs all the
-//! replicas of one server.
+//! client's half of the write protocol, and a [`Reading`] of a read. An [`Engine`] runs a group
+//! of one server's replicas.
 //!
 //! `docs/store.md` states the promises and the restart rule.
 
@@ -33,7 +33,7 @@ pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
 pub use date::HostClocks;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
-pub use engine::{Conditions, Engine, Surroundings};
+pub use engine::{Conditions, Engine, Surroundings, Usage};
 pub use epoch::Epoch;
 pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;

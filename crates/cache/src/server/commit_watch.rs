@@ -10,8 +10,6 @@ use std::time::Duration;
 
 use oncue_store::{Status, Time};
 
-use super::{Server, status};
-
 /// Longer than an election, and than the second after which a slow log counts as blocked.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 
@@ -33,16 +31,7 @@ impl CommitWatch {
         }
     }
 
-    fn is_stalled(&self) -> bool {
+    pub(super) fn is_stalled(&self) -> bool {
         (1..=oncue::now().as_nanos()).contains(&self.stalled_at_ns.load(Relaxed))
-    }
-}
-
-impl Server {
-    /// The cache and the number of each shard here whose writes have waited two seconds without
-    /// one being committed.
-    pub fn stalled_shards(&self) -> impl Iterator<Item = (&str, usize)> {
-        let members = self.shared.held_slots().filter(|slot| status::is_member(slot));
-        members.filter(|slot| slot.commits.is_stalled()).map(|slot| (slot.cache, slot.shard))
     }
 }

@@ -5,7 +5,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{MapSeen, ShardMap};
+use crate::{Error, MapSeen, ShardMap};
+
+/// An engine does about a third of the work on a write.
+const CORES_AN_ENGINE: usize = 3;
+const ENGINES_MAX: usize = 16;
 
 /// Runs in the handler of each read that is answered, with its key.
 pub type ReadHook = Arc<dyn Fn(&oncue::Context, &[u8]) + Send + Sync>;
@@ -34,6 +38,9 @@ pub struct ServerConfig {
     /// Where its own threads may run; best not on the host's polling cores. Empty: wherever the
     /// thread that starts it may.
     pub background_cpus: Vec<usize>,
+    /// How many groups its replicas are divided into, from 1 to 16. The groups apply writes side by
+    /// side. `None`: one for every three of the host's cores.
+    pub engines: Option<usize>,
     /// A tmpfs that outlives the process. The server keeps a count of its flushes there, by which
     /// the next start can prove that the disk is current. In a container, mount one of the host's.
     pub memory_dir: PathBuf,
@@ -75,11 +82,19 @@ impl ServerConfig {
             scrub_interval: Duration::from_secs(3600),
             guaranteed_cores: BTreeMap::new(),
             background_cpus: Vec::new(),
+            engines: None,
             memory_dir: "/dev/shm".into(),
             steward_wait: Duration::from_secs(2),
             allows_huge_pages: false,
             read_hook: None,
             map_hook: None,
+        }
+    }
+
+    pub(super) fn engines_for(&self, cores: usize) -> Result<usize, Error> {
+        match self.engines.unwrap_or(cores.div_ceil(CORES_AN_ENGINE).min(ENGINES_MAX)) {
+            count @ 1..=ENGINES_MAX => Ok(count),
+            count => Err(Error::Invalid(format!("engines is {count}; use 1 to {ENGINES_MAX}"))),
         }
     }
 }

@@ -1,6 +1,9 @@
-//! Who runs the engine: whichever thread brings it news, because waking another costs more than a
-//! turn does. Nobody but the engine's own thread waits for it. That one keeps the timers, and takes
-//! over whatever would hold a polling core for long.
+//! Who runs the links and the engines: whichever thread brings them news, because waking another
+//! costs more than a turn does.
+//!
+//! Each is a *machine* behind a lock. A visitor only tries that lock, and its holder looks for news
+//! after letting go. A machine's own thread takes over whatever would hold a polling core for long.
+//! One more thread keeps all their timers, so that the engines' heartbeats leave together.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::abort;
@@ -8,13 +11,16 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use oncue_store::Time;
 use oncue_sync::Mutex;
 use oncue_sync::atomic::{AtomicBool, AtomicU64, fence};
 use oncue_sync::thread::{self, Thread};
 
-/// A visitor has work of its own, so it does not stay for an endless stream of others' news.
-const VISITOR_TURNS_MAX: usize = 3;
+/// A visitor has work of its own, so it does not stay for an endless stream of others' news. Its
+/// own takes three passes: in through the links, out through them, and applying.
+const PASSES_MAX: usize = 8;
+const VISIT_TIME_MAX: Duration = Duration::from_micros(600);
 /// Some small inputs are costly, such as an append to a large value. After a turn longer than this,
 /// visitors stay away for [`REST_FACTOR`] times as long, so they spend little time in such turns.
 const SHORT_TURN_MAX: Duration = Duration::from_micros(300);
@@ -23,116 +29,160 @@ const REST_FACTOR: u32 = 10;
 const REST_MAX: Duration = Duration::from_secs(1);
 
 /// What a [`Driver`] runs.
-pub(super) trait Driven {
+pub(super) trait Driven: Send {
     /// Does some of what there is to do, without blocking. Says when it next wants a turn.
     fn turn(&mut self) -> Time;
 
     /// Takes in what has come, which is brief, and leaves acting on it to the next turn.
     fn take_news(&mut self) {}
+
+    /// Whether so much has come that even that is for its own thread.
+    fn is_swamped(&self) -> bool {
+        false
+    }
 }
 
-/// Lets one thread at a time take a turn of the engine.
-pub(super) struct Driver<Engine> {
-    /// Empty while the engine's thread is not running.
-    seat: Mutex<Option<Seat<Engine>>>,
+/// Lets one thread at a time take a turn of each machine.
+pub(super) struct Driver {
+    machines: Box<[CachePadded<Machine>]>,
+    timekeeper: OnceLock<Thread>,
+    /// The timekeeper wakes by then.
+    alarm_at_ns: AtomicU64,
+}
+
+#[derive(Default)]
+struct Machine {
+    /// Empty while its thread is not running.
+    driven: Mutex<Option<Box<dyn Driven>>>,
     thread: OnceLock<Thread>,
-    /// Set by whoever has news, and cleared by whoever then begins a turn.
+    /// Set by whoever has news, and cleared by whoever then sees to a turn.
     has_news: AtomicBool,
     visits_from_ns: AtomicU64,
+    due_at_ns: AtomicU64,
 }
 
-struct Seat<Engine> {
-    engine: Engine,
-    /// The engine's thread wakes by then.
-    alarm_at: Time,
-}
-
-impl<Engine: Driven> Driver<Engine> {
-    pub(super) fn new() -> Self {
-        let (seat, thread, has_news, visits_from_ns) = Default::default();
-        Self { seat, thread, has_news, visits_from_ns }
+impl Driver {
+    /// A visitor goes through the machines in the order of their numbers.
+    pub(super) fn new(machines: usize) -> Self {
+        let (timekeeper, alarm_at_ns) = Default::default();
+        let machines = (0..machines).map(|_| CachePadded::default()).collect();
+        Self { machines, timekeeper, alarm_at_ns }
     }
 
-    /// The engine's own thread. It must be unparked to notice `is_stopping`.
-    pub(super) fn run(&self, engine: Engine, is_stopping: impl Fn() -> bool) {
-        self.thread.get_or_init(thread::current);
-        *self.seat.lock() = Some(Seat { engine, alarm_at: Time::ZERO });
+    /// A machine's own thread. It must be unparked to notice `is_stopping`.
+    pub(super) fn run(&self, number: usize, it: Box<dyn Driven>, is_stopping: impl Fn() -> bool) {
+        let machine = &self.machines[number];
+        machine.thread.get_or_init(thread::current);
+        *machine.driven.lock() = Some(it);
         while !is_stopping() {
-            let mut guard = self.seat.lock();
-            let seat = guard.as_mut().expect("only this thread empties the seat");
-            let alarm_at = self.take_turn(&mut seat.engine);
-            seat.alarm_at = alarm_at;
-            drop(guard);
-            if !self.missed_news() {
-                thread::park_timeout(alarm_at.saturating_sub(crate::now()));
+            let mut driven = machine.driven.lock();
+            self.take_turn(machine, driven.as_deref_mut().expect("only this thread takes it out"));
+            drop(driven);
+            self.pass_round(Some(number), Time::MAX);
+            if !machine.has_news.load(Relaxed) {
+                thread::park();
             }
         }
-        // Dropping the engine ends calls, whose news comes back here. So the lock is released
-        // first.
-        let seat = self.seat.lock().take();
-        drop(seat);
+        // Dropping it ends calls, whose news comes back here. So the lock is released first.
+        let driven = machine.driven.lock().take();
+        drop(driven);
     }
 
-    /// Sees to it that a turn begins after this call does: on this thread, if the engine is free.
-    pub(super) fn visit(&self) {
-        if (crate::now().as_nanos() as u64) < self.visits_from_ns.load(Relaxed) {
-            // The engine's thread may have to wait for a CPU, and the news must not.
-            if let Some(Some(seat)) = self.seat.try_lock().as_deref_mut() {
-                let take = AssertUnwindSafe(|| seat.engine.take_news());
-                catch_unwind(take).unwrap_or_else(|_| abort());
+    /// The timekeeper's thread. It must be unparked to notice `is_stopping`.
+    pub(super) fn keep_time(&self, is_stopping: impl Fn() -> bool) {
+        self.timekeeper.get_or_init(thread::current);
+        while !is_stopping() {
+            let now_ns = nanoseconds(crate::now());
+            for (number, machine) in self.machines.iter().enumerate() {
+                let take = |at_ns| (at_ns <= now_ns).then_some(u64::MAX);
+                if machine.due_at_ns.fetch_update(SeqCst, SeqCst, take).is_ok() {
+                    self.notify(number);
+                }
             }
-            return self.wake_thread();
+            self.pass_round(None, Time::MAX);
+            // First, so that whoever sets a timer that is not seen here wakes this thread.
+            self.alarm_at_ns.store(u64::MAX, SeqCst);
+            let due_times = self.machines.iter().map(|machine| machine.due_at_ns.load(SeqCst));
+            let alarm_at_ns = due_times.fold(u64::MAX, u64::min);
+            self.alarm_at_ns.store(alarm_at_ns, SeqCst);
+            thread::park_timeout(Time::from_nanos(alarm_at_ns).saturating_sub(crate::now()));
         }
-        self.has_news.store(true, Relaxed);
+    }
+
+    /// Says that a machine has news. Outside a turn, a [`Driver::visit`] must follow.
+    pub(super) fn notify(&self, number: usize) {
+        self.machines[number].has_news.store(true, SeqCst);
+    }
+
+    /// Sees to it that each machine with news begins a turn after this call does: on this thread,
+    /// if the machine is free.
+    pub(super) fn visit(&self) {
+        self.pass_round(None, crate::now() + VISIT_TIME_MAX);
+    }
+
+    fn pass_round(&self, own: Option<usize>, leave_at: Time) {
+        let with_news = || {
+            let others = (0..self.machines.len()).filter(|&number| Some(number) != own);
+            others.map(|number| &self.machines[number]).filter(|it| it.has_news.load(Relaxed))
+        };
+        // This and the one after each turn pair up: either a holder sees our news, or we see its
+        // lock free.
         fence(SeqCst);
-        for _ in 0..VISITOR_TURNS_MAX {
-            // Whoever holds the lock looks for news after letting go.
-            let Some(mut guard) = self.seat.try_lock() else { return };
-            let Some(seat) = guard.as_mut() else { break };
-            let due_at = self.take_turn(&mut seat.engine);
-            let is_sooner = due_at < seat.alarm_at;
-            seat.alarm_at = seat.alarm_at.min(due_at);
-            drop(guard);
-            if is_sooner {
-                self.wake_thread();
-            }
-            if !self.missed_news() {
+        for _ in 0..PASSES_MAX {
+            if with_news().filter(|machine| self.attend(machine, leave_at)).count() == 0 {
                 return;
             }
         }
-        self.wake_thread();
+        with_news().for_each(|machine| wake(&machine.thread));
     }
 
-    /// Like [`Driver::visit`], but never on this thread.
-    pub(super) fn wake_thread(&self) {
-        self.thread.get().into_iter().for_each(Thread::unpark);
+    /// Takes a turn, or leaves it to the machine's thread. Returns false if another has the lock.
+    fn attend(&self, machine: &Machine, leave_at: Time) -> bool {
+        let Some(mut guard) = machine.driven.try_lock() else { return false };
+        let visits = Time::from_nanos(machine.visits_from_ns.load(Relaxed))..leave_at;
+        let mut driven = guard.as_deref_mut().filter(|it| !it.is_swamped());
+        if let Some(driven) = driven.take_if(|_| visits.contains(&crate::now())) {
+            self.take_turn(machine, driven);
+            drop(guard);
+        } else {
+            machine.has_news.swap(false, SeqCst);
+            // Its thread may have to wait for a CPU, and the news must not.
+            driven.into_iter().for_each(|driven| abort_on_panic(|| driven.take_news()));
+            drop(guard);
+            wake(&machine.thread);
+        }
+        fence(SeqCst);
+        true
     }
 
-    #[cfg(all(test, shuttle))]
-    pub(super) fn has_had_a_long_turn(&self) -> bool {
-        self.visits_from_ns.load(Relaxed) > 0
-    }
-
-    fn take_turn(&self, engine: &mut Engine) -> Time {
-        self.has_news.swap(false, SeqCst);
+    fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
+        machine.has_news.swap(false, SeqCst);
         let started_at = crate::now();
-        // A visitor may be a handler, whose panics are forgiven. But half a turn may have dropped a
-        // save, and a later flush would then be taken to cover it.
-        let due_at = catch_unwind(AssertUnwindSafe(|| engine.turn())).unwrap_or_else(|_| abort());
+        let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
         if took > SHORT_TURN_MAX {
             let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
-            self.visits_from_ns.fetch_max(visits_from.as_nanos() as u64, Relaxed);
+            machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
         }
-        due_at
+        machine.due_at_ns.store(due_at_ns, SeqCst);
+        if due_at_ns < self.alarm_at_ns.load(SeqCst) {
+            wake(&self.timekeeper);
+        }
     }
+}
 
-    /// Whether a visitor may have found the lock taken. The fence pairs with the visitor's: either
-    /// we see its news, or it saw the lock free.
-    fn missed_news(&self) -> bool {
-        fence(SeqCst);
-        self.has_news.load(Relaxed)
-    }
+fn wake(thread: &OnceLock<Thread>) {
+    thread.get().into_iter().for_each(Thread::unpark);
+}
+
+fn nanoseconds(time: Time) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+/// A visitor may be a handler, whose panics are forgiven. But half a turn may have dropped a save,
+/// and a later flush would then be taken to cover it.
+fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| abort())
 }
 
 #[cfg(all(test, not(shuttle)))]
@@ -163,21 +213,22 @@ mod tests {
         }
     }
 
-    fn driving(test: impl FnOnce(&Driver<Arc<Counts>>, &Counts)) {
-        let (driver, counts) = (Arc::new(Driver::new()), Arc::<Counts>::default());
+    fn driving(test: impl FnOnce(&Driver, &Counts)) {
+        let (driver, counts) = (Arc::new(Driver::new(1)), Arc::<Counts>::default());
         let is_over = Arc::new(AtomicBool::new(false));
         let (theirs, engine, over) = (driver.clone(), counts.clone(), is_over.clone());
-        let own = thread::spawn(move || theirs.run(engine, || over.load(SeqCst)));
+        let own = thread::spawn(move || theirs.run(0, Box::new(engine), || over.load(SeqCst)));
         wait_until("it has started", || counts.last_thread.lock().is_some());
         test(&driver, &counts);
         is_over.store(true, SeqCst);
-        driver.wake_thread();
+        own.thread().unpark();
         own.join().unwrap();
     }
 
     /// Returns whether the turn was taken on this thread.
-    fn bring(driver: &Driver<Arc<Counts>>, counts: &Counts) -> bool {
+    fn bring(driver: &Driver, counts: &Counts) -> bool {
         let number = counts.brought.fetch_add(1, SeqCst) + 1;
+        driver.notify(0);
         driver.visit();
         wait_until("the news is seen", || counts.seen.load(SeqCst) >= number);
         *counts.last_thread.lock() == Some(thread::current().id())
@@ -198,6 +249,30 @@ mod tests {
     }
 
     #[test]
+    fn the_timekeeper_gives_each_machine_its_turns() {
+        struct Ticker(Arc<AtomicU64>);
+        impl Driven for Ticker {
+            fn turn(&mut self) -> Time {
+                self.0.fetch_add(1, SeqCst);
+                crate::now() + Duration::from_millis(1)
+            }
+        }
+        let (driver, is_over) = (&Driver::new(2), &AtomicBool::new(false));
+        let turns = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
+        thread::scope(|scope| {
+            let run = |number: usize| {
+                let ticker = Box::new(Ticker(Arc::clone(&turns[number])));
+                scope.spawn(move || driver.run(number, ticker, || is_over.load(SeqCst)))
+            };
+            let threads =
+                [scope.spawn(|| driver.keep_time(|| is_over.load(SeqCst))), run(0), run(1)];
+            wait_until("both tick", || turns.iter().all(|it| it.load(SeqCst) > 20));
+            is_over.store(true, SeqCst);
+            threads.iter().for_each(|it| it.thread().unpark());
+        });
+    }
+
+    #[test]
     fn an_engine_that_panics_ends_the_process() {
         struct Broken;
         impl Driven for Broken {
@@ -206,7 +281,7 @@ mod tests {
             }
         }
         if std::env::var_os("IS_CHILD").is_some() {
-            Driver::new().take_turn(&mut Broken);
+            Driver::new(1).take_turn(&Machine::default(), &mut Broken);
         }
         let ending = children::run_test("an_engine_that_panics", ("IS_CHILD", ""));
         assert_eq!(ending.code(), None, "it should have died of a signal");

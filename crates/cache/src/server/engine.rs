@@ -1,4 +1,4 @@
-//! Feeds the store's engine from a server's queues. It often runs on a polling core, so it never
+//! Feeds one of the store's engines from its inbox. It often runs on a polling core, so it never
 //! waits for anything.
 
 use std::collections::VecDeque;
@@ -13,30 +13,35 @@ use oncue::{Buffer, Times};
 use oncue_store::gate::Visit;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{
-    Answer, Conditions, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time,
+    Answer, Conditions, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time, Usage,
     WriteRequest, decode,
 };
 use zerocopy::FromBytes;
 
-use super::ServerConfig;
 use super::answers::{Kind, Waiter};
+use super::config::ServerConfig;
 use super::driver::Driven;
-use super::holdings::{Holding, Order};
-use super::links::Links;
+use super::holding::Holding;
+use super::inbox::{Inbox, Input, Order};
 use super::outlets::{Outlets, Queues};
 use super::roll_call::Clearance;
-use super::shared::{Input, Shared};
+use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::wall_clock::{self, WallClock};
-use super::workers::{Finished, Retired};
+use super::workers::Retired;
 
+/// A fuller inbox is left to the engine's own thread.
+const VISITED_BYTES_MAX: usize = 32 << 10;
 const STAGED_MAX: usize = 256;
 /// How long the engine goes on with its replicas while an input waits.
 const LOOK_INTERVAL: Duration = Duration::from_micros(100);
 
 /// Each turn hands the replicas their inputs, lets them act, and carries out what they ask.
 pub(super) struct Engine {
+    number: usize,
+    /// Its last turn ended before the applying, so that the links could send meanwhile.
+    has_yielded: bool,
     shared: Arc<Shared>,
     replicas: oncue_store::Engine<Waiter>,
     outlets: Outlets,
@@ -56,35 +61,54 @@ impl Driven for Engine {
     fn turn(&mut self) -> Time {
         self.take_inputs(crate::now());
         self.replicas.replicate(&mut self.outlets, crate::now());
-        // The followers first, since their flushes are a round trip further away.
-        self.outlets.links.pump(crate::now());
+        let is_awaited = self.replicas.outgoing().is_pressing();
         self.outlets.send_saves();
-        let wake_at = self.advance(crate::now()).min(self.outlets.links.pump(crate::now()));
-        self.outlets.free_outgrown_views();
-        wake_at
+        self.has_yielded = is_awaited && !self.has_yielded;
+        if self.has_yielded {
+            self.shared.driver.notify(self.number);
+        } else {
+            self.advance(crate::now());
+        }
+        self.outlets.send(std::mem::take(self.replicas.outgoing()));
+        self.replicas.wake_at()
     }
 
     fn take_news(&mut self) {
-        for _ in 0..self.shared.inputs_waiting() {
-            let Some(input) = self.shared.take_input() else { break };
+        let count = self.inbox().inputs.len();
+        for _ in 0..count {
+            let Some(input) = self.inbox().inputs.pop() else { break };
             self.handle(input, crate::now());
         }
-        if let Some(mut waits) = self.shared.engine_waits.try_lock() {
+        if count > 0
+            && let Some(mut waits) = self.shared.engine_waits[self.number].try_lock()
+        {
             *waits = self.waits;
         }
+    }
+
+    fn is_swamped(&self) -> bool {
+        self.inbox().inputs.bytes() > VISITED_BYTES_MAX
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.inbox().close();
     }
 }
 
 impl Engine {
     pub(super) fn new(
-        shared: Arc<Shared>,
-        (links, queues): (Links, Queues),
+        (shared, number): (Arc<Shared>, usize),
+        queues: Queues,
         &ServerConfig { memory_limit_bytes, .. }: &ServerConfig,
         wait_max: Duration,
     ) -> Self {
         let (replicas, staged) = Default::default();
         let mut engine = Self {
-            outlets: Outlets::new(Arc::clone(&shared), links, queues),
+            number,
+            has_yielded: false,
+            outlets: Outlets::new(Arc::clone(&shared), queues),
             shared,
             replicas,
             memory_limit_bytes,
@@ -95,11 +119,16 @@ impl Engine {
             wall_clock: WallClock::default(),
         };
         engine.take_orders(crate::now());
+        engine.inbox().usage.store(engine.replicas.usage());
         engine
     }
 
+    fn inbox(&self) -> &Inbox {
+        &self.shared.inboxes[self.number]
+    }
+
     fn take_orders(&mut self, now: Time) {
-        while let Ok(order) = self.outlets.queues.orders.try_recv() {
+        while let Some(order) = self.inbox().orders.pop() {
             match order {
                 Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
                     replica.handle_host_clocks(wall_clock::read());
@@ -117,17 +146,22 @@ impl Engine {
                 Order::SaveSnapshot { slot } => {
                     self.replicas.with_replica(slot, Replica::save_snapshot_soon)
                 }
+                Order::Saved { slot, number } => self.replicas.handle_saved(slot, number, now),
+                Order::SnapshotSaved { slot, is_saved } => {
+                    self.replicas.handle_snapshot_saved(slot, is_saved, now)
+                }
                 #[cfg(test)]
                 Order::Panic(slot) => self.replicas.with_replica(slot, |_| panic!("an invariant")),
                 Order::Heed(holdings) => {
-                    for holding in &holdings {
+                    for holding in holdings.iter() {
                         self.replicas.with_replica(holding.slot, |replica| holding.inform(replica));
                     }
-                    self.outlets
-                        .links
-                        .prune(|server| holdings.iter().any(|it| it.involves(server)));
                 }
-                Order::EndDoubt => self.shared.is_map_in_doubt.store(false, Ordering::Release),
+                Order::EndDoubt(count) => {
+                    if Arc::into_inner(count).is_some() {
+                        self.shared.is_map_in_doubt.store(false, Ordering::Release);
+                    }
+                }
             }
         }
     }
@@ -139,24 +173,14 @@ impl Engine {
         if let Some(step) = self.wall_clock.look(now) {
             self.replicas.with_replicas(|replica| step.tell(replica));
         }
-        while let Ok(finished) = self.outlets.queues.finished.try_recv() {
-            match finished {
-                Finished::Save { slot, number } => self.replicas.handle_saved(slot, number, now),
-                Finished::Snapshot { slot, saved } => {
-                    self.replicas.handle_snapshot_saved(slot, saved, now)
-                }
-            }
-        }
         self.take_news();
     }
 
     fn handle(&mut self, input: Input, now: Time) {
         match input {
-            Input::Frame { payload, arrived_at } => {
-                self.replicas.handle_frame(&payload, arrived_at, &mut self.outlets, now)
-            }
+            Input::Envelopes(parcel) => self.replicas.handle_envelopes(&parcel, now),
             Input::Silence(server) => self.replicas.handle_silence(server, now),
-            Input::Stage(payload) => {
+            Input::Stage { payload, .. } => {
                 self.staged.truncate(STAGED_MAX - 1);
                 self.staged.push_front(payload);
             }
@@ -255,32 +279,32 @@ impl Engine {
         decode(&[start, end.ok_or(Refusal::Overloaded)?].concat()).map_err(|_| Refusal::Invalid)
     }
 
-    fn advance(&mut self, mut now: Time) -> Time {
-        let verdict = **self.shared.disk_verdict.load();
-        let conditions = Conditions {
+    fn conditions(&self) -> Conditions {
+        let (verdict, mut others) = (**self.shared.disk_verdict.load(), Usage::NONE);
+        let inboxes = self.shared.inboxes.iter().enumerate();
+        inboxes.filter(|it| it.0 != self.number).for_each(|it| others.add(&it.1.usage.load()));
+        Conditions {
             memory_limit_bytes: self.memory_limit_bytes,
             disk_has_room: verdict.has_room,
             intake: verdict.intake,
             is_handing_over: self.shared.is_handing_over.load(Ordering::Relaxed),
-        };
-        let (mut first_slot, mut wake_at) = (0, Time::MAX);
-        // A turn of many replicas is long, so the writes that come meanwhile are taken in between.
-        loop {
-            let shared = &self.shared;
-            let is_wanted = || shared.inputs_waiting() > 0 && crate::now() > now + LOOK_INTERVAL;
-            let (due_at, rest) = self.replicas.advance_from(
-                first_slot,
-                (conditions, is_wanted),
-                &mut self.outlets,
-                now,
-            );
-            wake_at = wake_at.min(due_at);
-            let Some(rest) = rest else { break };
-            self.take_news();
-            (first_slot, now) = (rest, crate::now());
+            others,
+        }
+    }
+
+    fn advance(&mut self, mut now: Time) {
+        let conditions = self.conditions();
+        for _ in 0..self.replicas.line_up(now) {
+            self.replicas.advance_next(&conditions, &mut self.outlets, now);
+            // A turn of many replicas is long, so the writes that come meanwhile are taken in.
+            if self.inbox().inputs.len() > 0 && crate::now() > now + LOOK_INTERVAL {
+                self.take_news();
+                now = crate::now();
+            }
         }
         self.outlets.send_saves();
-        wake_at
+        self.inbox().usage.store(self.replicas.usage());
+        self.outlets.free_outgrown_views();
     }
 }
 

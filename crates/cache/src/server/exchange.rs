@@ -7,7 +7,8 @@
 use oncue::Failure;
 use oncue_store::Checkpoint;
 
-use super::shared::{Input, Shared};
+use super::inbox::Input;
+use super::shared::Shared;
 use crate::admin::{Exchange, Exchanged, ShardRecord};
 
 /// What a server that starts says of the shards that it holds.

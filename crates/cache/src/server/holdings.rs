@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc;
 use std::time::Duration;
 
-use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, Settings, Table};
+use oncue_store::{Limits, Replica, Settings, Table};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use super::disk::Disk;
 use super::fatal::exit;
+use super::holding::Holding;
+use super::inbox::Order;
 use super::map_saver::{MapSaver, Unsaved};
 use super::shared::Shared;
 use super::slot;
@@ -19,66 +21,6 @@ use crate::wire::Methods;
 use crate::{CacheEntry, Error, ShardMap};
 
 const REVIVAL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A replica that the map gives to this server, or is moving to it.
-#[derive(Clone, Copy)]
-pub(super) struct Holding {
-    pub(super) slot: usize,
-    pub(super) shard_id: u64,
-    pub(super) cache: &'static str,
-    pub(super) shard: usize,
-    pub(super) rank: usize,
-    pub(super) member: Member,
-    replicas: usize,
-    limits: Limits,
-    pub(super) roster: Roster,
-    pub(super) wish: Option<Move>,
-    pub(super) epoch: Epoch,
-}
-
-impl Holding {
-    /// Tells a replica what the map says of it.
-    pub(super) fn inform(&self, replica: &mut Replica) {
-        replica.handle_epoch(self.epoch);
-        replica.handle_map(self.roster, self.wish);
-    }
-
-    /// A server that leaves a shard and comes back has another replica of it.
-    fn key(&self) -> (usize, u32) {
-        (self.slot, self.member.since)
-    }
-
-    /// Whether the server has a part in the shard, or is about to.
-    pub(super) fn involves(&self, server: u32) -> bool {
-        let newcomer = self.wish.map(|wish| wish.to);
-        self.roster.members.iter().chain(&newcomer).any(|member| member.server == server)
-    }
-}
-
-/// What a new map asks of the engine.
-pub(super) enum Order {
-    Join(Holding, Box<Replica>),
-    /// `done` is dropped once nothing more of the replica is on its way to the disk.
-    Leave {
-        slot: usize,
-        done: Sender<()>,
-    },
-    /// Not from a map: the snapshot or the log on disk is damaged, or takes too much room.
-    SaveSnapshot {
-        slot: usize,
-    },
-    /// What the map says of each replica that stays.
-    Heed(Vec<Holding>),
-    #[cfg(test)]
-    Panic(usize),
-    /// The orders so far are all those of a map that came from where it lives.
-    EndDoubt,
-}
-
-/// Each shard of the map.
-pub(super) fn all_shards(map: &ShardMap) -> impl Iterator<Item = (&CacheEntry, usize)> {
-    map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |shard| (cache, shard)))
-}
 
 /// What the map gives to this server, of these shards. A cache that was added since the server
 /// started is left out.
@@ -134,12 +76,12 @@ fn load(disk: &Disk, holding: Holding) -> Result<Order, Error> {
 }
 
 /// Reads all the replicas of a start at once.
-pub(super) fn load_all(disk: &Disk, held: &[Holding], order: &Sender<Order>) -> Result<(), Error> {
+pub(super) fn load_all(disk: &Disk, held: &[Holding], shared: &Shared) -> Result<(), Error> {
     std::thread::scope(|scope| {
         let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(disk, it))).collect();
         loading.into_iter().try_for_each(|thread| {
             let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-            loaded.map(|join| drop(order.send(join)))
+            loaded.map(|join| shared.order(join))
         })
     })
 }
@@ -148,11 +90,10 @@ pub(super) fn load_all(disk: &Disk, held: &[Holding], order: &Sender<Order>) -> 
 pub(super) struct Keeper {
     pub(super) shared: Arc<Shared>,
     pub(super) disk: Arc<Disk>,
-    pub(super) orders: Sender<Order>,
     pub(super) saver: Arc<MapSaver>,
     /// What [`Shared::map`] gives to this server.
     pub(super) wanted: Vec<Holding>,
-    /// What the engine runs. After an error that may be less.
+    /// What the engines run. After an error that may be less.
     pub(super) held: Vec<Holding>,
 }
 
@@ -183,11 +124,11 @@ impl Keeper {
             false => self.saver.save_soon(unsaved),
         }
         for holding in coming {
-            self.order(load(&self.disk, holding)?);
+            self.shared.order(load(&self.disk, holding)?);
             self.held.push(holding);
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
-        self.order(Order::EndDoubt);
+        shared.end_doubt();
         Ok(())
     }
 
@@ -211,20 +152,20 @@ impl Keeper {
         let leaves =
             |it: &mut Holding| !wanted.contains(&it.key()) || departures.contains(&it.shard_id);
         let leaving = Vec::from_iter(self.held.extract_if(.., leaves));
-        self.shared.keep_slots(self.wanted.iter().chain(&leaving).map(|it| it.slot));
+        self.shared.slots.keep_slots(self.wanted.iter().chain(&leaving).map(|it| it.slot));
         let (done, all_done) = mpsc::channel();
         for &Holding { slot, .. } in &leaving {
-            drop(self.orders.send(Order::Leave { slot, done: done.clone() }));
+            self.shared.order(Order::Leave { slot, done: done.clone() });
         }
         let held = members(&self.held);
         let (staying, coming) = self.wanted.iter().partition(|it| held.contains(&it.key()));
         self.held = staying;
-        self.order(Order::Heed(self.held.clone()));
+        self.shared.order(Order::Heed(self.held[..].into()));
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
         let _ = all_done.recv();
         if !leaving.is_empty() {
-            self.shared.keep_slots(self.wanted.iter().map(|it| it.slot));
+            self.shared.slots.keep_slots(self.wanted.iter().map(|it| it.slot));
         }
         coming
     }
@@ -237,20 +178,14 @@ impl Keeper {
             if slot.is_held() && slot.status.load().is_none() {
                 tracing::error!("{}/{} has panicked, and is loaded again", slot.cache, slot.shard);
                 let (done, all_done) = mpsc::channel();
-                self.order(Order::Leave { slot: holding.slot, done });
+                self.shared.order(Order::Leave { slot: holding.slot, done });
                 let _ = all_done.recv();
                 if !self.shared.is_stopping() {
-                    self.order(load(&self.disk, holding)?);
+                    self.shared.order(load(&self.disk, holding)?);
                 }
             }
         }
         Ok(())
-    }
-
-    fn order(&self, order: Order) {
-        // The engine is gone only when the server is stopping.
-        drop(self.orders.send(order));
-        self.shared.wake_engine();
     }
 }
 
@@ -293,7 +228,7 @@ mod tests {
         wait_until("it saves", || set("before"));
 
         let keeper = server.keeper.lock();
-        keeper.order(Order::Panic(0));
+        keeper.shared.order(Order::Panic(0));
         wait_until("it has stopped", || server.status()[0].has_stopped());
         drop(keeper);
         wait_until("it is back", || server.status().first().is_some_and(|it| it.ready));

@@ -5,12 +5,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::Sender;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use super::disk::{COPIES, Disk, LOG_FILE_BYTES, Sizes};
-use super::holdings::Order;
+use super::inbox::Order;
 use super::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -34,7 +33,6 @@ struct Asked {
 pub(super) struct Housekeeper {
     shared: Arc<Shared>,
     disk: Arc<Disk>,
-    orders: Sender<Order>,
     /// By the shard's id.
     asked: BTreeMap<u64, Asked>,
     copies_left_bytes: u64,
@@ -42,11 +40,10 @@ pub(super) struct Housekeeper {
 }
 
 impl Housekeeper {
-    pub(super) fn new(shared: Arc<Shared>, disk: Arc<Disk>, orders: Sender<Order>) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, disk: Arc<Disk>) -> Self {
         Self {
             shared,
             disk,
-            orders,
             asked: BTreeMap::new(),
             copies_left_bytes: 0,
             copying_at: Instant::now(),
@@ -108,8 +105,7 @@ impl Housekeeper {
             asked.busy_at = now;
         } else if is_new || now >= asked.busy_at + ASKING_INTERVAL {
             (asked.times, asked.busy_at) = (asked.times.saturating_add(1), now);
-            // The engine is gone only when the server is stopping.
-            slot.into_iter().for_each(|slot| drop(self.orders.send(Order::SaveSnapshot { slot })));
+            self.shared.order_all(slot.map(|slot| Order::SaveSnapshot { slot }));
         }
     }
 }

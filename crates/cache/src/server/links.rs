@@ -1,4 +1,4 @@
-//! Puts the store's links on the transport.
+//! Puts the store's links on the transport. All the engines share them, and so share frames.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,10 +9,13 @@ use crossbeam_queue::ArrayQueue;
 use oncue::{Buffer, Client, Messenger, Outcome, Shard, Sink};
 use oncue_store::Time;
 use oncue_store::link::{
-    CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, SnapshotPace,
+    Arrival, CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, Parcel, SnapshotPace,
+    receive,
 };
 use parking_lot::Mutex;
 
+use super::driver::Driven;
+use super::inbox::{Heard, Input};
 use super::pulses::{Pulses, Watched};
 use super::shared::Shared;
 use super::turned_away::Bound;
@@ -26,13 +29,13 @@ const _: () = assert!(NOTE_BYTES_MAX <= oncue::NOTE_BYTES_MAX);
 struct CallEnds {
     /// Each call's token, and whether its frame was delivered.
     ended: ArrayQueue<(u64, bool)>,
-    /// The engine has more to send. Otherwise it is left asleep, which keeps an idle server idle.
+    /// The link has more to send. Otherwise it gets no turn, which keeps an idle server idle.
     awaited: AtomicBool,
     shared: Arc<Shared>,
 }
 
 impl CallEnds {
-    /// Says whether the engine `awaits` the next end. Returns whether that has come unannounced.
+    /// Says whether the link `awaits` the next end. Returns whether that has come unannounced.
     fn has_missed(&self, awaits: bool) -> bool {
         self.awaited.store(awaits, Relaxed);
         awaits && {
@@ -46,10 +49,10 @@ impl Sink for CallEnds {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
         let is_delivered = matches!(outcome, Outcome::Response(Ok(_)));
         self.ended.push((token, is_delivered)).expect("a link's window bounds its calls");
-        // With the fence in `has_missed`: either the engine sees this end, or we see that it waits.
+        // With the fence in `has_missed`: either the link sees this end, or we see that it waits.
         fence(SeqCst);
         if !is_delivered || self.awaited.load(SeqCst) {
-            self.shared.wake_engine();
+            self.shared.wake_links();
         }
     }
 }
@@ -79,6 +82,11 @@ impl Carrier for Way<'_> {
     }
 }
 
+pub(super) fn messenger_of(client: &Client) -> Result<Messenger, Error> {
+    let attached = || Error::Invalid("a store cannot be attached; link it into its host".into());
+    client.messenger().ok_or_else(attached)
+}
+
 /// One link for each server that shares a shard with this one.
 pub(super) struct Links {
     own_server: u32,
@@ -88,6 +96,24 @@ pub(super) struct Links {
     pulses: Arc<Pulses>,
     peers: Vec<Peer>,
     snapshot_pace: SnapshotPace,
+    /// By engine, what this turn's frames have brought.
+    incoming: Vec<Parcel<Arrival>>,
+    due_at: Time,
+}
+
+impl Driven for Links {
+    fn turn(&mut self) -> Time {
+        let (now, has_delivered) = (crate::now(), self.deliver());
+        // Each engine's turn is followed by one of ours, and may bring more for the same frames.
+        if self.take_outgoing(now) || !has_delivered || self.due_at <= now {
+            self.due_at = self.pump(now);
+        }
+        self.due_at
+    }
+
+    fn take_news(&mut self) {
+        self.deliver();
+    }
 }
 
 impl Links {
@@ -97,22 +123,69 @@ impl Links {
         shared: &Arc<Shared>,
     ) -> Result<Self, Error> {
         let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
-        let attached =
-            || Error::Invalid("a store cannot be attached; link it into its host".into());
-        let messenger = || client.messenger().ok_or_else(attached);
         Ok(Self {
             own_server,
-            messenger: messenger()?,
+            messenger: messenger_of(&client)?,
             shared: Arc::clone(shared),
-            pulses: Pulses::new(shared, &client, messenger()?),
+            pulses: Pulses::new(shared, &client, messenger_of(&client)?),
             client,
             peers: Vec::new(),
             snapshot_pace: SnapshotPace::default(),
+            incoming: shared.inboxes.iter().map(|_| Parcel::default()).collect(),
+            due_at: Time::MAX,
         })
     }
 
+    /// Passes what has been heard on to the engines. Returns whether any has been given envelopes.
+    fn deliver(&mut self) -> bool {
+        let count @ 1.. = self.shared.links.heard.len() else { return false };
+        let (shared, mut incoming) = (Arc::clone(&self.shared), std::mem::take(&mut self.incoming));
+        let mut has_delivered = false;
+        let mut hand_over = |incoming: &mut [Parcel<Arrival>]| {
+            for (engine, parcel) in incoming.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
+                shared.pass(engine, Input::Envelopes(std::mem::take(parcel)));
+                has_delivered = true;
+            }
+        };
+        for heard in (0..count).map_while(|_| shared.links.heard.pop()) {
+            match heard {
+                Heard::Frame { payload, arrived_at } => {
+                    let sort = |(shard_id, from), envelope: &[u8], arrived_at| {
+                        let Some(slot) = shared.find(shard_id) else { return };
+                        let label = Arrival { slot, from, arrived_at };
+                        incoming[shared.engine_of(slot)].push(label, envelope);
+                    };
+                    receive(&payload, arrived_at, |server| self.to(server), sort);
+                }
+                Heard::Silence(server) => {
+                    // Or that server's earlier envelopes would seem to end its silence.
+                    hand_over(&mut incoming);
+                    shared.pass_to_all(|| Input::Silence(server));
+                }
+            }
+        }
+        hand_over(&mut incoming);
+        self.incoming = incoming;
+        has_delivered
+    }
+
+    /// Queues what the engines have sent. Returns whether there was any.
+    fn take_outgoing(&mut self, now: Time) -> bool {
+        while let Some(holdings) = self.shared.links.holdings.pop() {
+            self.prune(|server| holdings.iter().any(|it| it.involves(server)));
+        }
+        let count = self.shared.links.outgoing.len();
+        for _ in 0..count {
+            let Some(parcel) = self.shared.links.outgoing.pop() else { break };
+            for (label, envelope) in parcel.iter() {
+                self.to(label.server).into_iter().for_each(|link| link.push(label, envelope, now));
+            }
+        }
+        count > 0
+    }
+
     /// The link to a server, made if need be. There is none to one that the map does not have.
-    pub(super) fn to(&mut self, server: u32) -> Option<&mut Link> {
+    fn to(&mut self, server: u32) -> Option<&mut Link> {
         let known = self.peers.iter().position(|peer| peer.watched.server == server);
         let number = known.or_else(|| self.connect(server))?;
         Some(&mut self.peers[number].link)
@@ -142,7 +215,7 @@ impl Links {
     }
 
     /// Drops the links to servers that have a new address, or that are not `is_needed`.
-    pub(super) fn prune(&mut self, is_needed: impl Fn(u32) -> bool) {
+    fn prune(&mut self, is_needed: impl Fn(u32) -> bool) {
         let mut peers = std::mem::take(&mut self.peers);
         peers.retain(|Peer { watched, address, .. }| {
             is_needed(watched.server) && self.address_of(watched.server) == Some(*address)
@@ -158,7 +231,7 @@ impl Links {
     }
 
     /// Sends whatever may go now, and says when to be called again if nothing happens before.
-    pub(super) fn pump(&mut self, now: Time) -> Time {
+    fn pump(&mut self, now: Time) -> Time {
         let mut due = Due::NEVER;
         // From a random start, so that snapshots to several servers share their pace.
         let count = self.peers.len();

@@ -2,30 +2,31 @@
 //!
 //! ```text
 //! polling cores ── reads ──▶ each replica's published view
-//!      │ ▲                          ▲
-//!  writes, replication              │ publishes
-//!      ▼ │                          │
-//!     engine: every replica ────────┘
-//!      │ ▲           │ ▲            │ old views
-//!      ▼ │           ▼ │            ▼
-//!   log thread   snapshot thread   tidying thread
+//!   │ ▲       │ ▲                          ▲
+//! frames    writes                         │ publishes
+//!   ▼ │       ▼ │                          │
+//!  links ◀─▶ engines: a group of replicas each
+//!             │ ▲          │ ▲             │ old views
+//!             ▼ │          ▼ │             ▼
+//!          log thread  snapshot thread  tidying thread
 //! ```
 //!
-//! The engine runs on whichever of these brings it news.
+//! The links and the engines run on whichever of these brings them news.
 //!
 //! | module | its job |
 //! |---|---|
 //! | `services` | the handlers, on the polling cores |
-//! | `shared`, `slot`, `slots` | the engine's inbox, and what it publishes of each shard |
-//! | `driver` | which thread takes the engine's next turn |
-//! | `engine`, `resident` | one turn of all the replicas, and of each |
-//! | `answers` | waking the handlers that wait for the engine |
+//! | `shared`, `inbox` | what waits for the engines and the links, and which engine gets it |
+//! | `slot`, `slots`, `usage` | what the engines publish of each shard, and of their memory |
+//! | `driver` | which thread takes the next turn |
+//! | `engine`, `outlets` | one turn of a group of replicas, and where its outputs go |
+//! | `answers` | waking the handlers that wait for an engine |
 //! | `links`, `pulses` | replication, as notes and calls to other servers; noticing a dead one |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
 //! | `housekeeper` | keeping the data folder within its budget |
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
 //! | `fatal` | the failures that end the process |
-//! | `holdings` | taking up and letting go of replicas as the map changes |
+//! | `holding`, `holdings` | taking up and letting go of replicas as the map changes |
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
@@ -41,8 +42,10 @@ mod driver;
 mod engine;
 mod exchange;
 mod fatal;
+mod holding;
 mod holdings;
 mod housekeeper;
+mod inbox;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod links;
@@ -54,6 +57,7 @@ mod recorder;
 mod records;
 mod reservation;
 pub(crate) mod roll_call;
+mod scrub_stats;
 mod scrubber;
 mod services;
 mod shared;
@@ -61,6 +65,7 @@ mod slot;
 mod slots;
 mod status;
 mod turned_away;
+mod usage;
 mod wall_clock;
 mod workers;
 
@@ -77,11 +82,13 @@ use nix::sys::prctl::set_thp_disable;
 use nix::unistd::Pid;
 use oncue::{Client, Service};
 use parking_lot::Mutex;
-pub use scrubber::ScrubStats;
+pub use scrub_stats::ScrubStats;
 
 use self::disk::Disk;
+use self::driver::Driven;
 use self::engine::Engine;
-use self::holdings::{Holding, Keeper, all_shards, holdings, load_all};
+use self::holding::{Holding, all_shards};
+use self::holdings::{Keeper, holdings, load_all};
 use self::housekeeper::Housekeeper;
 use self::links::Links;
 use self::map_saver::{MapSaver, Unsaved};
@@ -117,9 +124,10 @@ impl Server {
         let client = client.with_top_rank();
         config.map.check()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
-        let shared = Shared::new(&config.map, &config.name);
+        let engines = config.engines_for(links::messenger_of(&client)?.lanes())?;
+        let shared = Shared::new(&config.map, &config.name, engines);
         let held = holdings(&config.map, all_shards(&config.map), &shared);
-        shared.keep_slots(held.iter().map(|holding| holding.slot));
+        shared.slots.keep_slots(held.iter().map(|holding| holding.slot));
         check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
@@ -129,8 +137,7 @@ impl Server {
         disk.keep_owner();
         disk.remove_drafts()?;
         shared.records.store(Arc::new(disk.read_records()));
-        let (order, orders) = mpsc::channel();
-        load_all(&disk, &held, &order)?;
+        load_all(&disk, &held, &shared)?;
         if !config.allows_huge_pages {
             turn_huge_pages_off();
         }
@@ -138,27 +145,28 @@ impl Server {
         let (saves, save_queue) = mpsc::channel();
         let (snapshots, snapshot_queue) = mpsc::channel();
         let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
-        let (finisher, finished) = mpsc::channel();
         let links = Links::new(own_server, &client, &shared)?;
-        let ends = (links, Queues { saves, snapshots, retired, finished, orders });
-        let engine = Engine::new(Arc::clone(&shared), ends, &config, client.core_wait_max());
-        let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk), order.clone());
+        let queues = Queues { saves, snapshots, retired };
+        let engines = Vec::from_iter(vec![queues; engines].into_iter().enumerate().map(
+            |(number, queues)| {
+                Engine::new((Arc::clone(&shared), number), queues, &config, client.core_wait_max())
+            },
+        ));
+        let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk));
         let scrubber = Scrubber {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
-            orders: order.clone(),
             client: client.clone(),
         };
         let scrub_interval = config.scrub_interval;
         let keeper = Keeper {
             shared: Arc::clone(&shared),
             disk: Arc::clone(&disk),
-            orders: order,
             saver: Arc::clone(&saver),
             wanted: held.clone(),
             held,
         };
-        let worker = Worker { shared: Arc::clone(&shared), disk, finished: finisher };
+        let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
 
         let mut server = Self {
@@ -172,7 +180,11 @@ impl Server {
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
         server.start_recorder(Arc::clone(&tidier.disk))?;
         server.start_roll_call(Arc::clone(&tidier.disk))?;
-        server.spawn("store-engine", move || shared.driver.run(engine, || shared.is_stopping()))?;
+        server.drive("store-links", shared.links_machine(), Box::new(links))?;
+        for (number, engine) in engines.into_iter().enumerate() {
+            server.drive("store-engine", number, Box::new(engine))?;
+        }
+        server.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
         server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-stamp", move || stamper.keep_stamping())?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
@@ -185,10 +197,15 @@ impl Server {
         Ok(server)
     }
 
+    fn drive(&mut self, name: &str, number: usize, machine: Box<dyn Driven>) -> Result<(), Error> {
+        let shared = Arc::clone(&self.shared);
+        self.spawn(name, move || shared.driver.run(number, machine, || shared.is_stopping()))
+    }
+
     fn start_roll_call(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
         let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
         let wait = self.config.steward_wait;
-        self.spawn("store-roll-call", move || roll_call::run(&shared, &disk, &client, wait))
+        self.spawn("store-roll-call", move || roll_call::caller::run(&shared, &disk, &client, wait))
     }
 
     fn start_recorder(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
@@ -264,6 +281,13 @@ impl Server {
             && members.all(|slot| status::is_ready(&self.shared, &slot))
     }
 
+    /// The cache and the number of each shard here whose writes have waited two seconds without
+    /// one being committed.
+    pub fn stalled_shards(&self) -> impl Iterator<Item = (&str, usize)> {
+        let members = self.shared.held_slots().filter(|slot| status::is_member(slot));
+        members.filter(|slot| slot.commits.is_stalled()).map(|slot| (slot.cache, slot.shard))
+    }
+
     /// Whether the map that it [follows](Self::follow) counts on it for a cache that the one it
     /// started with lacked, as an old copy does. Start it again, with the later map.
     pub fn needs_restart(&self) -> bool {
@@ -301,9 +325,13 @@ impl Server {
         self.shared.turned_away.counts()
     }
 
-    /// For the writes that its engine took: the time from their last byte reaching the kernel.
+    /// For the writes that its engines took: the time from their last byte reaching the kernel.
     pub fn engine_waits(&self) -> oncue::Times {
-        *self.shared.engine_waits.lock()
+        let each = Vec::from_iter(self.shared.engine_waits.iter().map(|waits| *waits.lock()));
+        oncue::Times {
+            counts: std::array::from_fn(|bucket| each.iter().map(|it| it.counts[bucket]).sum()),
+            sum_ns: each.iter().map(|it| it.sum_ns).fold(0, u64::wrapping_add),
+        }
     }
 
     /// What the scrubbing of its disk has read, found and mended.
@@ -325,7 +353,7 @@ impl Drop for Server {
             // A thread that panics ends the process, so this cannot fail.
             let _ = thread.join();
         }
-        while self.shared.take_input().is_some() {}
+        self.shared.inboxes.iter().for_each(inbox::Inbox::close);
     }
 }
 

@@ -3,33 +3,30 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::sync::mpsc::{Sender, SyncSender};
 use std::time::Duration;
 
-use oncue_store::link::Link;
+use oncue_store::link::{Departure, Parcel};
 use oncue_store::wire::NO_RANK;
 use oncue_store::{
     Answer, Epoch, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time, View,
 };
 
 use super::answers::{Ushers, Waiter};
-use super::holdings::Order;
-use super::links::Links;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::workers::{Finished, Retired};
+use super::workers::Retired;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const OUTGROWN_MAX: usize = 16;
 
-/// The engine's ends of the queues to and from its workers. Each replica bounds what it puts in.
+/// An engine's ends of the queues to the workers. Each replica bounds what it puts in.
+#[derive(Clone)]
 pub(super) struct Queues {
     pub(super) saves: Sender<Vec<(usize, Save)>>,
     pub(super) snapshots: Sender<(usize, Box<Snapshot>)>,
     pub(super) retired: SyncSender<Retired>,
-    pub(super) finished: Receiver<Finished>,
-    pub(super) orders: Receiver<Order>,
 }
 
 /// What has been published of one replica.
@@ -42,7 +39,6 @@ struct Published {
 
 pub(super) struct Outlets {
     pub(super) shared: Arc<Shared>,
-    pub(super) links: Links,
     pub(super) queues: Queues,
     /// For each replica that is leaving, what to drop once the disk has finished its work.
     pub(super) farewells: BTreeMap<usize, Sender<()>>,
@@ -55,9 +51,9 @@ pub(super) struct Outlets {
 }
 
 impl Outlets {
-    pub(super) fn new(shared: Arc<Shared>, links: Links, queues: Queues) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, queues: Queues) -> Self {
         let (farewells, outgrown, published, saves, ushers) = Default::default();
-        Self { shared, links, queues, farewells, outgrown, published, saves, ushers }
+        Self { shared, queues, farewells, outgrown, published, saves, ushers }
     }
 
     /// Has another thread free this memory, if that thread has room.
@@ -87,6 +83,17 @@ impl Outlets {
         }
     }
 
+    /// Leaves envelopes for the links, and asks for their turn even if there are none.
+    pub(super) fn send(&self, parcel: Parcel<Departure>) {
+        let Shared { links, turned_away, driver, .. } = &*self.shared;
+        match parcel.len() {
+            0 => {}
+            _ if links.outgoing.has_room() => links.outgoing.push(parcel),
+            count => turned_away.add(Bound::Link, count as u64),
+        }
+        driver.notify(self.shared.links_machine());
+    }
+
     pub(super) fn send_saves(&mut self) {
         if !self.saves.is_empty() {
             drop(self.queues.saves.send(std::mem::take(&mut self.saves)));
@@ -96,14 +103,6 @@ impl Outlets {
 
 impl Surroundings for Outlets {
     type Waiter = Waiter;
-
-    fn slot_of(&self, shard_id: u64) -> Option<usize> {
-        self.shared.find(shard_id)
-    }
-
-    fn link_to(&mut self, server: u32) -> Option<&mut Link> {
-        self.links.to(server)
-    }
 
     fn publish(&mut self, index: usize, replica: Option<&Replica>, now: Time) {
         let published = self.published.entry(index).or_insert_with(|| Published {

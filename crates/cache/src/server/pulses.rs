@@ -11,7 +11,8 @@ use oncue_store::Time;
 use oncue_store::link::{Finding, Health, Overload, Pulse, TICK, Watch};
 use parking_lot::Mutex;
 
-use super::shared::{Input, Shared};
+use super::inbox::Heard;
+use super::shared::Shared;
 use super::turned_away::Bound;
 
 /// A server that this one has a link to.
@@ -31,7 +32,7 @@ pub(super) struct Pulses {
     /// In the order of their servers.
     peers: ArcSwap<Vec<Arc<Watched>>>,
     is_ticking: AtomicBool,
-    /// The first tick after this gives the engine a turn, for its links.
+    /// The first tick after this gives the links a turn.
     pump_at_ns: AtomicU64,
     /// Only a tick takes these locks.
     messenger: Mutex<Messenger>,
@@ -86,11 +87,11 @@ impl Pulses {
             }
             if !rest.is_empty() {
                 let arrived_at = Time::from_nanos(arrived_at.as_nanos());
-                has_news |= self.shared.leave(Input::Frame { payload: bytes, arrived_at }).is_ok();
+                has_news |= self.shared.hear(Heard::Frame { payload: bytes, arrived_at }).is_ok();
             }
         }
         if has_news {
-            self.shared.wake_engine();
+            self.shared.driver.visit();
         }
     }
 
@@ -108,7 +109,7 @@ impl Pulses {
         }
     }
 
-    /// Returns when the next is due, and whether the engine has been left any news.
+    /// Returns when the next is due, and whether the links have been left any news.
     fn tick(&self, now: Time) -> (Option<Time>, bool) {
         let (mut next_at, mut has_news) = (None, false);
         let (peers, mut messenger) = (self.peers.load(), self.messenger.lock());
@@ -122,7 +123,7 @@ impl Pulses {
             match peer.watch.lock().look(&peer.health, now) {
                 Finding::Silent => {
                     tracing::debug!(server = peer.server, "a server has fallen silent");
-                    has_news |= self.shared.leave(Input::Silence(peer.server)).is_ok();
+                    has_news |= self.shared.hear(Heard::Silence(peer.server)).is_ok();
                 }
                 Finding::SilentAt(at) => *next_at = at.min(*next_at),
                 Finding::Nothing => {}
@@ -145,7 +146,7 @@ impl Sink for Pulses {
             None => self.is_ticking.store(false, Relaxed),
         }
         if has_news || Time::from_nanos(pump_at_ns) <= now {
-            self.shared.wake_engine();
+            self.shared.wake_links();
         }
     }
 }

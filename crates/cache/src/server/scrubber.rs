@@ -5,36 +5,19 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-
 use super::disk::Disk;
-use super::holdings::Order;
+use super::inbox::Order;
 use super::shared::Shared;
 
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// What scrubbing has done since the server started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ScrubStats {
-    /// How many times it has read the whole log and every snapshot.
-    pub passes: u64,
-    /// How much it has read from the device.
-    pub read_bytes: u64,
-    /// How many times it has found a snapshot, the log or the stamp damaged.
-    pub found: u64,
-    /// How many of those it has mended. It tries again for the others in its next pass.
-    pub mended: u64,
-}
-
 pub(super) struct Scrubber {
     pub(super) shared: Arc<Shared>,
     pub(super) disk: Arc<Disk>,
-    pub(super) orders: Sender<Order>,
     pub(super) client: oncue::Client,
 }
 
@@ -89,9 +72,7 @@ impl Scrubber {
 
     /// Asks a replica for a snapshot, and waits for `is_done` for as long as the replica is ready.
     fn save_snapshot(&self, slot: usize, is_done: impl Fn() -> bool) -> io::Result<()> {
-        // The engine is gone only when the server is stopping.
-        drop(self.orders.send(Order::SaveSnapshot { slot }));
-        self.shared.wake_engine();
+        self.shared.order(Order::SaveSnapshot { slot });
         while !is_done() && self.shared.slot(slot).is_readable() {
             self.sleep(POLL_INTERVAL)?;
         }

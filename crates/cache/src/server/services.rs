@@ -16,10 +16,12 @@ use serde::de::DeserializeOwned;
 use zerocopy::FromBytes;
 
 use super::answers::{self, Waiter};
-use super::shared::{Input, Shared};
+use super::config::{ReadHook, ServerConfig};
+use super::inbox::{Heard, Input};
+use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::{ReadHook, exchange, status};
+use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
     BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, join,
@@ -56,10 +58,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
                 Ok(Input::Write { slot, header, payload, arrived_at, deadline, answer })
             })
         })
-        .handle(methods.stage, move |_, payload| match payload.len() {
-            ..=STAGED_BYTES_MAX => for_stage.submit(Input::Stage(payload)).map(|()| Buffer::new()),
-            _ => Err(malformed(())),
-        })
+        .handle(methods.stage, move |_, payload| stage(&for_stage, payload))
         .handle_async(methods.barrier, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
             ask_engine(&for_barrier, payload, &|slot, header, _, answer| {
@@ -71,7 +70,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 pub(super) fn store_service(
     shared: &Arc<Shared>,
     client: Client,
-    config: &super::ServerConfig,
+    config: &ServerConfig,
 ) -> Service {
     let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
@@ -79,7 +78,9 @@ pub(super) fn store_service(
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
-            for_frames.submit(Input::Frame { payload, arrived_at }).map(|()| Buffer::new())
+            for_frames.hear(Heard::Frame { payload, arrived_at })?;
+            for_frames.driver.visit();
+            Ok(Buffer::new())
         })
         .handle(STATUS, move |_, _| {
             let capacity = status::capacity(&for_status, memory_limit_bytes);
@@ -105,6 +106,15 @@ pub(super) fn store_service(
             reach(Arc::clone(&for_peers), client.clone(), request)
         })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
+}
+
+/// Leaves the end of a large request with the engine that its start will go to.
+fn stage(shared: &Shared, payload: Buffer) -> Result<Buffer, Failure> {
+    let header = Addressed::ref_from_prefix(&payload).ok();
+    let (header, _) =
+        header.filter(|_| payload.len() <= STAGED_BYTES_MAX).ok_or_else(|| malformed(()))?;
+    let slot = shared.find(header.shard_id.get()).ok_or_else(not_here)?;
+    shared.submit(Input::Stage { slot, payload }).map(|()| Buffer::new())
 }
 
 /// Two followers hear nothing of each other, so only a call shows that they could.

@@ -1,93 +1,27 @@
 //! What a server's threads and the host's cores share. A core never waits for any of it.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::task::Poll;
 
 use arc_swap::ArcSwap;
-use crossbeam_queue::ArrayQueue;
-use futures_channel::oneshot;
-use oncue::{Buffer, Failure, Times};
-use oncue_store::wire::Addressed;
-use oncue_store::{Checkpoint, Latest, NewEpoch, Receipts, ReplicaChanged, Time};
+use crossbeam_utils::CachePadded;
+use oncue::{Failure, Times};
+use oncue_store::{REPLICAS_MAX, Receipts};
 use parking_lot::Mutex;
 
-use super::ScrubStats;
-use super::answers::Waiter;
 use super::disk::Verdict;
 use super::driver::Driver;
-use super::engine::Engine;
+use super::holding::Holding;
+use super::inbox::{Heard, Inbox, Input, LinksInbox, Order};
 use super::records::Records;
 use super::reservation::Reservation;
 use super::roll_call::{Clearance, RollCall};
-use super::slot::{Directory, directory};
+use super::scrub_stats::ScrubStats;
+use super::slot::{Directory, Slot, directory};
 use super::slots::Slots;
 use super::turned_away::{Bound, TurnedAway};
 use crate::ShardMap;
-
-const INBOX_INPUTS_MAX: usize = 8192;
-const INBOX_BYTES_MAX: usize = 64 << 20;
-/// A fuller inbox is left to the engine's own thread.
-const VISITED_BYTES_MAX: usize = 32 << 10;
-
-/// What the host's cores hand to the engine. A slot is an index for [`Shared::slot`].
-pub(super) enum Input {
-    Frame {
-        payload: Buffer,
-        arrived_at: Time,
-    },
-    /// This server has just been found silent.
-    Silence(u32),
-    Stage(Buffer),
-    Write {
-        slot: usize,
-        header: Addressed,
-        payload: Buffer,
-        arrived_at: Time,
-        deadline: Time,
-        answer: Waiter,
-    },
-    Barrier {
-        slot: usize,
-        header: Addressed,
-        arrived_at: Time,
-        deadline: Time,
-        answer: Waiter,
-    },
-    Latest {
-        slot: usize,
-        latest: Latest,
-    },
-    /// A steward has recorded an entry that the replica is not known to have.
-    Recorded {
-        slot: usize,
-        recorded: Checkpoint,
-        is_restored: bool,
-    },
-    /// A reader has seen an entry of this span that the replica lacks.
-    Doubt {
-        slot: usize,
-        span: u32,
-    },
-    Clear(Clearance),
-    NewEpoch {
-        slot: usize,
-        order: NewEpoch,
-        is_chosen: bool,
-        answer: oneshot::Sender<Poll<Result<(), ReplicaChanged>>>,
-    },
-}
-
-impl Input {
-    fn bytes(&self) -> usize {
-        match self {
-            Self::Frame { payload, .. } | Self::Stage(payload) | Self::Write { payload, .. } => {
-                payload.len()
-            }
-            _ => 0,
-        }
-    }
-}
 
 pub(super) struct Shared {
     pub(super) cluster: String,
@@ -95,7 +29,7 @@ pub(super) struct Shared {
     pub(super) slots: Slots,
     pub(super) directory: ArcSwap<Directory>,
     /// The last map that the server has followed.
-    pub(super) map: ArcSwap<ShardMap>,
+    pub(super) map: Arc<ArcSwap<ShardMap>>,
     /// Of other servers' shards, as of the recorder's last round.
     pub(super) records: ArcSwap<Records>,
     /// Of the reports that this process has made to recorders.
@@ -111,23 +45,28 @@ pub(super) struct Shared {
     pub(super) disk_verdict: ArcSwap<Verdict>,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
-    pub(super) driver: Driver<Engine>,
+    /// Its machines are the engines, by their numbers, and then the links.
+    pub(super) driver: Driver,
     pub(super) scrub: Mutex<ScrubStats>,
     pub(super) turned_away: TurnedAway,
-    /// The engine's own count, as it last found this lock free.
-    pub(super) engine_waits: Mutex<Times>,
-    inbox: ArrayQueue<Input>,
-    inbox_bytes: AtomicUsize,
+    /// Each engine's own count, as it last found this lock free.
+    pub(super) engine_waits: Box<[CachePadded<Mutex<Times>>]>,
+    /// By engine.
+    pub(super) inboxes: Box<[Inbox]>,
+    pub(super) links: LinksInbox,
+    /// By rank, how many replicas have been given an engine.
+    placed: [AtomicUsize; REPLICAS_MAX],
 }
 
 impl Shared {
-    pub(super) fn new(map: &ShardMap, name: &str) -> Arc<Self> {
+    pub(super) fn new(map: &ShardMap, name: &str, engines: usize) -> Arc<Self> {
+        let latest_map = Arc::new(ArcSwap::from_pointee(map.clone()));
         Arc::new(Self {
             cluster: map.cluster.clone(),
             name: name.into(),
-            slots: Slots::new(map),
+            slots: Slots::new(Arc::clone(&latest_map), name),
             directory: ArcSwap::from_pointee(directory(map)),
-            map: ArcSwap::from_pointee(map.clone()),
+            map: latest_map,
             records: ArcSwap::default(),
             receipts: Receipts::new(crate::unique::unique()).into(),
             stopping: AtomicBool::new(false),
@@ -138,12 +77,13 @@ impl Shared {
             roll_call: RollCall::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
-            driver: Driver::new(),
+            driver: Driver::new(engines + 1),
             scrub: Mutex::default(),
             turned_away: TurnedAway::default(),
-            engine_waits: Mutex::default(),
-            inbox: ArrayQueue::new(INBOX_INPUTS_MAX),
-            inbox_bytes: AtomicUsize::new(0),
+            engine_waits: (0..engines).map(|_| CachePadded::default()).collect(),
+            inboxes: (0..engines).map(|_| Inbox::one_of(engines)).collect(),
+            links: LinksInbox::default(),
+            placed: Default::default(),
         })
     }
 
@@ -156,39 +96,138 @@ impl Shared {
         oncue::now().as_nanos() >= self.log_blocked_from_ns.load(Ordering::Relaxed)
     }
 
-    /// Gives the engine a turn, maybe on this thread.
-    pub(super) fn wake_engine(&self) {
-        if self.inbox_bytes.load(Ordering::Relaxed) <= VISITED_BYTES_MAX {
-            self.driver.visit();
-        } else {
-            self.driver.wake_thread();
-        }
+    /// See [`Slots::find`].
+    pub(super) fn find(&self, shard_id: u64) -> Option<usize> {
+        self.slots.find(shard_id)
     }
 
-    /// Hands an input to the engine, or refuses it for good.
+    /// See [`Slots::caches`].
+    pub(super) fn caches(&self) -> &[(usize, &'static str)] {
+        self.slots.caches()
+    }
+
+    /// See [`Slots::slot`].
+    pub(super) fn slot(&self, index: usize) -> Arc<Slot> {
+        self.slots.slot(index)
+    }
+
+    /// See [`Slots::with_slot`].
+    #[inline]
+    pub(super) fn with_slot<T>(&self, index: usize, work: impl FnOnce(&Slot) -> T) -> Option<T> {
+        self.slots.with_slot(index, work)
+    }
+
+    /// See [`Slots::held_slots`].
+    pub(super) fn held_slots(&self) -> impl Iterator<Item = Arc<Slot>> + use<> {
+        self.slots.held_slots()
+    }
+
+    /// The driver's number for the links.
+    pub(super) fn links_machine(&self) -> usize {
+        self.inboxes.len()
+    }
+
+    /// Gives the links a turn, maybe on this thread.
+    pub(super) fn wake_links(&self) {
+        self.driver.notify(self.links_machine());
+        self.driver.visit();
+    }
+
+    /// Any engine can say that a shard is not here, so the first stands in for those that are not.
+    pub(super) fn engine_of(&self, slot: usize) -> usize {
+        self.with_slot(slot, |slot| slot.engine.get().copied()).flatten().unwrap_or(0)
+    }
+
+    /// Deals out the replicas of each rank in turn, since a leader has more work than a follower.
+    fn place(&self, &Holding { slot, rank, .. }: &Holding) -> usize {
+        let next =
+            || (rank + self.placed[rank].fetch_add(1, Ordering::Relaxed)) % self.inboxes.len();
+        *self.slot(slot).engine.get_or_init(next)
+    }
+
+    /// Hands an input to the engine of its shard, or refuses it for good.
     pub(super) fn submit(&self, input: Input) -> Result<(), Failure> {
-        self.leave(input).map(|()| self.wake_engine())
-    }
-
-    /// The same, but the engine has yet to be woken.
-    pub(super) fn leave(&self, input: Input) -> Result<(), Failure> {
-        let bytes = input.bytes();
-        let fits = self.inbox_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= INBOX_BYTES_MAX;
-        if !fits || self.is_stopping() || self.inbox.push(input).is_err() {
-            self.inbox_bytes.fetch_sub(bytes, Ordering::Relaxed);
-            self.turned_away.add(Bound::Inbox, 1);
-            return Err(Failure::Busy);
-        }
+        let engine = self.engine_of(input.slot().expect("it is about one shard"));
+        self.admit(self.inboxes[engine].inputs.has_room())?;
+        self.pass(engine, input);
+        self.driver.visit();
         Ok(())
     }
 
-    pub(super) fn inputs_waiting(&self) -> usize {
-        self.inbox.len()
+    /// The same for every engine.
+    pub(super) fn submit_clearance(&self, clearance: &Clearance) -> Result<(), Failure> {
+        self.admit(self.has_room())?;
+        self.pass_to_all(|| Input::Clear(clearance.clone()));
+        self.driver.visit();
+        Ok(())
     }
 
-    pub(super) fn take_input(&self) -> Option<Input> {
-        let input = self.inbox.pop()?;
-        self.inbox_bytes.fetch_sub(input.bytes(), Ordering::Relaxed);
-        Some(input)
+    /// The same for the links, but a [`Driver::visit`] must follow. Any engine may be its end.
+    pub(super) fn hear(&self, heard: Heard) -> Result<(), Failure> {
+        self.admit(self.links.heard.has_room() && self.has_room())?;
+        self.links.heard.push(heard);
+        self.driver.notify(self.links_machine());
+        Ok(())
+    }
+
+    fn has_room(&self) -> bool {
+        self.inboxes.iter().all(|inbox| inbox.inputs.has_room())
+    }
+
+    fn admit(&self, has_room: bool) -> Result<(), Failure> {
+        let is_admitted = has_room && !self.is_stopping();
+        self.turned_away.add(Bound::Inbox, (!is_admitted).into());
+        is_admitted.then_some(()).ok_or(Failure::Busy)
+    }
+
+    /// Leaves an input that has been admitted.
+    pub(super) fn pass(&self, engine: usize, input: Input) {
+        self.inboxes[engine].inputs.push(input);
+        self.driver.notify(engine);
+    }
+
+    pub(super) fn pass_to_all(&self, input: impl Fn() -> Input) {
+        (0..self.inboxes.len()).for_each(|engine| self.pass(engine, input()));
+    }
+
+    pub(super) fn order(&self, order: Order) {
+        self.order_all([order]);
+    }
+
+    /// Hands each order to the engines that it concerns.
+    pub(super) fn order_all(&self, orders: impl IntoIterator<Item = Order>) {
+        orders.into_iter().for_each(|order| self.leave_order(order));
+        self.driver.visit();
+    }
+
+    /// Ends [`Shared::is_map_in_doubt`] once every engine has carried out the orders so far.
+    pub(super) fn end_doubt(&self) {
+        self.order(Order::EndDoubt(Arc::default()));
+    }
+
+    fn leave_order(&self, order: Order) {
+        let leave = |(engine, order): (usize, Order)| {
+            self.inboxes[engine].order(order);
+            self.driver.notify(engine);
+        };
+        let engines = self.inboxes.len();
+        match order {
+            Order::Join(ref holding, _) => leave((self.place(holding), order)),
+            Order::Leave { slot, .. }
+            | Order::SaveSnapshot { slot }
+            | Order::Saved { slot, .. }
+            | Order::SnapshotSaved { slot, .. } => leave((self.engine_of(slot), order)),
+            #[cfg(test)]
+            Order::Panic(slot) => leave((self.engine_of(slot), order)),
+            Order::Heed(holdings) => {
+                self.links.holdings.push(Arc::clone(&holdings));
+                self.driver.notify(self.links_machine());
+                repeat_n(holdings, engines).map(Order::Heed).enumerate().for_each(leave);
+            }
+            Order::EndDoubt(count) => {
+                // No copy may be left here, or none of the engines' would be the last.
+                vec![count; engines].into_iter().map(Order::EndDoubt).enumerate().for_each(leave);
+            }
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! What the host's cores know of a shard.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_utils::CachePadded;
@@ -32,6 +32,8 @@ pub(super) struct Slot {
     /// The map put it on other servers when this one started, and that map is the only one.
     is_foreign: bool,
     pub(super) in_map: ArcSwap<Latest>,
+    /// The engine that runs its replica, from when that first joins.
+    pub(super) engine: OnceLock<usize>,
     /// [`NO_RANK`] if there is no replica here.
     pub(super) rank: AtomicU8,
     pub(super) view: ArcSwapOption<View>,
@@ -70,6 +72,7 @@ impl Slot {
             shards: cache.shards.len(),
             replicas: cache.shards[shard].len(),
             in_map: ArcSwap::from_pointee(map.latest(cache, shard)),
+            engine: OnceLock::new(),
             rank: AtomicU8::new(NO_RANK),
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),

@@ -9,13 +9,16 @@ use arc_swap::ArcSwap;
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
-use super::shared::Shared;
 use super::slot::Slot;
 use crate::ShardMap;
 use crate::wire::Methods;
 
 pub(super) struct Slots {
     first_map: ShardMap,
+    /// The last that the server has followed.
+    map: Arc<ArcSwap<ShardMap>>,
+    /// The server's.
+    name: String,
     /// For each cache of that map, the index of its first shard, and its name.
     caches: Vec<(usize, &'static str)>,
     /// By the shard's id, which is a hash, and is all that a write or a peer names it by.
@@ -25,32 +28,38 @@ pub(super) struct Slots {
 }
 
 impl Slots {
-    pub(super) fn new(map: &ShardMap) -> Self {
+    pub(super) fn new(latest_map: Arc<ArcSwap<ShardMap>>, name: &str) -> Self {
+        let map = ShardMap::clone(&latest_map.load());
         let (mut caches, mut ids) = (Vec::new(), Vec::new());
         for cache in &map.caches {
             caches.push((ids.len(), Methods::of(&cache.name).service));
             ids.extend((0..cache.shards.len()).map(|shard| map.shard_id(cache, shard)));
         }
         let indices = ids.into_iter().zip(0..).collect();
-        Self { first_map: map.clone(), caches, indices, kept: ArcSwap::default() }
+        Self {
+            first_map: map,
+            map: latest_map,
+            name: name.into(),
+            caches,
+            indices,
+            kept: ArcSwap::default(),
+        }
     }
-}
 
-impl Shared {
     /// The index of a shard.
     pub(super) fn find(&self, shard_id: u64) -> Option<usize> {
-        self.slots.indices.get(&shard_id).copied()
+        self.indices.get(&shard_id).copied()
     }
 
     /// For each cache that the server started with, the index of its first shard, and its name.
     pub(super) fn caches(&self) -> &[(usize, &'static str)] {
-        &self.slots.caches
+        &self.caches
     }
 
     /// The slot of any shard. If the server does not hold the shard, one is made from the map for
     /// this caller alone, so nothing that is stored in it lasts.
     pub(super) fn slot(&self, index: usize) -> Arc<Slot> {
-        let kept = self.slots.kept.load().get(&index).cloned();
+        let kept = self.kept.load().get(&index).cloned();
         kept.unwrap_or_else(|| self.make_slot(index).expect("a shard has this index"))
     }
 
@@ -58,7 +67,7 @@ impl Shared {
     /// `None` if no shard has this index.
     #[inline]
     pub(super) fn with_slot<T>(&self, index: usize, work: impl FnOnce(&Slot) -> T) -> Option<T> {
-        let kept = self.slots.kept.load();
+        let kept = self.kept.load();
         let made;
         Some(work(match kept.get(&index) {
             Some(slot) => slot,
@@ -71,7 +80,7 @@ impl Shared {
 
     /// In the map's order.
     pub(super) fn held_slots(&self) -> impl Iterator<Item = Arc<Slot>> + use<> {
-        let kept = self.slots.kept.load();
+        let kept = self.kept.load();
         kept.values().filter(|slot| slot.is_held()).cloned().sorted_by_key(|slot| slot.index)
     }
 
@@ -83,12 +92,12 @@ impl Shared {
             slot.follow(&map);
             (index, slot)
         };
-        self.slots.kept.store(Arc::new(indices.map(keep).collect()));
+        self.kept.store(Arc::new(indices.map(keep).collect()));
     }
 
     #[cold]
     fn make_slot(&self, index: usize) -> Option<Arc<Slot>> {
-        let Slots { first_map, caches, .. } = &self.slots;
+        let Slots { first_map, caches, .. } = self;
         let (&(first, name), cache) =
             caches.iter().zip(&first_map.caches).rfind(|it| it.0.0 <= index)?;
         let shard = Some(index - first).filter(|&shard| shard < cache.shards.len())?;

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use oncue_store::{Problem, Status};
 
+use super::disk::OTHER_FOUNDING;
 use super::shared::Shared;
 use super::slot::Slot;
 use crate::admin::Nameplate;
@@ -11,10 +12,6 @@ use crate::{Capacity, MapSeen, ReplicaStatus};
 
 pub(crate) const STOPPED: &str = "the replica stopped on an internal error, and is about to be \
     loaded again; see the server's output, and give it an empty data folder if that keeps happening";
-
-pub(super) const OTHER_FOUNDING: &str = "the data folder and the map are of different foundings \
-    of the cluster; if it was wiped and founded again, give this server an empty folder, and if \
-    not, the right map";
 
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
     file that `oncue cluster found` changed, or run that again if it failed";

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use oncue_store::{Replica, Save, Snapshot, Table, View};
 
 use super::disk::{Disk, STAMP_INTERVAL};
 use super::fatal::exit_if_disk_failed;
+use super::inbox::Order;
 use super::shared::Shared;
 use super::slot::Slot;
 
@@ -26,12 +27,6 @@ pub(super) const RETIRED_MAX: usize = 1 << 14;
 /// Saves are gathered into one flush up to about this much.
 const FLUSH_BYTES_MAX: usize = 8 << 20;
 
-/// Work that is done, by slot.
-pub(super) enum Finished {
-    Save { slot: usize, number: u64 },
-    Snapshot { slot: usize, saved: bool },
-}
-
 /// Memory for the tidying thread to free.
 pub(super) enum Retired {
     View(Arc<View>),
@@ -44,16 +39,9 @@ pub(super) enum Retired {
 pub(super) struct Worker {
     pub(super) shared: Arc<Shared>,
     pub(super) disk: Arc<Disk>,
-    pub(super) finished: Sender<Finished>,
 }
 
 impl Worker {
-    fn report(&self, finished: impl IntoIterator<Item = Finished>) {
-        // The engine is gone only when the server is stopping.
-        finished.into_iter().for_each(|finished| drop(self.finished.send(finished)));
-        self.shared.wake_engine();
-    }
-
     /// One flush covers the saves of every shard that came during the last.
     pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>) {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
@@ -75,11 +63,8 @@ impl Worker {
             {
                 return;
             }
-            self.report(
-                saves
-                    .into_iter()
-                    .map(|(slot, Save { number, .. })| Finished::Save { slot, number }),
-            );
+            let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
+            self.shared.order_all(saves.iter().map(saved));
             self.disk.fill_ahead();
         }
     }
@@ -131,11 +116,11 @@ impl Worker {
             let result = self.disk.save_snapshot(*id, *snapshot, is_called_off, is_urgent);
             chunks_written.store(0, Ordering::Relaxed);
             is_saving_snapshot.store(false, Ordering::Relaxed);
-            let saved = result
+            let is_saved = result
                 .inspect_err(exit_if_disk_failed)
                 .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
                 .is_ok();
-            self.report([Finished::Snapshot { slot, saved }]);
+            self.shared.order(Order::SnapshotSaved { slot, is_saved });
         }
     }
 

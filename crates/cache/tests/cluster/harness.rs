@@ -79,6 +79,8 @@ impl Cluster {
         let ServerEntry { name, address, .. } = &self.map.servers[server];
         let mut config = ServerConfig::new(self.map.clone(), name, self.folder(server));
         config.memory_dir = self.memories[server].path().into();
+        // Servers need not agree on this.
+        config.engines = Some([3, 1, 2][server % 3]);
         (self.configure)(&mut config);
         let binding = (self.bind)(*address);
         let started = Server::start(config, binding.client())?;

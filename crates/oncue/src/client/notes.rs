@@ -20,6 +20,11 @@ impl Client {
 }
 
 impl Messenger {
+    /// See [`oncue_host::Messenger::lanes`].
+    pub fn lanes(&self) -> usize {
+        self.0.lanes()
+    }
+
     /// See [`oncue_host::Messenger::listen`].
     pub fn listen(&self, listener: Listener) {
         self.0.listen(listener);

@@ -6,7 +6,8 @@ use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
 use oncue_store::gate::{Usher, Visit};
 use oncue_store::link::{
-    CALL_TIMEOUT, Carrier, Due, Finding, Link, Pulse, SnapshotPace, TICK, Watch,
+    Arrival, CALL_TIMEOUT, Carrier, Due, Finding, Link, Parcel, Pulse, SnapshotPace, TICK, Watch,
+    receive,
 };
 use oncue_store::wire::Addressed;
 use oncue_store::{
@@ -25,6 +26,7 @@ const CONDITIONS: Conditions = Conditions {
     disk_has_room: true,
     intake: oncue_store::Intake::All,
     is_handing_over: false,
+    others: oncue_store::Usage::NONE,
 };
 
 pub(super) enum Input {
@@ -162,8 +164,13 @@ impl Engine {
         for input in self.inbox.drain(..) {
             outlets.handle(input, &mut self.replicas, now);
         }
-        let wake_at = self.replicas.advance(CONDITIONS, &mut outlets, now);
+        let wake_at = self.replicas.advance(&CONDITIONS, &mut outlets, now);
         let answers = outlets.answers;
+        for (label, envelope) in std::mem::take(self.replicas.outgoing()).iter() {
+            link_to(&mut self.peers, label.server)
+                .expect("no shard moves")
+                .push(label, envelope, now);
+        }
         let wake_at = wake_at.min(self.pump(context));
         let hardware = &context.world.options.hardware;
         disk.flush(context.now_ns, hardware, context.random);
@@ -261,7 +268,15 @@ impl Outlets<'_> {
             Input::CallEnd { link, token, is_delivered } => {
                 self.peers[link].link.handle_call_end(token, is_delivered, now)
             }
-            Input::Frame(frame) => replicas.handle_frame(&frame, now, self, now),
+            Input::Frame(frame) => {
+                let mut parcel = Parcel::<Arrival>::default();
+                let deliver = |(shard_id, from), envelope: &[u8], arrived_at| {
+                    let slot = slot_of(self.shard_ids, shard_id);
+                    parcel.push(Arrival { slot, from, arrived_at }, envelope);
+                };
+                receive(&frame, now, |server| link_to(self.peers, server), deliver);
+                replicas.handle_envelopes(&parcel, now);
+            }
             Input::Write(ticket, payload, arrived_at) => {
                 let (header, body) = Addressed::ref_from_prefix(&payload).expect("it was checked");
                 let slot = slot_of(self.shard_ids, header.shard_id.get());
@@ -284,14 +299,6 @@ impl Outlets<'_> {
 
 impl Surroundings for Outlets<'_> {
     type Waiter = Waiter;
-
-    fn slot_of(&self, shard_id: u64) -> Option<usize> {
-        Some(slot_of(self.shard_ids, shard_id))
-    }
-
-    fn link_to(&mut self, server: u32) -> Option<&mut Link> {
-        self.peers.iter_mut().find(|peer| peer.server == server as usize).map(|peer| &mut peer.link)
-    }
 
     fn publish(&mut self, slot: usize, replica: Option<&Replica>, _: oncue_store::Time) {
         let (member, replica) = (&mut self.members[slot], replica.expect("a replica has panicked"));
@@ -318,6 +325,10 @@ impl Surroundings for Outlets<'_> {
             self.answers.push((ticket, Answer::Response(Status::Ok, response.into())));
         }
     }
+}
+
+fn link_to(peers: &mut [Peer], server: u32) -> Option<&mut Link> {
+    peers.iter_mut().find(|peer| peer.server == server as usize).map(|peer| &mut peer.link)
 }
 
 fn slot_of(shard_ids: &[u32], shard_id: u64) -> usize {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::MAP_FILE;
 use super::format::{self, FORMAT};
-use crate::server::holdings::{Holding, all_shards};
+use crate::server::holding::{Holding, all_shards};
 use crate::{Error, ServerConfig, ShardMap};
 
 /// Checks that a folder is in a format that this release reads.

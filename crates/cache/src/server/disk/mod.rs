@@ -67,9 +67,8 @@ use self::proof::Proof;
 pub(super) use self::purge::COPIES;
 pub(super) use self::stamp::STAMP_INTERVAL;
 use self::stamp::{Stamp, Stamped};
-use super::ServerConfig;
-use super::holdings::Holding;
-use super::status::OTHER_FOUNDING;
+use super::config::ServerConfig;
+use super::holding::Holding;
 use crate::{Error, ShardMap};
 
 /// A server that was just killed may take a moment to let go of its folder.
@@ -77,6 +76,10 @@ const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) const MAP_FILE: &str = "last.toml";
 const CONFIRMED_FILE: &str = "confirmed";
+
+pub(super) const OTHER_FOUNDING: &str = "the data folder and the map are of different foundings \
+    of the cluster; if it was wiped and founded again, give this server an empty folder, and if \
+    not, the right map";
 
 /// What a map changes in the folder.
 pub(super) struct Change {

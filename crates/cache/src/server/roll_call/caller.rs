@@ -16,7 +16,7 @@ use super::{Clearance, Cleared, Examined, Question};
 use crate::admin::{Exchange, Exchanged};
 use crate::server::disk::Disk;
 use crate::server::exchange;
-use crate::server::shared::{Input, Shared};
+use crate::server::shared::Shared;
 use crate::{ServerEntry, ShardMap, admin};
 
 const CALL_TIME: Duration = Duration::from_millis(200);
@@ -141,8 +141,8 @@ impl Caller<'_> {
         if !call.is_by_copy {
             clearance.confirmed.add(&cleared);
         }
-        // The inbox keeps its order, so the replicas have had the answers by then.
-        if clearance == self.told || self.shared.submit(Input::Clear(clearance.clone())).is_ok() {
+        // Each inbox keeps its order, so the replicas have had the answers by then.
+        if clearance == self.told || self.shared.submit_clearance(&clearance).is_ok() {
             self.told = clearance;
             call.cleared.add(&cleared);
         }

@@ -6,9 +6,11 @@
 //! ask for the second only once nearly every server has saved a map that records the first. Only a
 //! server whose copy is [complete](super::disk::SavedMap) can speak for those few.
 //!
-//! `roll` has the rule, `relay` what the stewards do to save calls, and `caller` the thread.
+//! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
+//! `answering` the other end.
 
-mod caller;
+mod answering;
+pub(super) mod caller;
 mod relay;
 mod roll;
 #[cfg(test)]
@@ -18,15 +20,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use oncue_store::{Epoch, Replica};
+use oncue_store::Replica;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::caller::run;
 use self::relay::{Relay, Relayed, Ticket};
 use super::disk::SavedMap;
-use super::shared::Shared;
-use super::slot::Slot;
 use crate::ShardMap;
 
 /// The shards, by their ids, for which a roll call is over.
@@ -116,28 +115,4 @@ impl RollCall {
     pub(super) fn saved_digest(&self) -> Option<u64> {
         self.examined.load().as_ref()?.saved.digest
     }
-}
-
-impl Question {
-    /// Call this before the news for the asker is gathered, and its result afterwards. The status
-    /// must be of the very map that the news came from.
-    pub(super) fn answer(self, shared: &Shared) -> impl FnOnce() -> Answer {
-        let examined = shared.roll_call.examined.load_full();
-        move || {
-            let current = examined.filter(|it| Arc::ptr_eq(&it.map, &shared.map.load()));
-            let copy = current.map(|it| CopyStatus {
-                digest: (!shared.held_slots().any(is_ahead_of_map)).then_some(it.digest),
-                is_complete: it.saved.is_complete,
-            });
-            // A core waits for no lock, and the asker calls again.
-            let relay = |ticket| Some(shared.roll_call.relay.try_lock()?.answer(ticket));
-            Answer { copy: copy.unwrap_or_default(), relayed: self.ticket.and_then(relay) }
-        }
-    }
-}
-
-/// No map names [`Epoch::FIRST`], which is that of an imported shard.
-fn is_ahead_of_map(slot: Arc<Slot>) -> bool {
-    let (known, in_map) = (slot.latest(), slot.in_map.load());
-    known.roster != in_map.roster || known.epoch > in_map.epoch.max(Epoch::FIRST)
 }

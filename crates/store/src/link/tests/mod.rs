@@ -67,7 +67,7 @@ impl Pair {
             self.envelopes.push(bytes.to_vec());
             self.arrivals.push(arrived_at);
         };
-        receive_bytes(frame, self.now, |_| Some(&mut self.receiver), deliver);
+        receive(frame, self.now, |_| Some(&mut self.receiver), deliver);
     }
 
     fn end(&mut self, (token, _): &Call, is_delivered: bool) {
@@ -157,7 +157,7 @@ fn a_stream_goes_on_after_either_end_restarts() {
 #[test]
 fn a_server_that_the_map_lacks_is_still_heard() {
     let (calls, mut heard) = (Pair::new().send(Urgency::Control, b"hello"), Vec::new());
-    receive_bytes(&calls[0].1, START, |_| None, |_, bytes, _| heard.extend_from_slice(bytes));
+    receive(&calls[0].1, START, |_| None, |_, bytes, _| heard.extend_from_slice(bytes));
     assert_eq!(heard, b"hello");
 }
 

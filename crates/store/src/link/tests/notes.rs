@@ -19,7 +19,7 @@ impl Ends {
             ends.push(from, (Urgency::Control, true), b"hello");
             assert_eq!(ends.exchange(from), (0, 1));
         }
-        ends.links[0].note_clients(START);
+        ends.links[0].health.note_clients(START);
         ends.envelopes = Default::default();
         ends
     }
@@ -37,7 +37,7 @@ impl Ends {
     fn arrive(&mut self, to: usize, message: &[u8]) {
         self.links[to].health().hear(Pulse::split(message).unwrap().0, self.now);
         let deliver = |_, bytes: &[u8], _| self.envelopes[to].push(bytes.to_vec());
-        receive_bytes(message, self.now, |_| Some(&mut self.links[to]), deliver);
+        receive(message, self.now, |_| Some(&mut self.links[to]), deliver);
     }
 
     /// Delivers all that one end sends now. Returns how many notes and calls that was.
@@ -165,7 +165,7 @@ fn a_receipt_for_an_earlier_life_of_a_link_ends_no_frame() {
     ends.push(1, ANSWER, b"late");
     let (late, _) = ends.pump(1);
     ends.links[0] = Link::new(0, 9);
-    ends.links[0].note_clients(ends.now);
+    ends.links[0].health.note_clients(ends.now);
     ends.arrive(0, &late.notes[0]);
     ends.push(0, APPEND, b"new");
     assert_eq!(ends.pump(0).0.notes.len(), 1);

@@ -1,0 +1,45 @@
+//! What a map says of one replica of this server.
+
+use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster};
+
+use crate::{CacheEntry, ShardMap};
+
+/// A replica that the map gives to this server, or is moving to it.
+#[derive(Clone, Copy)]
+pub(super) struct Holding {
+    pub(super) slot: usize,
+    pub(super) shard_id: u64,
+    pub(super) cache: &'static str,
+    pub(super) shard: usize,
+    pub(super) rank: usize,
+    pub(super) member: Member,
+    pub(super) replicas: usize,
+    pub(super) limits: Limits,
+    pub(super) roster: Roster,
+    pub(super) wish: Option<Move>,
+    pub(super) epoch: Epoch,
+}
+
+impl Holding {
+    /// Tells a replica what the map says of it.
+    pub(super) fn inform(&self, replica: &mut Replica) {
+        replica.handle_epoch(self.epoch);
+        replica.handle_map(self.roster, self.wish);
+    }
+
+    /// A server that leaves a shard and comes back has another replica of it.
+    pub(super) fn key(&self) -> (usize, u32) {
+        (self.slot, self.member.since)
+    }
+
+    /// Whether the server has a part in the shard, or is about to.
+    pub(super) fn involves(&self, server: u32) -> bool {
+        let newcomer = self.wish.map(|wish| wish.to);
+        self.roster.members.iter().chain(&newcomer).any(|member| member.server == server)
+    }
+}
+
+/// Each shard of the map.
+pub(super) fn all_shards(map: &ShardMap) -> impl Iterator<Item = (&CacheEntry, usize)> {
+    map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |shard| (cache, shard)))
+}

@@ -1,0 +1,33 @@
+//! What a server answers to another's roll call.
+
+use std::sync::Arc;
+
+use oncue_store::Epoch;
+
+use super::{Answer, CopyStatus, Question};
+use crate::server::shared::Shared;
+use crate::server::slot::Slot;
+
+impl Question {
+    /// Call this before the news for the asker is gathered, and its result afterwards. The status
+    /// must be of the very map that the news came from.
+    pub(in crate::server) fn answer(self, shared: &Shared) -> impl FnOnce() -> Answer {
+        let examined = shared.roll_call.examined.load_full();
+        move || {
+            let current = examined.filter(|it| Arc::ptr_eq(&it.map, &shared.map.load()));
+            let copy = current.map(|it| CopyStatus {
+                digest: (!shared.held_slots().any(is_ahead_of_map)).then_some(it.digest),
+                is_complete: it.saved.is_complete,
+            });
+            // A core waits for no lock, and the asker calls again.
+            let relay = |ticket| Some(shared.roll_call.relay.try_lock()?.answer(ticket));
+            Answer { copy: copy.unwrap_or_default(), relayed: self.ticket.and_then(relay) }
+        }
+    }
+}
+
+/// No map names [`Epoch::FIRST`], which is that of an imported shard.
+fn is_ahead_of_map(slot: Arc<Slot>) -> bool {
+    let (known, in_map) = (slot.latest(), slot.in_map.load());
+    known.roster != in_map.roster || known.epoch > in_map.epoch.max(Epoch::FIRST)
+}
