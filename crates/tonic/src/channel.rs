@@ -18,7 +18,7 @@ use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
 use crate::page::Started;
 use crate::schema::{Kind, split_path};
-use crate::{Locate, Schema, WholeBody, locate, server, status, timeout};
+use crate::{Locate, Schema, WholeBody, locate, server, status, timeout, trace};
 
 /// Leaves room under the promised 50 ms for the way to the caller, and for a core that stalls.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
@@ -28,7 +28,8 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
 /// A call ends by the earliest of its request's timeout and the client's
 /// [timeout](Client::with_timeout) and [deadline](Client::with_deadline), and within a minute. With
 /// none it has [40 ms](Self::with_default_timeout). One that a tonic handler makes also has that
-/// handler's deadline, page and trace context, unless it is made from a spawned task.
+/// handler's deadline, page and trace context, unless it is made from a spawned task. A
+/// `traceparent` in a call's metadata takes the place of that context.
 ///
 /// A call that is refused is `UNAVAILABLE` and has not run. One that times out is
 /// `DEADLINE_EXCEEDED`, and may have. Such a status has an [`oncue::Unanswered`] as its source,
@@ -68,11 +69,13 @@ impl Inner {
         &self,
         client: Client,
         request: Request<Source>,
-    ) -> Result<Started, Status>
+    ) -> Result<(Started, RawMethod), Status>
     where
         Source: Body<Data = Bytes, Error: Into<BoxError>>,
     {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        let client =
+            trace::take_from(&mut head.headers).map(|it| client.with_trace(it)).unwrap_or(client);
         let (service, method) = self.method(head.uri.path())?;
         let metadata = MetadataMap::from_headers(head.headers);
         let shard = self.hosts.locate(service, locate::key_of(&metadata)?.as_deref())?;
@@ -88,14 +91,15 @@ impl Inner {
         let body = WholeBody::read(pin!(body), Until::FirstMessage).or(expiry).await?.data;
         let request = Envelope { headers: metadata.into_headers(), body, ..Envelope::default() };
         let request = request.encode_request(head.uri.path());
-        Ok(Started::new(&client.with_deadline(deadline), (&shard, method), request))
+        Ok((Started::new(&client.with_deadline(deadline), (&shard, method), request), method))
     }
 
     fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;
-        match self.schema.kind(service, method) {
+        match self.schema.kind(service, method).inspect(|_| RawMethod::make_known(service, method))
+        {
             Some(Kind::Streaming) => Err(status::streaming(service, method)),
             kind => match RawMethod::raw_to_call(service, method, kind != Some(Kind::Read)) {
                 // A gateway's clients choose the path.
@@ -139,8 +143,9 @@ where
             let default = chosen.is_none().then_some(default_timeout);
             let advise = |status| timeout::advise(status, default);
             let client = chosen.unwrap_or_else(|| inner.client.with_timeout(default_timeout));
-            let started = inner.start(client, request).await.map_err(advise)?;
+            let (started, method) = inner.start(client, request).await.map_err(advise)?;
             let response = Envelope::decode(started.response().await.map_err(advise)?)?;
+            status::error_in(&response).inspect(|&code| inner.client.count_error(method, code));
             let Envelope { mut headers, mut trailers, body } = response;
             for fields in [&mut headers, &mut trailers] {
                 timeout::advise_in(fields, default);
