@@ -185,7 +185,7 @@ fn conduct(
     if options.peer.is_some() {
         layout.notes.push("this system neither encrypts nor replicates, and saves nothing".into());
     }
-    if plan.workload.fleet.uplinks.is_some() {
+    if fleet.plan.workload.fleet.uplinks.is_some() {
         layout.notes.push("uplinks are not limited; use --on sim for `oversubscription`".into());
     }
     layout.notes.iter().for_each(|note| observer(Progress::Note(note)));
