@@ -98,7 +98,7 @@ impl Scenario {
         let burst = |tenth| Event {
             at: f64::from(tenth) / 10.0 * TROUBLE_MS / 1e3 / SECONDS,
             for_ms: None,
-            ..throughout(Effect::Incast(incast.clone()))
+            ..throughout(&self.workload.fleet, Effect::Incast(incast.clone()))
         };
         self.workload.events.extend((0..10).map(burst));
         self
