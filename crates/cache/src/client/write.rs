@@ -192,6 +192,7 @@ impl ShardWriter {
             Input::Resume => writer.resume(),
             Input::Timer => self.has_timer.store(false, Relaxed),
         }
+        writer.pass_over(|rank| self.routes.is_away(self.shard, rank));
         let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
             let timeout = self.timeout();

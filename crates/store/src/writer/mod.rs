@@ -224,6 +224,18 @@ impl<Tag> Writer<Tag> {
         }
     }
 
+    /// Starts its next request elsewhere, if the replica that it takes for the leader is away. If
+    /// that one leads after all, the others will say so.
+    ///
+    /// A client of a large fleet writes to each shard only every few seconds. Without this it would
+    /// wait for a dead server once for each shard that the server led.
+    pub fn pass_over(&mut self, is_away: impl Fn(usize) -> bool) {
+        if self.flight.is_none() && self.phase == Phase::Ready && self.waiting.len() > 0 {
+            let mut ranks = (0..self.replicas).map(|step| (self.leader + step) % self.replicas);
+            self.leader = ranks.find(|&rank| !is_away(rank)).unwrap_or(self.leader);
+        }
+    }
+
     /// A position that covers every saved write, and the latest log time heard.
     pub fn progress(&self) -> Progress {
         self.known

@@ -19,6 +19,18 @@ fn a_new_client_gets_past_a_dead_leader() {
 }
 
 #[test]
+fn a_leader_that_is_away_is_asked_only_once_another_replica_names_it() {
+    let mut writer = Writer::new(1, 3);
+    writer.push(Write::delete("k"), Time::from_millis(22), ());
+    for replica in [1, 0] {
+        writer.pass_over(|rank| rank == 0);
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        assert_eq!(attempt.replica, replica);
+        writer.handle_answer(Answer::Refused(Refusal::NotLeader(Some(0))));
+    }
+}
+
+#[test]
 fn a_heavy_request_is_split_and_stays_in_order() {
     let mut writer = Writer::new(1, 3);
     writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });

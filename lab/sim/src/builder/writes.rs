@@ -240,6 +240,7 @@ impl Builder {
         let (service, shard) = (lane.shard.service(), lane.shard.shard());
         let (servers, mut awaited) = (context.world.placement.replicas(shard), None);
         let Gates { by_server, crowd } = gates.entry(service).or_default();
+        lane.writer.pass_over(|rank| routes.is_away(servers[rank], context.now()));
         let step = lane.writer.poll_through(now, |rank, deadline, size_time| {
             let (gate, _) = by_server.entry(servers[rank]).or_default();
             gate.set_away(routes.is_away(servers[rank], context.now()));
