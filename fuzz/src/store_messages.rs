@@ -14,8 +14,7 @@ pub(crate) fn run(input: &[u8]) {
     let mut link = Link::new(0, 0);
     receive(input, Time::ZERO, |_| Some(&mut link));
     assert!(batch::parse_request(input).map_or(0, |(.., keys)| keys.len()) <= batch::KEYS_MAX);
-    let mut answers = input;
-    while batch::take_answer(&mut answers).is_ok() {}
+    (0..4).for_each(|count| _ = batch::read_answers(input, count, |_| ()));
 
     let Ok(requests) = decode::<Vec<WriteRequest>>(input) else { return };
     let settings = Settings {

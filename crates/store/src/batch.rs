@@ -1,14 +1,16 @@
 //! Reading many keys of one shard in one call.
 //!
 //! The request is a [`GetRequest`], the room that the caller has for values, and then each key,
-//! after its length. The answers travel as if they were the value of one key. So a
-//! [`Reading`](crate::Reading) hears the response, and deals with a replica that is behind, or with
-//! a value that takes two messages, as for any read.
+//! after its length. The answers are a description of each key, and then all the values. They
+//! travel as if they were the value of one key. So a [`Reading`](crate::Reading) hears the
+//! response, and deals with a replica that is behind, or with a value that takes two messages.
 
+use smallvec::SmallVec;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::wire::{Get, GetRequest, Place};
+use crate::hot::{Heat, keep_ms};
+use crate::wire::{Get, GetRequest, PART_BYTES_MAX, Place};
 use crate::{ItemRef, Malformed, Marks, Time, View};
 
 /// The most keys in one call. A server then takes about as long as a handler should at most.
@@ -18,6 +20,12 @@ pub const KEYS_MAX: usize = 128;
 pub const RESPONSE_BYTES_MAX: usize = 64 << 10;
 
 const NO_TTL: u32 = u32::MAX;
+
+/// A call for up to this many keys allocates nothing but its response.
+const KEYS_FEW: usize = 24;
+
+/// One item for each key of a call.
+type PerKey<Item> = SmallVec<[Item; KEYS_FEW]>;
 
 /// All that a shard knows of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,9 +45,11 @@ pub enum Answer<'a> {
     Whole(Option<EntryRef<'a>>),
     /// The size of a value that did not fit, and has to be asked for again.
     Size(usize),
+    /// The same for a key that is [hot](crate::hot), so that one call is to serve all its reads.
+    Hot(usize),
 }
 
-/// The start of each answer. The value follows, if there is a version.
+/// What is said of one key. Its value is sent if there is a version.
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned)]
 #[repr(C)]
 struct Description {
@@ -48,6 +58,7 @@ struct Description {
     flags: U32,
     ttl_s: U32,
     value_bytes: U32,
+    /// Without a version, whether the key is hot.
     marks: u8,
 }
 
@@ -68,10 +79,10 @@ pub fn put_request<'a>(
 }
 
 /// Reads a request, as the read that stands for it, its room and its keys.
-pub fn parse_request(request: &[u8]) -> Result<(Get<'_>, u32, Vec<&[u8]>), Malformed> {
+pub fn parse_request(request: &[u8]) -> Result<(Get<'_>, u32, PerKey<&[u8]>), Malformed> {
     let (get, rest) = Get::parse_start(request)?;
     let (room, mut rest) = U32::read_from_prefix(rest).map_err(|_| Malformed)?;
-    let mut keys = Vec::with_capacity(KEYS_MAX.min(rest.len() / 2));
+    let mut keys = PerKey::new();
     while let Some(&length) = rest.split_off_first() {
         let key = rest.split_off(..usize::from(length));
         keys.push(key.filter(|_| keys.len() < KEYS_MAX).ok_or(Malformed)?);
@@ -79,37 +90,56 @@ pub fn parse_request(request: &[u8]) -> Result<(Get<'_>, u32, Vec<&[u8]>), Malfo
     Ok((get, room.get(), keys))
 }
 
-/// An answer for each of `keys`, and the version to send them under. Only a lone value can need two
-/// messages, so the version is the first key's.
-pub fn answer(view: &View, keys: &[&[u8]], room: u32, now: impl Fn() -> Time) -> (Vec<u8>, u64) {
-    let mut room =
-        (room as usize).min(if keys.len() > 1 { RESPONSE_BYTES_MAX } else { usize::MAX });
-    let (mut parts, mut bytes) = (Vec::with_capacity(keys.len()), 0);
-    if keys.len() > 1 {
+/// The response of a replica that has this `view`. `ranks` and `join` are as for [`Get::respond`].
+pub fn respond<T>(
+    (get, room, keys): (&Get, u32, &[&[u8]]),
+    (view, heat, now): (&View, &mut Heat, Time),
+    ranks: impl FnOnce() -> [u8; 2],
+    join: impl FnOnce(&[&[u8]]) -> T,
+) -> T {
+    let is_lone = keys.len() == 1;
+    let is_fetch = is_lone && get.request.stands_for > 0;
+    let mut room = (room as usize).min(if is_lone { usize::MAX } else { RESPONSE_BYTES_MAX });
+    let (mut descriptions, mut values, mut kept_ms) = (PerKey::new(), PerKey::new(), 0);
+    if !is_lone {
         view.prefetch(keys);
     }
     for (key, entry) in keys.iter().map(|key| (key, view.entry(key))) {
         let value = entry.map_or(&[][..], |entry| entry.item.value);
-        let value_bytes = (value.len() as u32).into();
-        let (description, value) = match entry {
+        let fits = value.len() <= room;
+        // One that does not fit is counted when it is asked for again.
+        let is_hot = (fits || is_fetch) && heat.note((get, now), key, value.len(), keys.len());
+        if is_hot && is_fetch {
+            kept_ms = keep_ms(view, key, now);
+        }
+        descriptions.push(match entry {
             // At this size it is asked for alone, and so is refused alone.
-            Some(_) if keys.len() > 1 && view.is_overdue(key, &now) => {
-                let value_bytes = (RESPONSE_BYTES_MAX as u32 + 1).into();
-                (Description { value_bytes, ..Description::new_zeroed() }, &[][..])
+            Some(_) if !is_lone && view.is_overdue(key, || now) => size(RESPONSE_BYTES_MAX + 1),
+            _ if is_hot && !is_fetch => Description { marks: 1, ..size(value.len()) },
+            Some(entry) if fits => {
+                room -= value.len();
+                values.push(value);
+                describe(entry)
             }
-            Some(entry) if value.len() <= room => (describe(entry), value),
-            _ => (Description { value_bytes, ..Description::new_zeroed() }, &[][..]),
-        };
-        room -= value.len();
-        bytes += size_of::<Description>() + value.len();
-        parts.push((description, value));
+            _ => size(value.len()),
+        });
     }
-    let mut answers = Vec::with_capacity(bytes);
-    for (description, value) in &parts {
-        answers.extend_from_slice(description.as_bytes());
-        answers.extend_from_slice(value);
+    // Only a lone value can need two messages, so they go under the first key's version.
+    let cas = descriptions.first().map_or(0, |it: &Description| it.cas.get());
+    let with = |value| (view.seen(), Some(ItemRef { value, flags: 0, cas }));
+    let descriptions = descriptions.as_bytes();
+    match values[..] {
+        [value] if descriptions.len() + value.len() >= PART_BYTES_MAX => {
+            get.respond(with(&[descriptions, value].concat()), ranks, join)
+        }
+        _ => get.respond_to_keep(with(descriptions), kept_ms, ranks, |start| {
+            join(&start.iter().chain(&values[..]).copied().collect::<PerKey<_>>())
+        }),
     }
-    (answers, parts.first().map_or(0, |(description, _)| description.cas.get()))
+}
+
+fn size(value_bytes: usize) -> Description {
+    Description { value_bytes: (value_bytes as u32).into(), ..Description::new_zeroed() }
 }
 
 fn describe(EntryRef { item, ttl_s, marks }: EntryRef<'_>) -> Description {
@@ -122,18 +152,27 @@ fn describe(EntryRef { item, ttl_s, marks }: EntryRef<'_>) -> Description {
     }
 }
 
-/// Takes the next key's answer off what [`answer`] made.
-pub fn take_answer<'a>(answers: &mut &'a [u8]) -> Result<Answer<'a>, Malformed> {
-    let (description, rest) = Description::read_from_prefix(answers).map_err(|_| Malformed)?;
-    let Description { cas, flags, ttl_s, value_bytes, marks } = description;
-    let bytes = value_bytes.get() as usize;
-    if cas.get() == 0 {
-        *answers = rest;
-        return Ok(if bytes == 0 { Answer::Whole(None) } else { Answer::Size(bytes) });
+/// Gives `take` the answer for each of the `count` keys of a call, from what [`respond`] made.
+#[inline]
+pub fn read_answers<'a>(
+    answers: &'a [u8],
+    count: usize,
+    mut take: impl FnMut(Answer<'a>),
+) -> Result<(), Malformed> {
+    let (descriptions, mut values) =
+        <[Description]>::ref_from_prefix_with_elems(answers, count).map_err(|_| Malformed)?;
+    for &Description { cas, flags, ttl_s, value_bytes, marks } in descriptions {
+        take(match (cas.get(), value_bytes.get() as usize) {
+            (0, bytes) if marks != 0 => Answer::Hot(bytes),
+            (0, 0) => Answer::Whole(None),
+            (0, bytes) => Answer::Size(bytes),
+            (cas, bytes) => {
+                let value = values.split_off(..bytes).ok_or(Malformed)?;
+                let item = ItemRef { value, flags: flags.get(), cas };
+                let ttl_s = Some(ttl_s.get()).filter(|&seconds| seconds != NO_TTL);
+                Answer::Whole(Some(EntryRef { item, ttl_s, marks: Marks::from_bits(marks) }))
+            }
+        });
     }
-    let (value, rest) = rest.split_at_checked(bytes).ok_or(Malformed)?;
-    *answers = rest;
-    let item = ItemRef { value, flags: flags.get(), cas: cas.get() };
-    let ttl_s = Some(ttl_s.get()).filter(|&seconds| seconds != NO_TTL);
-    Ok(Answer::Whole(Some(EntryRef { item, ttl_s, marks: Marks::from_bits(marks) })))
+    values.is_empty().then_some(()).ok_or(Malformed)
 }

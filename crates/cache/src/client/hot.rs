@@ -1,37 +1,19 @@
 //! Reads of the keys that a server has called hot. [`oncue_store::hot`] has the rules.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::AtomicBool;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
-use oncue::{Buffer, Client, Outcome, Time};
-use oncue_store::hot::{Basis, Fetched, HotKeys, Shared};
+use oncue::{Buffer, Outcome, Time};
+use oncue_store::hot::{Basis, Fetched, Shared};
 use oncue_store::wire::GetResponse;
 use parking_lot::Mutex;
 
-use super::read::{Item, ReadSink, Reader};
+use super::hot_keys::Answer;
+pub(super) use super::hot_keys::Waiter;
+use super::read::Reader;
 use super::routes::{Once, Routes};
 use crate::ItemRef;
-
-type Answer = Option<Arc<Item>>;
-
-/// One session's hot keys of one shard.
-#[derive(Default)]
-pub(super) struct Hot {
-    /// So that a read of any other shard takes no lock.
-    has_keys: AtomicBool,
-    keys: OnceLock<Box<Mutex<HotKeys<Answer, Waiter>>>>,
-}
-
-/// A read of a hot key.
-pub(super) struct Waiter {
-    /// It has the read's rank.
-    pub(super) client: Client,
-    pub(super) deadline: Time,
-    pub(super) sink: Arc<dyn ReadSink>,
-    pub(super) token: u64,
-}
 
 /// A read whose answer was at hand, and that has yet to be told.
 #[must_use]
@@ -45,33 +27,14 @@ pub(super) struct Fetch {
     id: u64,
 }
 
-impl Hot {
-    #[inline]
-    pub(super) fn has(&self, key: &[u8]) -> bool {
-        self.has_keys.load(Relaxed)
-            && self.with(|keys| {
-                keys.expire(crate::now());
-                keys.has(key)
-            })
-    }
-
-    pub(super) fn note(&self, key: &[u8]) {
-        self.with(|keys| keys.note_hot(crate::now(), key));
-    }
-
-    pub(super) fn suspect(&self, key: &[u8], reads: usize) {
-        self.with(|keys| keys.suspect(crate::now(), key, reads));
-    }
-
-    fn with<T>(&self, change: impl FnOnce(&mut HotKeys<Answer, Waiter>) -> T) -> T {
-        let mut keys = self.keys.get_or_init(Box::default).lock();
-        let result = change(&mut keys);
-        self.has_keys.store(!keys.is_empty(), Relaxed);
-        result
-    }
-}
-
 impl Routes {
+    /// What a read that has begun by now must be answered from.
+    pub(super) fn basis(&self, shard: usize) -> Basis {
+        let (seen, others) = self.seen(shard).owed();
+        let (known, is_checked) = (self.place(shard).known(), others.is_empty());
+        Basis { known, seen: seen.get(), is_checked }
+    }
+
     /// Has a read wait for a fetch, unless it can be answered now.
     pub(super) fn share(
         self: &Arc<Self>,
@@ -79,9 +42,7 @@ impl Routes {
         key: &[u8],
         waiter: Waiter,
     ) -> Option<Answered> {
-        let (seen, others) = self.seen(shard).owed();
-        let (known, is_checked) = (self.place(shard).known(), others.is_empty());
-        let basis = Basis { known, seen: seen.get(), is_checked };
+        let basis = self.basis(shard);
         let client = waiter.client.with_deadline(waiter.deadline);
         let deadline = oncue_store::Time::from_nanos(waiter.deadline.as_nanos());
         match self.hot(shard).with(|it| it.share((crate::now(), deadline), (key, basis), waiter)) {
@@ -123,9 +84,12 @@ impl Routes {
     }
 
     /// A value may be a megabyte, and its shard may never be read again.
-    fn expire_at(self: &Arc<Self>, shard: usize, at: oncue_store::Time) {
+    pub(super) fn expire_at(self: &Arc<Self>, shard: usize, at: oncue_store::Time) {
         let routes = Arc::clone(self);
-        let expire = move |_: Outcome<Buffer>| routes.hot(shard).with(|keys| keys.expire(at));
+        let expire = move |_: Outcome<Buffer>| {
+            routes.hot(shard).with(|keys| keys.expire(at));
+            routes.hot_in_batches(shard).with(|keys| keys.expire(at));
+        };
         let at = Time::from_nanos(at.as_nanos() as u64);
         // If the host has no room for it, the shard's next read does the same.
         let _ = self.client.start_timer(at, Arc::new(Once(Mutex::new(Some(expire)))), 0);

@@ -6,6 +6,7 @@ mod barrier;
 mod batch;
 mod gates;
 mod hot;
+mod hot_keys;
 mod page;
 mod pause;
 mod place;

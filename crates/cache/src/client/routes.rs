@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::attempts::Attempts;
 use super::gates::ServerGate;
-use super::hot::Hot;
+use super::hot_keys::{Hot, HotInBatches};
 use super::room::Room;
 use super::seen::Sightings;
 use super::{Cache, ShardPlace};
@@ -40,6 +40,7 @@ struct ShardRoutes {
     /// For as long as the shard stays where it was when the cache was made.
     first: Ways,
     later: ArcSwapOption<(Arc<Whereabouts>, Ways)>,
+    hot_in_batches: HotInBatches,
 }
 
 /// Made when first used: most sessions use few of a large cache's shards.
@@ -88,6 +89,10 @@ impl Routes {
 
     pub(super) fn hot(&self, shard: usize) -> &Hot {
         &self.shards[shard].hot
+    }
+
+    pub(super) fn hot_in_batches(&self, shard: usize) -> &HotInBatches {
+        &self.shards[shard].hot_in_batches
     }
 
     /// The start of a request for the shard's engine.

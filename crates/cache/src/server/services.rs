@@ -11,7 +11,7 @@ use oncue::{Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
 use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, Known};
-use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
+use oncue_store::{Answer, Holds, Malformed, Refusal, Time, View, batch, decode, encode};
 use serde::de::DeserializeOwned;
 use zerocopy::FromBytes;
 
@@ -159,9 +159,9 @@ fn get_batch(
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
-        let (answers, cas) = batch::answer(view, &keys, room, crate::now);
-        let item = ItemRef { value: &answers, flags: 0, cas };
-        get.respond((view.seen(), Some(item)), || ranks(slot), join)
+        HEAT.with_borrow_mut(|heat| {
+            batch::respond((&get, room, &keys), (view, heat, crate::now()), || ranks(slot), join)
+        })
     })
 }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
 use oncue::Outcome;
-use oncue_cache::{Cache, Change, ItemRef, ReadSink, Reader, Reply, Session, Value, Write};
+use oncue_cache::{
+    Cache, Change, Entry, ItemRef, Portion, ReadSink, Reader, Reply, Session, Value, Write,
+};
 use oncue_history::{Ending, Event, Record};
 use oncue_testing::wait_until;
 use parking_lot::Mutex;
@@ -30,6 +32,30 @@ fn heat(cache: &Cache, session: &Session) {
         block_on(session.get_many([KEYS[0]; 8]));
         cache.reads_answered_at_caller() > before
     });
+    heat_in_batches(cache, session);
+}
+
+fn heat_in_batches(cache: &Cache, session: &Session) {
+    let before = cache.reads_answered_at_caller();
+    wait_until("the key is hot in batches", || {
+        read_batches(session, &[KEYS[0]]);
+        cache.reads_answered_at_caller() > before
+    });
+}
+
+/// What four batches of these keys find of the first, when they are under way together.
+fn read_batches(session: &Session, keys: &[&'static str]) -> Vec<Option<Entry>> {
+    let start = |()| session.get_batch(keys.iter().map(|&key| key.into()).collect());
+    let mut found = Vec::new();
+    // The last is awaited first, so it must not need the first to be awaited.
+    for mut batch in [(); 4].map(start).into_iter().rev() {
+        while let Some(Portion { indexes, outcome }) = block_on(batch.next()) {
+            if indexes[0] == 0 && !outcome.is_busy() {
+                found.push(outcome.into_result().unwrap().swap_remove(0));
+            }
+        }
+    }
+    found
 }
 
 fn hot_cluster() -> (Cluster, Cache, Session) {
@@ -70,13 +96,22 @@ impl Witness<'_> {
         });
     }
 
-    /// Alone, and then in a page.
+    /// In batches, then alone, and then in a page.
     fn read(&self, key: usize) {
         let event = |item: Option<oncue_cache::Item>| {
             let item = item.expect("it has been written");
             assert!(item.value.iter().all(|&byte| byte == item.flags as u8));
             Event::Read { saw: item.flags, version: item.cas }
         };
+        self.record(key, || {
+            let item = |Entry { value, flags, cas, .. }| oncue_cache::Item {
+                value: value.into(),
+                flags,
+                cas,
+            };
+            let entries = read_batches(&self.session, &[KEYS[key]]).into_iter();
+            entries.map(|entry| event(entry.map(item))).collect()
+        });
         self.record(key, || vec![event(insist(|| self.session.get(KEYS[key].as_bytes())))]);
         self.record(key, || {
             let outcomes = block_on(self.session.get_many([KEYS[key]; 4])).into_iter();
@@ -145,6 +180,25 @@ fn a_session_that_learns_nothing_sees_a_hot_keys_change_once_its_copy_has_lapsed
     heat(&cache, &reader);
     write(&cluster.session(), Write::delete(KEYS[0]));
     wait_until("it is gone", || insist(|| reader.get(KEYS[0].as_bytes())).is_none());
+    wait_until("it is gone for batches", || read_batches(&reader, &KEYS) == [const { None }; 4]);
+}
+
+#[test]
+fn batches_share_all_that_is_known_of_a_hot_key_of_any_size() {
+    let (_cluster, cache, session) = hot_cluster();
+    for bytes in [VALUE_BYTES, 30_000, 1_000_000, oncue_cache::VALUE_BYTES_MAX, 0] {
+        let value = Value { bytes: vec![7; bytes], flags: 3, ttl: Some(Duration::from_secs(900)) };
+        write(&session, Write::new(KEYS[0], Change::Set(value)));
+        // The largest takes two messages, and is not kept. The smallest may soon cool.
+        if (1..oncue_cache::VALUE_BYTES_MAX).contains(&bytes) {
+            heat_in_batches(&cache, &session);
+        }
+        let entries = Vec::from_iter((0..10).flat_map(|_| read_batches(&session, &KEYS)));
+        assert!(!entries.is_empty());
+        for Entry { value, flags, ttl_s, .. } in entries.into_iter().map(Option::unwrap) {
+            assert!(value == vec![7; bytes] && flags == 3 && ttl_s > Some(800), "{bytes} bytes");
+        }
+    }
 }
 
 #[test]
@@ -153,6 +207,7 @@ fn a_key_that_is_seldom_read_is_never_answered_at_its_caller() {
     write(&session, set(1, 2, None));
     for _ in 0..20 {
         block_on(session.get_many([KEYS[1]; 3]));
+        read_batches(&session, &[KEYS[1]]);
         std::thread::sleep(Duration::from_millis(5));
     }
     assert_eq!(cache.reads_answered_at_caller(), 0);

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::KEEP;
+use super::keep_ms;
 use crate::wire::{Get, HOT};
 use crate::{ItemRef, Time, View};
 
@@ -49,24 +49,41 @@ impl Heat {
         ranks: impl FnOnce() -> [u8; 2],
         join: impl FnOnce(&[&[u8]]) -> T,
     ) -> T {
-        let (request, bytes) = (get.request, item.map_or(0, |item| item.value.len()));
-        let hash = xxh3_64_with_seed(get.key, request.shard_id.get());
-        let is_hot = self.note_reads(now, hash, request.stands_for.max(1), bytes);
-        if is_hot && request.stands_for == 0 {
+        let is_hot = self.note((get, now), get.key, item.map_or(0, |item| item.value.len()), 1);
+        if is_hot && get.request.stands_for == 0 {
             return get.send_back(HOT, ranks(), join);
         }
-        // A copy must not outlive the time for which this view could still give the same answer.
-        let may_keep = is_hot && !view.is_overdue(get.key, || now + KEEP);
-        let keep_ms = if may_keep { KEEP.as_millis() as u8 } else { 0 };
+        let keep_ms = if is_hot { keep_ms(view, get.key, now) } else { 0 };
         get.respond_to_keep((view.seen(), item), keep_ms, ranks, join)
     }
 
-    /// Counts `reads` of a value of so many `bytes`, and says whether its key is hot.
+    /// Counts one of the `keys` of a call, whose value has so many `bytes`. Says whether it is hot.
     #[inline]
-    pub(super) fn note_reads(&mut self, now: Time, hash: u64, reads: u8, bytes: usize) -> bool {
+    pub(crate) fn note(
+        &mut self,
+        (Get { request, .. }, now): (&Get, Time),
+        key: &[u8],
+        bytes: usize,
+        keys: usize,
+    ) -> bool {
+        let hash = xxh3_64_with_seed(key, request.shard_id.get());
+        self.note_reads(now, hash, request.stands_for.max(1), (bytes, keys))
+    }
+
+    /// The same for so many `reads`. The keys of a call share its cost, so a small key that only
+    /// rides along with others is not taken out into calls of its own.
+    #[inline]
+    pub(super) fn note_reads(
+        &mut self,
+        now: Time,
+        hash: u64,
+        reads: u8,
+        (bytes, keys): (usize, usize),
+    ) -> bool {
         let (slot, now_ns) = (&mut self.0[hash as usize % SLOTS], now.as_nanos() as u64);
-        let read_ns = SPACING_NS + SPACING_NS * bytes as u64 / BYTES_A_READ;
-        let (cost_ns, allowed_ns) = (u64::from(reads) * read_ns, BURST_READS * read_ns);
+        let value_ns = SPACING_NS * bytes as u64 / BYTES_A_READ;
+        let cost_ns = u64::from(reads) * (SPACING_NS / keys as u64 + value_ns);
+        let allowed_ns = BURST_READS * (SPACING_NS + value_ns);
         let mut owed_ns = slot.paid_at_ns.saturating_sub(now_ns);
         if slot.hash != hash {
             if owed_ns > cost_ns {

@@ -23,11 +23,11 @@ fn hot_share(calls_a_second: u32, stands_for: u8, bytes: usize) -> f64 {
     let (mut calls, mut hot) = (0, 0);
     for now in (0..1_000_000).map(us) {
         if random.random_ratio(40_000, 1_000_000) {
-            assert!(!heat.note_reads(now, random.random(), 1, 1000));
+            assert!(!heat.note_reads(now, random.random(), 1, (1000, 1)));
         }
         if random.random_ratio(calls_a_second, 1_000_000) {
             calls += 1;
-            hot += u32::from(heat.note_reads(now, HASH, stands_for, bytes));
+            hot += u32::from(heat.note_reads(now, HASH, stands_for, (bytes, 1)));
         }
     }
     f64::from(hot) / f64::from(calls)
@@ -45,12 +45,21 @@ fn a_key_stays_hot_on_few_calls_that_stand_for_many_reads() {
 }
 
 #[test]
+fn a_key_that_shares_its_calls_is_hot_by_its_part_of_them_and_by_its_size() {
+    let is_hot = |bytes, keys| {
+        let mut heat = Heat::new();
+        (0..10_000).any(|read| heat.note_reads(us(100 * read), HASH, 1, (bytes, keys)))
+    };
+    assert_eq!([is_hot(100, 1), is_hot(100, 10), is_hot(2000, 10)], [true, false, true]);
+}
+
+#[test]
 fn a_flood_is_found_at_once_and_forgotten_soon_after_it_ends() {
     let mut heat = Heat::new();
-    assert_eq!((0..).position(|_| heat.note_reads(us(1), HASH, 1, 0)), Some(16));
-    assert!((0..1_000_000).all(|at| heat.note_reads(us(at), HASH, 1, 0)));
-    assert!(heat.note_reads(us(1_090_000), HASH, 1, 0));
-    assert!(!heat.note_reads(us(1_110_000), HASH, 1, 0));
+    assert_eq!((0..).position(|_| heat.note_reads(us(1), HASH, 1, (0, 1))), Some(16));
+    assert!((0..1_000_000).all(|at| heat.note_reads(us(at), HASH, 1, (0, 1))));
+    assert!(heat.note_reads(us(1_090_000), HASH, 1, (0, 1)));
+    assert!(!heat.note_reads(us(1_110_000), HASH, 1, (0, 1)));
 }
 
 fn at(position: u64) -> Basis {

@@ -189,6 +189,11 @@ impl View {
         due_by_ms > self.time_ms && self.table.get(key, self.time_ms).is_some_and(is_due)
     }
 
+    /// Whether `key`'s own time is up `at` that moment, though it may be read a little longer.
+    pub(crate) fn is_due(&self, key: &[u8], at: Time) -> bool {
+        self.is_overdue(key, || at + Time::from_millis(LATENESS_MAX_MS))
+    }
+
     /// Whether it is `earlier` with some writes. Then dropping that one frees only what those
     /// writes replaced, and not a whole table.
     pub fn follows(&self, earlier: &Self) -> bool {

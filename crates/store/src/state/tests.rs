@@ -181,6 +181,20 @@ fn a_view_that_no_tick_replaces_answers_only_for_keys_that_are_not_overdue() {
     );
 }
 
+/// An answer that is given at one age may be used until that age and its `keep_ms`.
+#[test]
+fn a_hot_value_is_read_no_later_than_any_other() {
+    let state = &mut State::new(two_keys());
+    run(state, "k", Change::Set(value("1", Some(900))));
+    let view = state.view(0, (Epoch::FIRST, 0), (Time::ZERO, 0));
+    for age_ms in 0..900 + LATENESS_MAX_MS {
+        let keep_ms = u64::from(crate::hot::keep_ms(&view, b"k", Time::from_millis(age_ms)));
+        assert!(age_ms + keep_ms <= 900.max(age_ms + 1), "{keep_ms} at {age_ms}");
+        assert!(age_ms + keep_ms < 900 + LATENESS_MAX_MS, "{keep_ms} at {age_ms}");
+        assert!(keep_ms > 0 || age_ms == 899 + LATENESS_MAX_MS, "it is not shared at {age_ms}");
+    }
+}
+
 #[test]
 fn a_request_runs_at_most_once_even_after_it_is_forgotten() {
     let state = &mut State::new(two_keys());

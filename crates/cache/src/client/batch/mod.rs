@@ -2,8 +2,11 @@
 //!
 //! The first responses are small, even together, so small reads never wait long behind them. They
 //! give the sizes of the values that did not fit, whose calls then wait for [room].
+//! A hot key has a call of its own, which is [shared] with other batches.
 
-use std::sync::Arc;
+mod shared;
+
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use oncue::{Buffer, Client, ErrorKind, Handle, Outcome, Page, Refusal, Resolver, Time};
@@ -11,6 +14,7 @@ use oncue_store::batch::{self, Answer, EntryRef, RESPONSE_BYTES_MAX};
 use oncue_store::wire::GetRequest;
 use oncue_store::{Heard, Marks, NextCall, PAUSE, Reading, Target, check_key};
 
+use super::hot_keys::SharedCall;
 use super::pause;
 use super::quota::{Held, Quota};
 use super::room::{self, Loan};
@@ -74,6 +78,17 @@ struct Ask {
     waits_for_room: bool,
     /// The memory for its values, if the batch has a quota.
     held: Option<Held>,
+    /// It has one key, which a server has called hot.
+    is_hot: bool,
+    /// Where its response is put, if its call is shared.
+    shared: Option<Arc<OnceLock<Bytes>>>,
+}
+
+/// A key whose value a response did not have.
+struct LeftOut {
+    index: usize,
+    bytes: usize,
+    is_hot: bool,
 }
 
 impl Ask {
@@ -92,6 +107,8 @@ impl Ask {
             loan,
             waits_for_room,
             held: None,
+            is_hot: false,
+            shared: None,
         }
     }
 }
@@ -103,18 +120,13 @@ impl Batch {
         keys: Vec<Bytes>,
         quota: Option<Arc<dyn Quota>>,
     ) -> Self {
-        let shards = keys.iter().map(|key| routes.cache.shard_of(key));
-        let mut by_shard: Vec<_> = shards.zip(0..).collect();
-        by_shard.sort_unstable();
-        let shards = by_shard.chunk_by(|one, next| one.0 == next.0);
-        let calls = shards.flat_map(|keys| keys.chunks(batch::KEYS_MAX));
-        let count = calls.clone().count();
+        let asks = first_asks(&routes, &keys);
+        let count = asks.len();
         let (free_share, mut page) = (room::free_share(&routes, count), client.page());
         let mut spare = quota.as_ref().map(|it| Held::spare(it, count * free_share as usize));
-        let deadline = page.deadline();
-        let mut batch = Self { routes, keys, page, deadline, free_share, quota, calls: Vec::new() };
-        for (number, keys) in calls.enumerate() {
-            let ask = Ask::new(keys[0].0, keys.iter().map(|&(_, index)| index).collect(), None);
+        let (deadline, calls) = (page.deadline(), Vec::with_capacity(count));
+        let mut batch = Self { routes, keys, page, deadline, free_share, quota, calls };
+        for (number, ask) in asks.into_iter().enumerate() {
             batch.add(Ask { held: spare.as_mut().map(|it| it.split(count - number)), ..ask });
         }
         batch.page.send();
@@ -173,9 +185,6 @@ impl Batch {
         }
         let keys = ask.indexes.iter().map(|&index| &self.keys[index][..]);
         keys.clone().try_for_each(check_key).map_err(|why| call_error(ErrorKind::Service, why))?;
-        let (header, others) = self.routes.read_header(ask.shard, self.deadline, &ask.reading);
-        let header = GetRequest { wants_rest: ask.wants_rest, ..header };
-        let key_bytes: usize = keys.clone().map(|key| 1 + key.len()).sum();
         let methods = &self.routes.cache.methods;
         let (method, room) = match ask.bytes {
             None => (methods.get_batch, self.free_share),
@@ -183,6 +192,21 @@ impl Batch {
             Some(_) => (methods.get_large, u32::MAX),
         };
         let room = ask.held.as_ref().map_or(room, Held::bytes);
+        // A vouched reading may go by an older position than its session's, so it serves no other.
+        if ask.is_hot && ask.reading.vouched().is_none() && ask.wants_rest == 0 {
+            let (routes, key) = (Arc::clone(&self.routes), self.keys[ask.indexes[0]].clone());
+            let (shard, target, deadline) = (ask.shard, ask.target, self.deadline);
+            let response = Arc::clone(ask.shared.insert(Arc::default()));
+            let step = move |resolver| {
+                let call = SharedCall { deadline, target, method, room, response, resolver };
+                shared::share(&routes, shard, &key, call);
+            };
+            return Ok(self.page.call_with(Box::new(step), Ok));
+        }
+        let (header, others) = self.routes.read_header(ask.shard, self.deadline, &ask.reading);
+        let header =
+            GetRequest { wants_rest: ask.wants_rest, stands_for: ask.is_hot.into(), ..header };
+        let key_bytes: usize = keys.clone().map(|key| 1 + key.len()).sum();
         let mut request = Buffer::with_capacity(size_of::<(GetRequest, u32)>() + key_bytes);
         batch::put_request((&header, &others), room, keys, |it| request.extend_from_slice(it));
         let route = self.routes.to_read(ask.shard, ask.target)?;
@@ -190,9 +214,12 @@ impl Batch {
     }
 
     /// Returns the keys that this outcome settles, and asks again for the others.
-    fn hear(&mut self, ask: Ask, outcome: Outcome<Buffer>) -> Option<Portion> {
+    fn hear(&mut self, mut ask: Ask, outcome: Outcome<Buffer>) -> Option<Portion> {
         let response = match outcome {
-            Outcome::Response(Ok(response)) => Bytes::from_owner(response),
+            Outcome::Response(Ok(response)) => match ask.shared.take() {
+                Some(shared) => shared.get().expect("it is put there first").clone(),
+                None => Bytes::from_owner(response),
+            },
             Outcome::Busy(why) => return self.ask_again_later(ask, why),
             failure => return fail(ask, failure.and_then(|_| Ok(Vec::new()))),
         };
@@ -207,37 +234,40 @@ impl Batch {
             Some(Heard::Busy) => return self.ask_again_later(ask, Refusal::Declined),
             Some(Heard::Missing) | None => Bytes::new(),
         };
-        let (mut rest, mut left_out) = (&answers[..], Vec::new());
-        let mut entries = Vec::with_capacity(ask.indexes.len());
-        for &index in &ask.indexes {
-            match batch::take_answer(&mut rest) {
-                Ok(Answer::Whole(entry)) => entries.push(entry.map(|it| share(&answers, it))),
-                Ok(Answer::Size(bytes)) => left_out.push((index, bytes.min(VALUE_BYTES_MAX))),
-                Err(_) => break,
-            }
-        }
-        if !rest.is_empty() || entries.len() + left_out.len() != ask.indexes.len() {
+        let (mut entries, mut left_out) = (Vec::with_capacity(ask.indexes.len()), Vec::new());
+        let take = |answer| match answer {
+            Answer::Whole(entry) => entries.push(entry.map(|it| share(&answers, it))),
+            Answer::Size(bytes) | Answer::Hot(bytes) => left_out.push(LeftOut {
+                index: ask.indexes[entries.len() + left_out.len()],
+                bytes: bytes.min(VALUE_BYTES_MAX),
+                is_hot: ask.is_hot || matches!(answer, Answer::Hot(_)),
+            }),
+        };
+        if batch::read_answers(&answers, ask.indexes.len(), take).is_err() {
             return fail(ask, Outcome::Response(Err(undecodable())));
         }
         let (mut indexes, mut skipped) = (ask.indexes, left_out.iter().peekable());
-        indexes.retain(|&index| skipped.next_if(|it| it.0 == index).is_none());
+        indexes.retain(|&index| skipped.next_if(|it| it.index == index).is_none());
+        for LeftOut { index, .. } in left_out.iter().filter(|it| it.is_hot && !ask.is_hot) {
+            self.routes.hot_in_batches(ask.shard).note(&self.keys[*index]);
+        }
         self.ask_for_rest(ask.shard, left_out);
         let outcome = Outcome::Response(Ok(entries));
         (!indexes.is_empty()).then_some(Portion { indexes, outcome })
     }
 
-    /// Each call is for as many of these keys as their sizes let fit, or for one large value.
-    fn ask_for_rest(&mut self, shard: usize, left_out: Vec<(usize, usize)>) {
+    /// Each call is for as many of these keys as their sizes let fit, or for one large or hot one.
+    fn ask_for_rest(&mut self, shard: usize, left_out: Vec<LeftOut>) {
         let mut left_out = left_out.into_iter().peekable();
-        while let Some((first, mut bytes)) = left_out.next() {
-            let mut indexes = vec![first];
-            while let Some((index, more)) =
-                left_out.next_if(|&(_, more)| bytes + more <= RESPONSE_BYTES_MAX)
+        while let Some(LeftOut { index, mut bytes, is_hot }) = left_out.next() {
+            let mut indexes = vec![index];
+            while let Some(next) = left_out
+                .next_if(|next| !is_hot && !next.is_hot && bytes + next.bytes <= RESPONSE_BYTES_MAX)
             {
-                indexes.push(index);
-                bytes += more;
+                indexes.push(next.index);
+                bytes += next.bytes;
             }
-            self.add(Ask::new(shard, indexes, Some(bytes)));
+            self.add(Ask { is_hot, ..Ask::new(shard, indexes, Some(bytes)) });
         }
     }
 
@@ -249,9 +279,30 @@ impl Batch {
             return fail(ask, Outcome::Busy(why));
         }
         let again = Ask::new(ask.shard, ask.indexes, ask.bytes);
-        self.add(Ask { refusals, pauses: refusals, held: ask.held, ..again });
+        self.add(Ask { refusals, pauses: refusals, held: ask.held, is_hot: ask.is_hot, ..again });
         None
     }
+}
+
+/// Parts `keys` by their shards, and gives each that is known to be hot a call of its own.
+fn first_asks(routes: &Routes, keys: &[Bytes]) -> Vec<Ask> {
+    // Each is a shard above an index, since numbers are sorted much sooner than pairs.
+    let number = |(key, index): (&Bytes, u64)| (routes.cache.shard_of(key) as u64) << 32 | index;
+    let mut numbers = Vec::from_iter(keys.iter().zip(0..).map(number));
+    numbers.sort_unstable();
+    let mut asks = Vec::with_capacity(keys.len().min(routes.cache.shard_count()));
+    for numbers in numbers.chunk_by(|one, next| one >> 32 == next >> 32) {
+        let shard = (numbers[0] >> 32) as usize;
+        for numbers in numbers.chunks(batch::KEYS_MAX) {
+            let mut indexes = Vec::from_iter(numbers.iter().map(|&it| it as u32 as usize));
+            routes.hot_in_batches(shard).if_any(|hot| {
+                let alone = |index| Ask { is_hot: true, ..Ask::new(shard, vec![index], None) };
+                asks.extend(indexes.extract_if(.., |index| hot.has(&keys[*index])).map(alone));
+            });
+            asks.extend((!indexes.is_empty()).then(|| Ask::new(shard, indexes, None)));
+        }
+    }
+    asks
 }
 
 fn end_after(routes: Arc<Routes>, pauses: u32, resolver: Resolver) {
