@@ -56,7 +56,7 @@ fn check(request: &Request) {
     };
     match &request.command {
         Command::Get { keys, touch, .. } => {
-            let (count, keys) = (keys.count(), keys.split());
+            let (count, keys) = (keys.count(), Vec::from_iter(keys.iter()));
             assert_eq!(count, keys.len());
             assert!((!keys.is_empty() || touch.is_some()) && !request.noreply);
             keys.iter().for_each(|key| check_key(key));

@@ -3,6 +3,7 @@
 //! Writes start one by one. Reads are gathered into a *round*, whichever requests they are of, and
 //! leave together as one call for each shard.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -17,7 +18,7 @@ use crate::look::Visit;
 use crate::memory::{Account, Charge};
 use crate::order::Seat;
 use crate::stats::{Kind, Stats};
-use crate::step::{Action, Answer, Failure, Hit, Step, result_of};
+use crate::step::{Action, Answer, Failure, Hit, Read, Step, result_of};
 use crate::store::{Call, Portions, Store};
 use crate::window::Ticket;
 
@@ -27,13 +28,29 @@ pub(crate) struct Ended {
     pub(crate) result: Result<Answer, Failure>,
 }
 
+/// What has happened since the calls were last polled.
+#[derive(Default)]
+pub(crate) struct News {
+    pub(crate) ended: Vec<Ended>,
+    pub(crate) read: Vec<ShardRead>,
+}
+
+/// The end of one call for reads.
+pub(crate) struct ShardRead {
+    pub(crate) shard: usize,
+    pub(crate) deadline: Time,
+    pub(crate) failure: Option<Failure>,
+}
+
 pub(crate) struct Calls<Session> {
     pub(crate) session: Session,
     pub(crate) background: Arc<Share>,
     account: Arc<Account>,
     stats: Arc<Stats>,
     unsent: Round,
-    rounds_sent: u64,
+    /// By seat.
+    pub(crate) unsent_keys: Vec<Bytes>,
+    rounds_sent: u32,
     reads: Vec<(Portions, Round)>,
     writes: FuturesUnordered<Call<Ended>>,
 }
@@ -43,9 +60,14 @@ pub(crate) struct Calls<Session> {
 struct Round {
     deadline: Time,
     /// By seat, the first step that named each key.
-    steps: Vec<Option<Step>>,
+    steps: Vec<Option<Seated>>,
     /// The others.
     joined: HashMap<usize, Vec<Step>>,
+}
+
+enum Seated {
+    Read(Read),
+    Look(Box<Step>),
 }
 
 /// Writes go on without their connection, and stay counted until they end.
@@ -54,7 +76,7 @@ impl<Session> Drop for Calls<Session> {
         if !self.writes.is_empty()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            runtime.spawn(std::mem::take(&mut self.writes).count());
+            runtime.spawn(take(&mut self.writes).count());
         }
     }
 }
@@ -66,10 +88,20 @@ impl<Session: Store> Calls<Session> {
         stats: &Arc<Stats>,
         background: Arc<Share>,
     ) -> Self {
-        let (unsent, rounds_sent, reads, writes) = Default::default();
+        let (unsent, unsent_keys, rounds_sent, reads, writes) = Default::default();
         let session = session.within(account.clone());
         let (account, stats) = (Arc::clone(account), Arc::clone(stats));
-        Self { session, background, account, stats, unsent, rounds_sent, reads, writes }
+        Self {
+            session,
+            background,
+            account,
+            stats,
+            unsent,
+            unsent_keys,
+            rounds_sent,
+            reads,
+            writes,
+        }
     }
 
     /// Where the next read goes, if it has this deadline.
@@ -78,17 +110,21 @@ impl<Session: Store> Calls<Session> {
             self.send_round();
             self.unsent.deadline = deadline;
         }
-        Seat { round: self.rounds_sent, index: self.unsent.steps.len() }
+        Seat { round: self.rounds_sent, index: self.unsent.steps.len() as u32 }
+    }
+
+    /// Makes room for so many more `reads` that have this deadline.
+    pub(crate) fn reserve(&mut self, reads: usize, deadline: Time) {
+        self.free_seat(deadline);
+        self.unsent.steps.reserve(reads);
+        self.unsent_keys.reserve(reads);
     }
 
     pub(crate) fn start(&mut self, mut step: Step, seat: Seat, ticket: Option<Ticket>) {
         let change = match &mut step.action {
             Action::Write(change) => *change.take().expect("a write starts once"),
             Action::Flush(delay) => Change::FlushAll(*delay),
-            _ if seat.index == self.unsent.steps.len() => {
-                return self.unsent.steps.push(Some(step));
-            }
-            _ => return self.unsent.joined.entry(seat.index).or_default().push(step),
+            Action::Read | Action::Look(_) => return self.seat(step, seat.index as usize),
         };
         let (kind, stats) = (Kind::of(&change), Arc::clone(&self.stats));
         let write = Write::new(&step.key[..], change);
@@ -108,24 +144,43 @@ impl<Session: Store> Calls<Session> {
         }));
     }
 
+    fn seat(&mut self, step: Step, index: usize) {
+        if index < self.unsent.steps.len() {
+            return self.unsent.joined.entry(index).or_default().push(step);
+        }
+        let (key, seated) = match step {
+            Step { place, shard, key, hash, action: Action::Read, .. } => {
+                (key, Seated::Read(Read { place, shard, hash }))
+            }
+            step => (step.key.clone(), Seated::Look(Box::new(step))),
+        };
+        self.unsent_keys.push(key);
+        self.unsent.steps.push(Some(seated));
+    }
+
     fn send_round(&mut self) {
         if self.unsent.steps.is_empty() {
             return;
         }
-        let round = std::mem::take(&mut self.unsent);
-        let keys: Vec<Bytes> = round.steps.iter().flatten().map(|step| step.key.clone()).collect();
+        let (round, keys) = (take(&mut self.unsent), take(&mut self.unsent_keys));
         self.reads.push((self.session.read_by(round.deadline, keys), round));
-        self.rounds_sent += 1;
+        self.rounds_sent = self.rounds_sent.wrapping_add(1);
     }
 
-    /// Sends the reads that have been gathered, and returns the steps that have ended.
-    pub(crate) fn poll(&mut self, context: &mut Context) -> Vec<Ended> {
+    /// Sends the reads that have been gathered. Gives those that have ended to `end_read`.
+    pub(crate) fn poll(
+        &mut self,
+        context: &mut Context,
+        mut end_read: impl FnMut(Read, Result<Answer, Failure>),
+    ) -> News {
         self.send_round();
-        let (mut reads, mut ended) = (std::mem::take(&mut self.reads), Vec::new());
+        let (mut reads, mut news) = (take(&mut self.reads), News::default());
         reads.retain_mut(|(portions, round)| {
             loop {
                 match portions.poll_next_unpin(context) {
-                    Poll::Ready(Some(portion)) => self.hear(round, portion, &mut ended),
+                    Poll::Ready(Some(portion)) => {
+                        self.hear(round, portion, &mut news, &mut end_read)
+                    }
                     Poll::Ready(None) => return false,
                     Poll::Pending => return true,
                 }
@@ -135,26 +190,48 @@ impl<Session: Store> Calls<Session> {
             self.reads = reads;
         }
         while let Poll::Ready(Some(write)) = self.writes.poll_next_unpin(context) {
-            ended.push(write);
+            news.ended.push(write);
         }
-        ended
+        news
     }
 
-    fn hear(&mut self, round: &mut Round, portion: Portion, ended: &mut Vec<Ended>) {
+    fn hear(
+        &mut self,
+        round: &mut Round,
+        portion: Portion,
+        news: &mut News,
+        end_read: &mut impl FnMut(Read, Result<Answer, Failure>),
+    ) {
         let charge = Arc::new(Charge::new(&self.account));
         let mut entries = result_of(portion.outcome).and_then(|entries| {
             let bytes = entries.iter().flatten().map(|entry| entry.value.len()).sum();
             if charge.try_add(bytes) { Ok(entries.into_iter()) } else { Err(Failure::OutOfMemory) }
         });
-        ended.reserve(portion.indexes.len());
+        let (mut shard, mut charged_request) = (0, None);
         for index in portion.indexes {
-            let read = entries.as_mut().map(|it| it.next().flatten()).map_err(|why| why.clone());
-            let first = round.steps[index].take().expect("each key has one outcome");
-            for step in round.joined.remove(&index).into_iter().flatten() {
-                ended.extend(self.after_read(step, read.clone(), &charge));
+            let found = entries.as_mut().map(|it| it.next().flatten()).map_err(|why| why.clone());
+            if !round.joined.is_empty() {
+                for step in round.joined.remove(&index).into_iter().flatten() {
+                    news.ended.extend(self.after_read(step, found.clone(), &charge));
+                }
             }
-            ended.extend(self.after_read(first, read, &charge));
+            match round.steps[index].take().expect("each key has one outcome") {
+                Seated::Look(step) => {
+                    shard = step.shard;
+                    news.ended.extend(self.after_read(*step, found, &charge));
+                }
+                Seated::Read(read) => {
+                    let request = read.place.request;
+                    let mut hit = |entry| {
+                        let is_first = charged_request.replace(request) != Some(request);
+                        Answer::Found(Hit::new(entry, is_first.then_some(&charge)))
+                    };
+                    shard = read.shard;
+                    end_read(read, found.map(|entry| entry.map_or(Answer::Missing, &mut hit)));
+                }
+            }
         }
+        news.read.push(ShardRead { shard, deadline: round.deadline, failure: entries.err() });
     }
 
     /// Ends the step, unless it is a look that has something to change.
@@ -179,7 +256,7 @@ impl<Session: Store> Calls<Session> {
                 self.writes.push(Box::pin(end));
                 return None;
             }
-            (_, Ok(Some(entry))) => Ok(Answer::Found(Hit::new(entry, charge))),
+            (_, Ok(Some(entry))) => Ok(Answer::Found(Hit::new(entry, Some(charge)))),
             (_, Ok(None)) => Ok(Answer::Missing),
             (_, Err(failure)) => Err(failure),
         };

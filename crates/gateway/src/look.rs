@@ -82,7 +82,7 @@ pub(crate) struct Visit<Session> {
 
 impl<Session: Store> Visit<Session> {
     pub(crate) async fn run(self, mut entry: Option<Entry>) -> Result<Answer, Failure> {
-        let hit = |entry| Hit::new(entry, &self.charge);
+        let hit = |entry| Hit::new(entry, Some(&self.charge));
         while let Some(change) = self.look.change_for(entry.as_ref()) {
             entry = match (self.write(change, entry.as_ref()).await?, entry) {
                 (Reply::Visited { was_claimed, old_ttl_s }, Some(entry)) => {

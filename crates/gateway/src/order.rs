@@ -9,29 +9,32 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use foldhash::HashMap;
 
-use crate::step::{Action, Step};
+use crate::step::{Action, Read, Step};
 
 /// A key's place in a round of reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Seat {
-    pub(crate) round: u64,
-    pub(crate) index: usize,
+    /// It wraps, long after the round of that number has ended.
+    pub(crate) round: u32,
+    pub(crate) index: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct Order {
-    keys: HashMap<Bytes, Holders>,
+    /// By their hashes. Two keys that have the same only wait for each other.
+    keys: HashMap<u64, Holders>,
     shards: HashMap<usize, Lane>,
     waiting_steps: usize,
 }
 
 /// The steps that are in flight for one key.
 struct Holders {
-    steps: usize,
+    steps: u32,
     kind: Kind,
 }
 
@@ -56,6 +59,11 @@ impl Order {
         self.keys.reserve(keys);
     }
 
+    /// Those of two shards differ, since only the end of a step of its own shard ends a wait.
+    pub(crate) fn hash_of(&self, shard: usize, key: &[u8]) -> u64 {
+        (shard as u64) << 40 | self.keys.hasher().hash_one(key) >> 24
+    }
+
     pub(crate) fn has_waiting(&self) -> bool {
         self.waiting_steps > 0
     }
@@ -70,8 +78,8 @@ impl Order {
     }
 
     /// Counts `step` as in flight, unless another is in its way. A read gets the `free` seat, or
-    /// the one that its key already has in the same round.
-    pub(crate) fn try_begin(&mut self, step: &Step, free: Seat) -> Option<Seat> {
+    /// the one that its key already has in the same round, whose keys so far are `seated`.
+    pub(crate) fn try_begin(&mut self, step: &Step, free: Seat, seated: &[Bytes]) -> Option<Seat> {
         let lane = self.shards.entry(step.shard).or_default();
         let kind = match step.action {
             Action::Flush(_) => {
@@ -82,10 +90,15 @@ impl Order {
             _ if lane.flushes > 0 => return None,
             Action::Read | Action::Look(_) => Kind::Reads(free),
         };
-        let holders = self.keys.entry(step.key.clone()).or_insert(Holders { steps: 0, kind });
+        let holders = self.keys.entry(step.hash).or_insert(Holders { steps: 0, kind });
         let seat = match (holders.kind, kind) {
+            _ if holders.steps == 0 => free,
             (Kind::Writes, Kind::Writes) => free,
-            (Kind::Reads(taken), Kind::Reads(_)) if taken.round == free.round => taken,
+            (Kind::Reads(taken), Kind::Reads(_))
+                if taken.round == free.round && seated[taken.index as usize] == step.key =>
+            {
+                taken
+            }
             _ => return None,
         };
         holders.steps += 1;
@@ -96,14 +109,25 @@ impl Order {
         Some(seat)
     }
 
-    pub(crate) fn end(&mut self, Step { shard, key, action, .. }: Step) {
-        let lane = self.shards.get_mut(&shard).expect("the step has begun");
+    pub(crate) fn end(&mut self, Step { place, shard, hash, action, .. }: Step) {
         match action {
-            Action::Flush(_) => return lane.flushes -= 1,
-            Action::Read | Action::Look(_) => lane.reads -= 1,
-            Action::Write(_) => {}
+            Action::Flush(_) => self.lane(shard).flushes -= 1,
+            Action::Read | Action::Look(_) => self.end_read(Read { place, shard, hash }),
+            Action::Write(_) => self.release(hash),
         }
-        match self.keys.entry(key) {
+    }
+
+    pub(crate) fn end_read(&mut self, Read { shard, hash, .. }: Read) {
+        self.lane(shard).reads -= 1;
+        self.release(hash);
+    }
+
+    fn lane(&mut self, shard: usize) -> &mut Lane {
+        self.shards.get_mut(&shard).expect("the step has begun")
+    }
+
+    fn release(&mut self, hash: u64) {
+        match self.keys.entry(hash) {
             Entry::Occupied(holders) if holders.get().steps == 1 => drop(holders.remove()),
             Entry::Occupied(mut holders) => holders.get_mut().steps -= 1,
             Entry::Vacant(_) => unreachable!("the step has begun"),
@@ -149,17 +173,19 @@ mod tests {
 
     fn step(shard: usize, key: &'static str, action: Action) -> Step {
         let (place, deadline) = Default::default();
-        Step { place, shard, key: key.into(), action, deadline, permit: None, paced_bytes: None }
+        let (hash, key) = (key.as_bytes()[0].into(), key.into());
+        Step { place, shard, key, hash, action, deadline, permit: None, paced_bytes: None }
     }
 
     /// Whether `second` may start beside `first`, in the same round of reads and in a later one.
     fn overlaps(first: impl Fn() -> Step, second: impl Fn() -> Step) -> [bool; 2] {
         [0, 1].map(|round| {
             let mut order = Order::default();
-            order.try_begin(&first(), Seat::default()).unwrap();
-            let overlaps = order.try_begin(&second(), Seat { round, index: 1 }).is_some();
+            order.try_begin(&first(), Seat::default(), &[]).unwrap();
+            let overlaps =
+                order.try_begin(&second(), Seat { round, index: 1 }, &[first().key]).is_some();
             order.end(first());
-            assert!(overlaps || order.try_begin(&second(), Seat::default()).is_some());
+            assert!(overlaps || order.try_begin(&second(), Seat::default(), &[]).is_some());
             overlaps
         })
     }
@@ -179,6 +205,12 @@ mod tests {
             assert_eq!(overlaps(first, || step(0, "a", second.clone())), expected);
             assert_eq!(overlaps(first, || step(0, "b", second.clone())), [true, true]);
         }
+    }
+
+    #[test]
+    fn two_keys_of_one_hash_share_no_answer() {
+        let [one, other] = ["a1", "a2"].map(|key| move || step(0, key, Action::Read));
+        assert_eq!(overlaps(one, other), [false, false]);
     }
 
     #[test]

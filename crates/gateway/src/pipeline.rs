@@ -22,14 +22,14 @@ use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
 use crate::background::Share;
-use crate::calls::{Calls, Ended};
+use crate::calls::{Calls, Ended, News, ShardRead};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
 use crate::parser::{Begun, Command, Rejection, Request};
 use crate::queue::{Load, Queue};
-use crate::reply::{self, Form};
+use crate::reply::{self, Form, Work};
 use crate::stats::{Counter, Kind};
-use crate::step::{Action, Answer, Failure, Place, Step};
+use crate::step::{Action, Answer, Failure, Place, Read, Step};
 use crate::store::Store;
 use crate::turns::{Held, Turn, Waiting};
 use crate::window::{Pacer, Ticket};
@@ -363,7 +363,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         let paced_bytes = (command.is_write() && self.is_long()).then_some(write_bytes as u32);
         let (form, work) = Form::split(command);
         let count_if = |is_wanted: fn(&Action) -> bool| {
-            work.as_ref().filter(|(_, action)| is_wanted(action)).map_or(0, |_| steps)
+            work.as_ref().filter(|work| is_wanted(&work.action)).map_or(0, |_| steps)
         };
         let (reads, writes) = (count_if(Action::reads), count_if(Action::writes));
         let load = Load { steps, reads, writes, write_bytes };
@@ -375,10 +375,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if let Some(why) = dropped_for {
             self.drop_write(request, &reply::rejection(why));
         }
-        let Some((keys, action)) = work else { return };
-        self.order.reserve(keys.len());
+        let Some(Work { action, key, keys }) = work else { return };
+        self.order.reserve(keys.count());
+        self.calls.reserve(reads, deadline);
         let (shards, is_flush) = (self.calls.session.shards(), matches!(action, Action::Flush(_)));
-        let keys = keys.into_iter().chain(std::iter::repeat(Bytes::from_static(b"*")));
+        let keys = key.into_iter().chain(keys.iter_shared());
+        let keys = keys.chain(std::iter::repeat(Bytes::from_static(b"*")));
         let mut is_worth_waiting = false;
         for (index, (action, key)) in std::iter::repeat_n(action, steps).zip(keys).enumerate() {
             let shard = if is_flush { index } else { shard_of(&key, shards) };
@@ -386,8 +388,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
                 is_worth_waiting |= !self.shared.background.is_stalled(shard, now);
                 Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
             });
-            let place = Place { request, index };
-            let step = Step { place, shard, key, action, deadline, permit, paced_bytes };
+            let (place, hash) = (Place { request, index }, self.order.hash_of(shard, &key));
+            let step = Step { place, shard, key, hash, action, deadline, permit, paced_bytes };
             let blocked = match self.order.has_waiting_for(shard) {
                 true => Some(step),
                 false => self.try_start(step, now).err(),
@@ -470,8 +472,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             // A write that it has waited for may still be going on, so no call has failed.
             self.has_waited |= has_background;
             self.queue.record(step.place, Err(Failure::Busy));
-        } else if let Some(seat) = self.order.try_begin(&step, self.calls.free_seat(step.deadline))
-        {
+        } else if let Some(seat) = self.order.try_begin(
+            &step,
+            self.calls.free_seat(step.deadline),
+            &self.calls.unsent_keys,
+        ) {
             let ticket = self.ticket_for(&step, now);
             self.calls.start(step, seat, ticket);
         } else if may_refuse
@@ -495,25 +500,35 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             let (shards, now) = (self.order.shards_with_waiting(), oncue::now());
             shards.into_iter().for_each(|shard| self.start_waiting(shard, now));
         }
-        while let ended = self.calls.poll(context)
-            && !ended.is_empty()
-        {
+        loop {
+            let News { ended, read } = self.calls.poll(context, |read: Read, result| {
+                note_size(&mut self.value_bytes_mean, &result);
+                self.queue.record(read.place, result);
+                self.order.end_read(read);
+            });
+            if ended.is_empty() && read.is_empty() {
+                return;
+            }
             let now = oncue::now();
+            read.iter().for_each(|it| self.note_failure(it.failure.as_ref(), it.deadline, now));
             ended.into_iter().for_each(|ended| self.finish(ended, now));
+            read.into_iter().for_each(|ShardRead { shard, .. }| self.start_waiting(shard, now));
         }
+    }
+
+    fn note_failure(&mut self, failure: Option<&Failure>, deadline: Time, now: Time) {
+        let has_failed = matches!(failure, Some(Failure::Busy | Failure::Timeout));
+        let took = self.shared.timeout.saturating_sub(deadline - now);
+        self.has_waited |= self.shared.silence.is_slow_failure(has_failed, took);
     }
 
     fn finish(&mut self, Ended { step, result }: Ended, now: Time) {
         let shard = step.shard;
-        let has_failed = matches!(result, Err(Failure::Busy | Failure::Timeout));
-        let took = self.shared.timeout.saturating_sub(step.deadline - now);
-        self.has_waited |= self.shared.silence.is_slow_failure(has_failed, took);
+        self.note_failure(result.as_ref().err(), step.deadline, now);
         if matches!(result, Ok(Answer::Written(_))) {
             self.shared.silence.note_answer(shard, now);
         }
-        if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
-            self.value_bytes_mean = Some((self.value_bytes_mean.unwrap_or(bytes) * 7 + bytes) / 8);
-        }
+        note_size(&mut self.value_bytes_mean, &result);
         let result = result.map_err(|failure| {
             if failure.is_superseded() {
                 return Failure::Busy;
@@ -539,5 +554,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// there were any, though they may all have been silent ones.
     pub(crate) fn put_replies(&mut self, output: &mut Vec<u8>, bytes_max: usize) -> bool {
         self.queue.put_replies(output, bytes_max, self.shared)
+    }
+}
+
+/// Moves the `mean` size of a connection's values towards that of one more.
+fn note_size(mean: &mut Option<usize>, result: &Result<Answer, Failure>) {
+    if let Some(bytes) = result.as_ref().ok().and_then(Answer::value_bytes) {
+        *mean = Some((mean.unwrap_or(bytes) * 7 + bytes) / 8);
     }
 }

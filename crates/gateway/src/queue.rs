@@ -3,9 +3,11 @@
 //! A `noreply` write has no reply, but holds up the later ones for a moment, so that a client which
 //! has those has usually had it saved. If it takes longer it leaves the queue, and goes on.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 
 use oncue::Time;
+use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::memory::Charge;
@@ -44,12 +46,10 @@ struct Slot {
     /// When it leaves the queue, even if it has open steps.
     leaves_at: Time,
     load: Load,
-    answers: Vec<Answer>,
+    answers: SmallVec<[Answer; 1]>,
     open_steps: usize,
     failed_steps: usize,
     failure: Option<Failure>,
-    /// How many of the answers are in the output already.
-    answers_put: usize,
     _charge: Charge,
 }
 
@@ -87,11 +87,10 @@ impl Queue {
             started_at,
             leaves_at: Time::NEVER,
             load,
-            answers: vec![Answer::Missing; load.steps],
+            answers: (0..load.steps).map(|_| Answer::Missing).collect(),
             open_steps: load.steps,
             failed_steps: 0,
             failure: None,
-            answers_put: 0,
             _charge: charge,
         });
         self.first_request + self.slots.len() - 1
@@ -145,9 +144,9 @@ impl Queue {
         bytes_max: usize,
         shared: &Shared,
     ) -> bool {
-        let mut has_put = false;
+        let (mut has_put, now) = (false, LazyCell::new(oncue::now));
         let is_done = |slot: &&mut Slot| {
-            slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= oncue::now()
+            slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now
         };
         while output.len() < bytes_max
             && let Some(slot) = self.slots.front_mut().filter(is_done)
@@ -164,7 +163,7 @@ impl Queue {
                 if slot.load.steps > 0 && !slot.noreply {
                     let Stats { read_times, write_times, .. } = &*shared.stats;
                     let times = if slot.load.writes > 0 { write_times } else { read_times };
-                    times.record(oncue::now() - slot.started_at);
+                    times.record(*now - slot.started_at);
                 }
                 self.load.steps -= slot.load.steps;
                 self.load.reads -= slot.load.reads;
@@ -191,10 +190,10 @@ impl Slot {
             self.put_failure(output, failure, shared);
             return true;
         }
-        if let Form::Values { keys, with_cas } = &self.form {
-            let rest = (&keys[self.answers_put..], &self.answers[self.answers_put..]);
-            self.answers_put += reply::put_values(output, bytes_max, rest, *with_cas);
-            if self.answers_put < keys.len() {
+        if let Form::Values { keys, with_cas } = &mut self.form {
+            let rest = &self.answers[self.answers.len() - keys.count()..];
+            reply::put_values(output, bytes_max, (keys, rest), *with_cas);
+            if keys.count() > 0 {
                 return false;
             }
         }

@@ -17,12 +17,21 @@ pub(crate) struct Step {
     pub(crate) place: Place,
     pub(crate) shard: usize,
     pub(crate) key: Bytes,
+    /// What its connection's [order](crate::order) knows that key by.
+    pub(crate) hash: u64,
     pub(crate) action: Action,
     pub(crate) deadline: Time,
     /// Only a `noreply` write has one. It goes on after its deadline.
     pub(crate) permit: Option<Box<Permit>>,
     /// The size of its value, if it is a write beyond the short part of its pipeline.
     pub(crate) paced_bytes: Option<u32>,
+}
+
+/// What is left of a step that only reads, once it has started. A `get` has hundreds.
+pub(crate) struct Read {
+    pub(crate) place: Place,
+    pub(crate) shard: usize,
+    pub(crate) hash: u64,
 }
 
 /// Where a step's answer goes.
@@ -87,13 +96,13 @@ pub(crate) struct Hit {
     pub(crate) has_won: bool,
     /// The key was absent, and the step has stored this.
     pub(crate) is_new: bool,
-    /// For the response that the value lies in.
-    _charge: Arc<Charge>,
+    /// For the response that the value lies in, unless another hit of its request has that.
+    _charge: Option<Arc<Charge>>,
 }
 
 impl Hit {
-    pub(crate) fn new(entry: Entry, charge: &Arc<Charge>) -> Self {
-        Self { entry, has_won: false, is_new: false, _charge: Arc::clone(charge) }
+    pub(crate) fn new(entry: Entry, charge: Option<&Arc<Charge>>) -> Self {
+        Self { entry, has_won: false, is_new: false, _charge: charge.cloned() }
     }
 }
 

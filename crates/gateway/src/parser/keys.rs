@@ -1,17 +1,17 @@
 //! The keys of a `get`. They are checked and counted as a whole, and taken apart only if it is
 //! served, since a full gateway has to refuse many more keys than it can serve.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use oncue_cache::KEY_BYTES_MAX;
 
 use super::Rejection;
 use super::line::{key, words};
 
 /// Some keys, in the order asked.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Keys {
     /// Each has one space before it.
-    text: Vec<u8>,
+    text: Bytes,
     count: usize,
 }
 
@@ -29,7 +29,7 @@ impl Keys {
         }
         // Padding is not kept, since nobody is charged for it.
         let text = match spaces == count {
-            true => text.to_vec(),
+            true => Bytes::copy_from_slice(text),
             false => words(text).flat_map(|word| b" ".iter().chain(word)).copied().collect(),
         };
         Ok(Self { text, count: count as usize })
@@ -46,9 +46,18 @@ impl Keys {
     }
 
     /// Each of them.
-    pub fn split(&self) -> Vec<Bytes> {
-        let (text, mut keys) = (Bytes::copy_from_slice(&self.text), Vec::with_capacity(self.count));
-        keys.extend(words(&text).map(|word| text.slice_ref(word)));
-        keys
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        words(&self.text)
+    }
+
+    /// The same, but each keeps all the others alive.
+    pub(crate) fn iter_shared(&self) -> impl Iterator<Item = Bytes> {
+        self.iter().map(|key| self.text.slice_ref(key))
+    }
+
+    /// Drops the first `count`, which have so many `bytes` in all.
+    pub(crate) fn advance(&mut self, count: usize, bytes: usize) {
+        self.count -= count;
+        self.text.advance(count + bytes);
     }
 }

@@ -168,6 +168,7 @@ fn keys_are_counted_and_checked_wherever_they_lie_and_however_they_are_padded() 
         assert_eq!(parse(251), Err(Rejection::BadFormat));
         let keys = parse(250).unwrap();
         assert_eq!((keys.count(), keys.bytes()), (3, before + 254));
-        assert_eq!(keys.split(), ["a".repeat(before), "k".repeat(250), "z".into()]);
+        let expected = ["a".repeat(before), "k".repeat(250), "z".into()];
+        assert_eq!(Vec::from_iter(keys.iter_shared()), expected);
     }
 }

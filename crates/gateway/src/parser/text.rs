@@ -170,5 +170,5 @@ fn is_read(line: &[u8]) -> bool {
 }
 
 fn line_length(bytes: &[u8]) -> Option<usize> {
-    bytes.iter().position(|&byte| byte == b'\n').map(|position| position + 1)
+    memchr::memchr(b'\n', bytes).map(|position| position + 1)
 }

@@ -10,7 +10,7 @@ use oncue_cache::{Reply, Write};
 
 use crate::Shared;
 use crate::look::Look;
-use crate::parser::{Command, Echo, Rejection, Topic};
+use crate::parser::{Command, Echo, Keys, Rejection, Topic};
 use crate::step::{Action, Answer, Failure};
 
 /// Clients choose commands by this number. The tests compare with that release of memcached.
@@ -19,9 +19,17 @@ pub(crate) const VERSION: &str = concat!("1.6.18-oncue-", env!("CARGO_PKG_VERSIO
 /// What a value takes in a reply beside its key and itself, at most.
 const VALUE_FRAME_BYTES_MAX: usize = 56;
 
+const PREFETCH_AHEAD: usize = 4;
+/// The CPU itself fetches the rest of a longer value.
+const PREFETCH_BYTES_MAX: usize = 1024;
+
 /// What is kept of a request to word its reply.
 pub(crate) enum Form {
-    Values { keys: Vec<Bytes>, with_cas: bool },
+    /// `keys` are those whose values are yet to be put.
+    Values {
+        keys: Keys,
+        with_cas: bool,
+    },
     Written,
     Meta(Echo),
     Stats(Topic),
@@ -31,25 +39,34 @@ pub(crate) enum Form {
     Nothing,
 }
 
+/// What is to be done to which keys. A flush has none.
+pub(crate) struct Work {
+    pub(crate) action: Action,
+    /// It may hold any bytes.
+    pub(crate) key: Option<Bytes>,
+    pub(crate) keys: Keys,
+}
+
 impl Form {
     /// Parts a command into its form, and what is to be done to which keys.
-    pub(crate) fn split(command: Command) -> (Self, Option<(Vec<Bytes>, Action)>) {
+    pub(crate) fn split(command: Command) -> (Self, Option<Work>) {
+        let one = |key, action| Some(Work { action, key, keys: Keys::default() });
         let writing =
-            |Write { key, change }| Some((vec![key.into()], Action::Write(Some(change.into()))));
+            |Write { key, change }| one(Some(key.into()), Action::Write(Some(change.into())));
         match command {
             Command::Get { keys, with_cas, touch } => {
                 let touching =
                     |ttl| Action::Look(Look { touch: Some(ttl), ..Look::default() }.into());
-                let keys = keys.split();
-                let work = (keys.clone(), touch.map_or(Action::Read, touching));
+                let action = touch.map_or(Action::Read, touching);
+                let work = Work { action, key: None, keys: keys.clone() };
                 (Self::Values { keys, with_cas }, Some(work))
             }
             Command::Write(write) => (Self::Written, writing(write)),
             Command::MetaGet { key, look, echo } => {
-                (Self::Meta(echo), Some((vec![key], Action::Look(look.into()))))
+                (Self::Meta(echo), one(Some(key), Action::Look(look.into())))
             }
             Command::MetaWrite { write, echo } => (Self::Meta(echo), writing(write)),
-            Command::FlushAll(delay) => (Self::Written, Some((Vec::new(), Action::Flush(delay)))),
+            Command::FlushAll(delay) => (Self::Written, one(None, Action::Flush(delay))),
             Command::Stats(topic) => (Self::Stats(topic), None),
             Command::Version => (Self::Version, None),
             Command::Verbosity => (Self::Line("OK"), None),
@@ -156,22 +173,29 @@ fn put_number(output: &mut Vec<u8>, prefix: &str, number: u64) {
     output.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
 }
 
-/// Puts the values of some keys, until the output holds `bytes_max`. Returns for how many keys.
+/// Puts the values of the first `keys` and drops those, until the output holds `bytes_max`.
 pub(crate) fn put_values(
     output: &mut Vec<u8>,
     bytes_max: usize,
-    (keys, answers): (&[Bytes], &[Answer]),
+    (keys, answers): (&mut Keys, &[Answer]),
     with_cas: bool,
-) -> usize {
-    let (mut count, mut bytes) = (0, output.len());
-    while count < keys.len() && bytes < bytes_max {
+) {
+    let (mut count, mut bytes, mut key_bytes) = (0, output.len(), 0);
+    let frame_bytes = VALUE_FRAME_BYTES_MAX + keys.bytes() / keys.count().max(1);
+    while count < answers.len() && bytes < bytes_max {
         if let Answer::Found(hit) = &answers[count] {
-            bytes += VALUE_FRAME_BYTES_MAX + keys[count].len() + hit.entry.value.len();
+            bytes += frame_bytes + hit.entry.value.len();
         }
         count += 1;
     }
     output.reserve(bytes - output.len());
-    for (key, answer) in keys.iter().zip(&answers[..count]) {
+    for (index, (answer, key)) in answers[..count].iter().zip(keys.iter()).enumerate() {
+        // Another core wrote the values, and they are not put in the order in which they lie.
+        if let Some(Answer::Found(soon)) = answers.get(index + PREFETCH_AHEAD) {
+            let value = &soon.entry.value;
+            oncue_sync::prefetch(&value[..value.len().min(PREFETCH_BYTES_MAX)]);
+        }
+        key_bytes += key.len();
         let Answer::Found(hit) = answer else { continue };
         output.extend_from_slice(b"VALUE ");
         output.extend_from_slice(key);
@@ -183,7 +207,7 @@ pub(crate) fn put_values(
         put_line(output, "");
         put_line(output, &hit.entry.value);
     }
-    count
+    keys.advance(count, key_bytes);
 }
 
 #[cfg(test)]
