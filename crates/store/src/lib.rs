@@ -49,7 +49,7 @@ pub use table::{FIRST_CAS, ItemRef, Table};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };
-pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Writer};
+pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Writer, WriterSet};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;

@@ -188,6 +188,11 @@ impl Write {
             || matches!(self.change, Change::Conditional(_))
     }
 
+    /// Whether it must keep its order with a write to `key`.
+    pub(crate) fn affects(&self, key: &[u8]) -> bool {
+        self.key == key || matches!(self.change, Change::FlushAll(_))
+    }
+
     /// Whether it leaves nothing of what earlier writes did to its key, or to its shard.
     pub(crate) fn erases(&self) -> bool {
         matches!(self.change, Change::Delete | Change::FlushAll(Duration::ZERO))

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+const WRITERS: usize = 4;
 const TIMEOUT: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,7 +28,8 @@ enum Health {
 /// A shard's rules for running each request once, with its clock as its log time.
 #[derive(Default)]
 struct Shard {
-    last: Option<WriteRequest>,
+    /// By client.
+    last: BTreeMap<u128, Option<WriteRequest>>,
     log: Vec<Write>,
 }
 
@@ -39,8 +41,9 @@ impl Shard {
             |ran: &WriteRequest| Answer::Done(vec![Reply::Touched; ran.writes.len()], progress);
         let frees = |write: &Write| matches!(write.change, Change::Delete | Change::FlushAll(_));
         let alike = writes.iter().take_while(|it| frees(it) == frees(&writes[0])).count();
-        self.last.take_if(|last| last.expires_ms < time_ms);
-        Answer::Refused(match &self.last {
+        let last = self.last.entry(request.client).or_default();
+        last.take_if(|last| last.expires_ms < time_ms);
+        Answer::Refused(match &*last {
             Some(last) if last.sequence == request.sequence => return done(last),
             Some(last) if last.sequence > request.sequence => Refusal::Invalid,
             _ if request.expires_ms < time_ms => Refusal::Expired { time_ms },
@@ -48,7 +51,7 @@ impl Shard {
             _ if is_full && !writes.iter().all(frees) => Refusal::NoRoom,
             _ => {
                 self.log.extend(writes.iter().cloned());
-                return done(self.last.insert(request));
+                return done(last.insert(request));
             }
         })
     }
@@ -57,26 +60,44 @@ impl Shard {
 struct World {
     now: Time,
     coin: SmallRng,
-    writer: Writer<usize>,
+    writers: WriterSet<usize>,
     shard: Shard,
     delayed: Vec<WriteRequest>,
-    answer: Option<(Time, Answer)>,
-    is_paused: bool,
+    /// These three are by writer.
+    answers: [Option<(Time, Answer)>; WRITERS],
+    is_paused: [bool; WRITERS],
+    is_due: [bool; WRITERS],
+    bypassed: usize,
     pushed: Vec<(Write, Retry, Time)>,
     ended: BTreeMap<usize, (Ending, Time)>,
 }
 
 impl World {
     fn new(seed: u64) -> Self {
-        let (shard, delayed, answer, is_paused, pushed, ended) = Default::default();
+        let (shard, delayed, answers, is_paused, is_due, bypassed, pushed, ended) =
+            Default::default();
         let (now, coin) = (Time::from_secs(1), SmallRng::seed_from_u64(seed));
-        let writer = Writer::new(1, 3).shared(true);
-        Self { now, coin, writer, shard, delayed, answer, is_paused, pushed, ended }
+        let writers = WriterSet::new(Writer::new(1, 3).shared(true));
+        Self {
+            now,
+            coin,
+            writers,
+            shard,
+            delayed,
+            answers,
+            is_paused,
+            is_due,
+            bypassed,
+            pushed,
+            ended,
+        }
     }
 
     fn push(&mut self, write: Write, retry: Retry) -> usize {
         let deadline = self.now + if retry == Retry::Patiently { RETRY_TIME } else { TIMEOUT };
-        self.writer.push_with(write.clone(), deadline, retry, self.pushed.len());
+        let number = self.writers.push(write.clone(), deadline, retry, self.pushed.len());
+        self.is_due[number] = true;
+        self.bypassed += usize::from(number > 0);
         self.pushed.push((write, retry, deadline));
         self.pushed.len() - 1
     }
@@ -84,40 +105,52 @@ impl World {
     fn run(&mut self, health: Health, millis: u32) {
         for _ in 0..millis {
             self.now += PAUSE;
-            if std::mem::take(&mut self.is_paused) {
-                self.writer.resume();
-            }
-            if let Some((_, answer)) = self.answer.take_if(|(at, _)| *at <= self.now) {
-                self.writer.handle_answer(answer);
+            for number in 0..WRITERS {
+                if std::mem::take(&mut self.is_paused[number]) {
+                    self.writers.writer(number).resume();
+                    self.is_due[number] = true;
+                }
+                if let Some((_, answer)) = self.answers[number].take_if(|it| it.0 <= self.now) {
+                    self.writers.writer(number).handle_answer(answer);
+                    self.is_due[number] = true;
+                }
             }
             if !self.delayed.is_empty() && self.coin.random_bool(0.01) {
                 let late = self.delayed.swap_remove(self.coin.random_range(0..self.delayed.len()));
                 self.shard.take(late, health == Health::Full, self.now);
             }
-            self.poll(health);
-            for (tag, ending) in self.writer.take_ended() {
-                assert!(self.ended.insert(tag, (ending, self.now)).is_none(), "{tag} ended twice");
+            // Only a writer that has a reason is polled, so one that is not woken stays stuck.
+            while let Some(number) = self.is_due.iter().rposition(|&is_due| is_due) {
+                self.is_due[number] = false;
+                self.poll(number, health);
+                let (ended, stirred) = self.writers.take_ended(number, self.now);
+                stirred.into_iter().for_each(|other| self.is_due[other] = true);
+                for (tag, ending) in ended {
+                    let before = self.ended.insert(tag, (ending, self.now));
+                    assert!(before.is_none(), "{tag} ended twice");
+                }
             }
+            self.is_due[0] = self.writers.writer(0).needs_timer();
         }
     }
 
-    fn poll(&mut self, health: Health) {
+    fn poll(&mut self, number: usize, health: Health) {
         let gate = |_, until, _| match health {
             Health::Crowded => Some(gate::Verdict::Refuse { until }),
             _ => Some(gate::Verdict::UNHINDERED),
         };
-        let (request, deadline) = match self.writer.poll_through(self.now, gate) {
+        let (request, deadline) = match self.writers.writer(number).poll_through(self.now, gate) {
             Step::Send(attempt) => (attempt.request.clone(), attempt.deadline),
-            Step::Pause => return self.is_paused = true,
+            Step::Pause => return self.is_paused[number] = true,
             Step::Wait => return,
         };
-        self.answer = Some((deadline, Answer::Unknown));
+        self.answers[number] = Some((deadline, Answer::Unknown));
         match health {
             Health::Away => self.delayed.push(request),
             Health::Mute => drop(self.shard.take(request, false, self.now)),
-            Health::Refusing(why) => self.answer = Some((self.now, Answer::Refused(why))),
+            Health::Refusing(why) => self.answers[number] = Some((self.now, Answer::Refused(why))),
             _ => {
-                self.answer =
+                self.answers[number] =
                     Some((self.now, self.shard.take(request, health == Health::Full, self.now)))
             }
         }
@@ -143,22 +176,38 @@ fn number_of(write: &Write) -> usize {
 
 #[test]
 fn patient_writes_run_once_and_in_order_while_the_others_keep_their_deadlines() {
+    write_through_faults(256, 0.5, (200, 0.002));
+}
+
+/// Few writes wait, so many take a bypass, and they often meet another to their key or a flush.
+#[test]
+fn so_do_writes_that_pass_the_request_that_is_under_way() {
+    for (keys, count_max) in [(2, 4), (4, 8), (16, 30)] {
+        let bypassed = write_through_faults(keys, 0.1, (count_max, 0.03));
+        assert!(bypassed > 100, "only {bypassed} took a bypass");
+    }
+}
+
+/// Each spell of one health has up to `count_max` writes. Returns how many took a bypass.
+fn write_through_faults(keys: u16, patient: f64, (count_max, flushes): (u32, f64)) -> usize {
     use Refusal::{Invalid, Late, NotLeader, Overloaded, Shed, TooHeavy};
+    let mut bypassed = 0;
     let refusals = [NotLeader(None), Overloaded, TooHeavy(3), Invalid, Late, Shed];
     let others = [Health::Well, Health::Mute, Health::Away, Health::Crowded];
     let healths = [&refusals.map(Health::Refusing)[..], &others, &others].concat();
     for seed in 0..100 {
         let (mut world, mut coin) = (World::new(seed), SmallRng::seed_from_u64(seed));
-        for _ in 0..40 {
+        for _ in 0..8000 / count_max.max(20) {
             let health = *healths.choose(&mut coin).unwrap();
-            for _ in 0..coin.random_range(0..200) {
+            for _ in 0..coin.random_range(0..count_max) {
                 let number = world.pushed.len() as u64;
-                let change = match coin.random_bool(0.002) {
+                let change = match coin.random_bool(flushes) {
                     true => Change::FlushAll(Duration::from_secs(1000 * number)),
                     false => Change::Increment(number),
                 };
-                let retry = if coin.random() { Retry::Patiently } else { Retry::Briefly };
-                world.push(Write::new([coin.random::<u8>()], change), retry);
+                let retry =
+                    if coin.random_bool(patient) { Retry::Patiently } else { Retry::Briefly };
+                world.push(Write::new([coin.random_range(0..keys) as u8], change), retry);
                 world.run(health, coin.random_range(0..2));
             }
             world.run(health, if coin.random_bool(0.05) { 5000 } else { coin.random_range(0..50) });
@@ -186,7 +235,9 @@ fn patient_writes_run_once_and_in_order_while_the_others_keep_their_deadlines() 
             assert!(is_true, "seed {seed}: {number} is {ending:?}, and ran {} times", runs[number]);
             assert!(at <= deadline + PAUSE, "seed {seed}: {number} ended {:?} late", at - deadline);
         }
+        bypassed += world.bypassed;
     }
+    bypassed
 }
 
 #[test]

@@ -60,7 +60,10 @@ impl Barrier {
         let crowd = gates.crowd.fetch_add(1, Relaxed);
         let want = Want { shard, deadline, timeout, crowd, size_time: Duration::ZERO };
         let mut this = Some(self);
-        let waiter = || Waiter::Barrier(Box::new(this.take().expect("it is asked for once")));
+        let waiter = || -> Waiter {
+            let this = this.take().expect("it is asked for once");
+            Box::new(|verdict, gate| this.take_verdict(verdict, gate))
+        };
         match gate.enter(waiter, want, routes.is_away(shard, rank)).zip(this) {
             Some((verdict, this)) => this.take_verdict(verdict, &gate),
             None => {
@@ -69,7 +72,7 @@ impl Barrier {
         }
     }
 
-    pub(super) fn take_verdict(mut self, verdict: Verdict, gate: &Arc<ServerGate>) {
+    fn take_verdict(mut self, verdict: Verdict, gate: &Arc<ServerGate>) {
         self.routes.cache.barrier_gates.crowd.fetch_sub(1, Relaxed);
         let Verdict::Go { patience, places, .. } = verdict else {
             return self.give_up(oncue::Refusal::Overloaded);

@@ -11,9 +11,7 @@ use oncue::{Client, Shard};
 use oncue_store::gate::{Gate, Sample, Verdict, Want};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::barrier::Barrier;
 use super::pause;
-use super::write::ShardWriter;
 
 /// Shared by all the sessions of a [`Cache`](crate::Cache). It has only servers that a map named.
 #[derive(Default)]
@@ -38,10 +36,8 @@ impl Gates {
     }
 }
 
-pub(super) enum Waiter {
-    Writer(Arc<ShardWriter>),
-    Barrier(Box<Barrier>),
-}
+/// Takes the verdict that a writer or a linearizable read has waited for.
+pub(super) type Waiter = Box<dyn FnOnce(Verdict, &Arc<ServerGate>) + Send>;
 
 /// A writer may take this lock while it holds its own, so no writer is called under this one.
 #[derive(Default)]
@@ -106,10 +102,7 @@ impl ServerGate {
         // The clock stands still, or a flood could keep this core here for as long as it lasts.
         let now = crate::now();
         while let Some((waiter, verdict)) = state.gate.poll(now) {
-            let tell = AssertUnwindSafe(move || match waiter {
-                Waiter::Writer(writer) => writer.take_verdict(verdict, self),
-                Waiter::Barrier(barrier) => barrier.take_verdict(verdict, self),
-            });
+            let tell = AssertUnwindSafe(move || waiter(verdict, self));
             // It may end a write, and a caller's callback that panics must not strand the others.
             MutexGuard::unlocked(state, || _ = catch_unwind(tell));
         }

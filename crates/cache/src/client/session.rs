@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use super::barrier::Barrier;
 use super::page::{PageReader, add_write};
 use super::routes::Routes;
-use super::write::{Done, ShardWriter};
-use super::writers::Writers;
+use super::write::{Done, ShardWriters};
 use super::{Batch, Found, Item, Position, Quota, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Retry, Write};
@@ -26,7 +25,7 @@ use crate::{Change, Error, ItemRef, Reply, Retry, Write};
 pub struct Session {
     routes: Arc<Routes>,
     page_reader: Arc<PageReader>,
-    writers: Arc<Writers>,
+    writers: ShardWriters,
     deadline: Time,
     quota: Option<Arc<dyn Quota>>,
 }
@@ -34,7 +33,13 @@ pub struct Session {
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
         let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes) });
-        Self { routes, page_reader, writers: Writers::new(), deadline: Time::NEVER, quota: None }
+        Self {
+            routes,
+            page_reader,
+            writers: ShardWriters::own(),
+            deadline: Time::NEVER,
+            quota: None,
+        }
     }
 
     /// The same session, but calls through the result end by `deadline`. It takes the place of the
@@ -63,12 +68,14 @@ impl Session {
         Self::new(Arc::clone(&self.routes))
     }
 
-    /// A sibling for a proxy, through which the writes of all its clients keep one order. It takes
-    /// far more waiting writes, so the proxy must bound their memory. Shards remember its last
-    /// result for [`RETRY_TIME`](crate::RETRY_TIME) longer, so make only one in a process.
+    /// A sibling for a proxy, through which all its clients' writes to a key keep one order, and
+    /// those to different keys keep none.
+    ///
+    /// It takes far more waiting writes, so the proxy must bound their memory. Shards remember its
+    /// last results for [`RETRY_TIME`](crate::RETRY_TIME) longer, so make only one in a process.
     #[must_use]
     pub fn shared_sibling(&self) -> Self {
-        Self { writers: Writers::shared(), ..self.sibling() }
+        Self { writers: ShardWriters::shared(self.shard_count()), ..self.sibling() }
     }
 
     /// Reads a key from any replica that has everything that this session has seen.
@@ -207,8 +214,7 @@ impl Session {
         if let Err(error) = write.check() {
             return done(Outcome::Response(Err(call_error(ErrorKind::Service, error))));
         }
-        let writer = ShardWriter::of(&self.writers, &self.routes, shard);
-        writer.write(write, self.deadline, retry, done);
+        self.writers.of(&self.routes, shard).write(write, self.deadline, retry, done);
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs

@@ -1,9 +1,9 @@
 //! One session's writes to one shard: a [`Writer`], put on the transport.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
@@ -12,7 +12,7 @@ use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
 use oncue_store::{
     Answer, Attempt, Ending, Heard, NextCall, RETRY_TIME, Reading, Refusal, Retry, Step, Writer,
-    encode,
+    WriterSet, encode,
 };
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
@@ -32,12 +32,21 @@ pub const SUPERSEDED: &str = "a later delete or flush has made this write needle
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
+/// Where a session finds its writers.
+#[derive(Clone)]
+pub(super) enum ShardWriters {
+    Own(Arc<Writers<ShardWriter>>),
+    /// A shared session's last as long as it does, since each knows which keys are in doubt.
+    Shared(Arc<[OnceLock<Arc<ShardWriter>>]>),
+}
+
 /// The [`Writer`] decides under a lock. This then sends, pauses or ends writes without it.
 pub(super) struct ShardWriter {
-    writers: Arc<Writers>,
+    /// Unless it is a shared session's.
+    owner: Option<Arc<Writers<Self>>>,
     routes: Arc<Routes>,
     shard: usize,
-    writer: Mutex<Writer<Done>>,
+    writers: Mutex<WriterSet<Done>>,
     /// Why the latest attempt did not run, which is what a write that is given up is told.
     last_refusal: AtomicCell<oncue::Refusal>,
     /// The time that its latest write was given.
@@ -60,6 +69,8 @@ enum Input {
     Resume,
     /// Writes may have fallen due while they are held up.
     Timer,
+    /// Another writer of its set has given it something to do.
+    Stir,
 }
 
 enum Next {
@@ -76,11 +87,17 @@ struct Decision {
     /// The gate that gave it a place, unless it sends with that.
     unused_place: Option<Arc<ServerGate>>,
     ended: Vec<(Done, Ending)>,
+    refusal: oncue::Refusal,
     needs_timer: bool,
+    /// Which writer of the set has decided, and which others must now.
+    number: usize,
+    stirred: Vec<usize>,
 }
 
 /// An attempt, which holds a place at its server's gate.
 struct Sending {
+    /// Its writer's, in the set.
+    number: usize,
     gate: Arc<ServerGate>,
     rank: usize,
     deadline: Time,
@@ -91,45 +108,64 @@ struct Sending {
 
 impl Drop for ShardWriter {
     fn drop(&mut self) {
-        self.writers.forget(self.shard);
+        self.owner.iter().for_each(|owner| owner.forget(self.shard));
     }
 }
 
-impl ShardWriter {
-    pub(super) fn of(writers: &Arc<Writers>, routes: &Arc<Routes>, shard: usize) -> Arc<Self> {
-        writers.get_or(shard, |sequence| {
-            let writer = Writer::new(writers.client, routes.place(shard).replicas).after(sequence);
-            Arc::new(Self {
-                writers: Arc::clone(writers),
+impl ShardWriters {
+    pub(super) fn own() -> Self {
+        Self::Own(Writers::new())
+    }
+
+    pub(super) fn shared(shards: usize) -> Self {
+        Self::Shared((0..shards).map(|_| OnceLock::new()).collect())
+    }
+
+    pub(super) fn of(&self, routes: &Arc<Routes>, shard: usize) -> Cow<'_, Arc<ShardWriter>> {
+        let replicas = routes.place(shard).replicas;
+        let make = |writer, owner| {
+            Arc::new(ShardWriter {
+                owner,
                 routes: Arc::clone(routes),
                 shard,
-                writer: Mutex::new(writer.shared(writers.is_shared)),
+                writers: Mutex::new(WriterSet::new(writer)),
                 last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
                 timeout_us: AtomicU32::new(0),
                 has_timer: AtomicBool::new(false),
                 strangers: Strangers::default(),
             })
-        })
+        };
+        match self {
+            Self::Own(owner) => Cow::Owned(owner.get_or(shard, |sequence| {
+                make(Writer::new(owner.client, replicas).after(sequence), Some(Arc::clone(owner)))
+            })),
+            Self::Shared(all) => Cow::Borrowed(
+                all[shard].get_or_init(|| make(Writer::new(unique(), replicas).shared(true), None)),
+            ),
+        }
     }
+}
 
+impl ShardWriter {
     pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
-        self.handle(Input::Write(write, deadline, retry, done));
+        self.handle(0, Input::Write(write, deadline, retry, done));
     }
 
-    pub(super) fn take_verdict(self: &Arc<Self>, verdict: Verdict, gate: &Arc<ServerGate>) {
-        self.handle(Input::Verdict(verdict, Arc::clone(gate)));
+    fn take_verdict(self: &Arc<Self>, number: usize, verdict: Verdict, gate: &Arc<ServerGate>) {
+        self.handle(number, Input::Verdict(verdict, Arc::clone(gate)));
     }
 
     fn timeout(&self) -> Duration {
         Duration::from_micros(self.timeout_us.load(Relaxed).into())
     }
 
-    fn handle(self: &Arc<Self>, input: Input) {
+    fn handle(self: &Arc<Self>, number: usize, input: Input) {
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
-        let Decision { next, unused_place, ended, needs_timer } = self.decide(input);
+        let Decision { next, unused_place, ended, refusal, needs_timer, number, stirred } =
+            self.decide(number, input);
         if needs_timer {
             let this = Arc::clone(self);
-            pause::then(&self.routes.client, move || this.handle(Input::Timer));
+            pause::then(&self.routes.client, move || this.handle(0, Input::Timer));
         }
         // The lock is released by now: a call may end, and come back here, before it has started.
         match next {
@@ -139,18 +175,19 @@ impl ShardWriter {
             }),
             Next::Pause => {
                 let this = Arc::clone(self);
-                pause::then(&self.routes.client, move || this.handle(Input::Resume));
+                pause::then(&self.routes.client, move || this.handle(number, Input::Resume));
             }
             Next::Wait => {}
         }
         if let Some(gate) = unused_place {
             gate.leave(self.shard, None);
         }
+        stirred.into_iter().for_each(|other| self.handle(other, Input::Stir));
         for (done, ending) in ended {
             done(match (ending, &error) {
                 (Ending::Saved(reply), _) => Outcome::Response(Ok(reply)),
                 (Ending::Busy, Some(error)) => Outcome::Response(Err(error.clone())),
-                (Ending::Busy, None) => Outcome::Busy(self.last_refusal.load()),
+                (Ending::Busy, None) => Outcome::Busy(refusal),
                 (Ending::Timeout, _) => Outcome::Timeout,
                 (Ending::Superseded, _) => {
                     Outcome::Response(Err(call_error(ErrorKind::Service, SUPERSEDED)))
@@ -159,18 +196,19 @@ impl ShardWriter {
         }
     }
 
-    fn decide(self: &Arc<Self>, input: Input) -> Decision {
+    fn decide(self: &Arc<Self>, mut number: usize, input: Input) -> Decision {
         let place = self.routes.place(self.shard);
         let crowd = &self.routes.cache.gates.crowd;
-        let mut writer = self.writer.lock();
+        let mut writers = self.writers.lock();
+        let writer = writers.writer(number);
         let (now, mut passed, mut queue) = (crate::now(), None, None);
         match input {
             Input::Write(write, deadline, retry, done) => {
-                self.push(&mut writer, write, (deadline, retry), done);
+                number = self.push(&mut writers, write, (deadline, retry), done);
             }
             Input::Answer(answer, _) => {
                 self.last_refusal.store(refusal_of(&answer));
-                self.hear(&mut writer, answer);
+                self.hear(writer, answer);
             }
             Input::Overdue => {
                 self.last_refusal.store(oncue::Refusal::Deadline);
@@ -178,7 +216,7 @@ impl ShardWriter {
             }
             Input::Undelivered(why) => {
                 self.last_refusal.store(why);
-                self.hear(&mut writer, Answer::Refused(as_if_by_replica(why)));
+                self.hear(writer, Answer::Refused(as_if_by_replica(why)));
             }
             Input::Error(_) => {
                 writer.handle_answer(Answer::Refused(Refusal::Invalid));
@@ -191,12 +229,17 @@ impl ShardWriter {
             }
             Input::Resume => writer.resume(),
             Input::Timer => self.has_timer.store(false, Relaxed),
+            Input::Stir => {}
         }
+        let writer = writers.writer(number);
         let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
             let timeout = self.timeout();
             let want = Want { shard, deadline, timeout, crowd: crowd.load(Relaxed), size_time };
-            let waiter = || Waiter::Writer(Arc::clone(self));
+            let waiter = || -> Waiter {
+                let this = Arc::clone(self);
+                Box::new(move |verdict, gate| this.take_verdict(number, verdict, gate))
+            };
             let verdict = gate.enter(waiter, want, self.routes.is_away(shard, rank));
             match verdict {
                 Some(verdict) => self.note_verdict(verdict, gate, &mut passed),
@@ -211,24 +254,31 @@ impl ShardWriter {
             Step::Send(Attempt { replica: rank, request, deadline, size_time, places }) => {
                 let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
-                let sending = Sending { gate, rank, deadline, sent_at: now, size_time, places };
+                let sending =
+                    Sending { number, gate, rank, deadline, sent_at: now, size_time, places };
                 Next::Send(sending, encode(request))
             }
             Step::Pause => Next::Pause,
             Step::Wait => queue.unwrap_or(Next::Wait),
         };
-        self.writers.note_sequence(writer.sequence());
-        let needs_timer = writer.needs_timer() && !self.has_timer.swap(true, Relaxed);
-        Decision { next, unused_place: passed, ended: writer.take_ended(), needs_timer }
+        self.owner.iter().for_each(|owner| owner.note_sequence(writer.sequence()));
+        // A bypass has one write, so none waits behind another.
+        let needs_timer =
+            number == 0 && writer.needs_timer() && !self.has_timer.swap(true, Relaxed);
+        let ((ended, stirred), refusal) =
+            (writers.take_ended(number, now), self.last_refusal.load());
+        Decision { next, unused_place: passed, ended, refusal, needs_timer, number, stirred }
     }
 
+    /// Returns the number of the writer that has taken it.
     fn push(
         &self,
-        writer: &mut Writer<Done>,
+        writers: &mut WriterSet<Done>,
         write: Write,
         (deadline, retry): (Time, Retry),
         done: Done,
-    ) {
+    ) -> usize {
+        let writer = writers.writer(0);
         writer.learn(self.routes.place(self.shard).hints());
         if writer.is_full() {
             self.routes.writes_turned_away.fetch_add(1, Relaxed);
@@ -236,17 +286,17 @@ impl ShardWriter {
         }
         let (_, deadline) = self.routes.cache.deadlines(deadline);
         // One late write must not make the gate bolder with those of other callers.
-        let least = self.writers.is_shared.then(|| self.routes.cache.write_timeout());
+        let least = self.owner.is_none().then(|| self.routes.cache.write_timeout());
         let timeout_us = (deadline - oncue::now()).max(least.unwrap_or_default()).as_micros();
         self.timeout_us.store(timeout_us.try_into().unwrap_or(u32::MAX), Relaxed);
         let deadline = match retry {
             Retry::Patiently => crate::now() + RETRY_TIME,
             _ => oncue_store::Time::from_nanos(deadline.as_nanos()),
         };
-        writer.push_with(write, deadline, retry, done);
+        writers.push(write, deadline, retry, done)
     }
 
-    fn hear(&self, writer: &mut Writer<Done>, answer: Answer) {
+    fn hear(&self, writer: &mut Writer<Option<Done>>, answer: Answer) {
         if let Answer::Done(_, progress) = &answer {
             self.routes.seen(self.shard).advance(progress.seen());
         }
@@ -354,7 +404,7 @@ impl ShardWriter {
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
-        let Sending { gate, rank, sent_at, size_time, .. } = sending;
+        let Sending { number, gate, rank, sent_at, size_time, .. } = sending;
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {
             Input::Error(error) if self.strangers.passes_over(error, rank, replicas) => {
@@ -367,10 +417,13 @@ impl ShardWriter {
             self.shard,
             sign_of(&input).map(|sign| Sample { sign, sent_at, size_time, timeout }),
         );
-        self.handle(match input {
-            Input::Answer(_, None) if gate.excuses_silence(sent_at) => Input::Overdue,
-            input => input,
-        });
+        self.handle(
+            number,
+            match input {
+                Input::Answer(_, None) if gate.excuses_silence(sent_at) => Input::Overdue,
+                input => input,
+            },
+        );
     }
 }
 
@@ -420,12 +473,12 @@ mod tests {
 
     /// Leaves a writer at its gate, for a write whose time is over by `now`. Its only other write
     /// is a patient one, which a full shard has refused and which rests until long after.
-    fn wait_at_the_gate_in_vain(writer: &mut Writer<Done>, now: oncue_store::Time) {
+    fn wait_at_the_gate_in_vain(writer: &mut Writer<Option<Done>>, now: oncue_store::Time) {
         let patient = Write::set("patient", "v");
-        writer.push_with(patient, now + RETRY_TIME, Retry::Patiently, Box::new(drop));
+        writer.push_with(patient, now + RETRY_TIME, Retry::Patiently, None);
         assert!(matches!(writer.poll(now + RETRY_TIME / 2), Step::Send(_)));
         writer.handle_answer(Answer::Refused(Refusal::NoRoom));
-        writer.push(Write::set("prompt", "v"), now, Box::new(drop));
+        writer.push(Write::set("prompt", "v"), now, None);
         assert!(matches!(writer.poll_through(now / 2, |_, _, _| None), Step::Wait));
     }
 
@@ -434,8 +487,9 @@ mod tests {
         let host = Host::bind(Config::new(([127, 0, 0, 1], 0).into())).unwrap().start().unwrap();
         let map = ShardMap::spread(vec![ServerEntry::new("s0", host.address())], &["test"], 1);
         let routes = Routes::new(Cache::new(&map, "test").unwrap(), host.client());
-        let (writer, gate) = (ShardWriter::of(&Writers::shared(), &routes, 0), routes.gate(0, 0));
-        wait_at_the_gate_in_vain(&mut writer.writer.lock(), crate::now());
+        let (writer, gate) =
+            (ShardWriters::shared(1).of(&routes, 0).into_owned(), routes.gate(0, 0));
+        wait_at_the_gate_in_vain(writer.writers.lock().writer(0), crate::now());
 
         // Only a gate with no place in use admits a write whose time is over.
         let (deadline, timeout, size_time) = Default::default();
@@ -443,7 +497,7 @@ mod tests {
         let enter = || gate.enter(|| unreachable!(), want, false).unwrap();
         let place = enter();
         assert!(matches!((place, enter()), (Verdict::Go { .. }, Verdict::Refuse { .. })));
-        writer.take_verdict(place, &gate);
+        writer.take_verdict(0, place, &gate);
         assert!(matches!(enter(), Verdict::Go { .. }), "the place was kept");
     }
 }

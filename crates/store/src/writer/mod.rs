@@ -11,12 +11,14 @@ mod backlog;
 mod flight;
 mod pending;
 mod queue;
+mod set;
 
 use std::time::Duration;
 
 use self::flight::Flight;
 use self::pending::{Callers, Due, Ended};
 use self::queue::Queue;
+pub use self::set::WriterSet;
 use crate::gate::Verdict;
 use crate::request::REQUEST_LIFE_MS;
 use crate::{Answer, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
@@ -134,6 +136,10 @@ pub struct Writer<Tag> {
     is_shared: bool,
     /// A gate has refused it since its latest attempt.
     is_crowded: bool,
+    /// It has had a request saved, and no attempt since is in doubt.
+    is_settled: bool,
+    /// Its [set](WriterSet) lets none of its waiting writes go.
+    is_held: bool,
     /// Of all the writes that were not patient.
     latest_deadline: Time,
     phase: Phase,
@@ -157,6 +163,8 @@ impl<Tag> Writer<Tag> {
             time_heard_at: None,
             is_shared: false,
             is_crowded: false,
+            is_settled: false,
+            is_held: false,
             latest_deadline: Time::ZERO,
             phase: Phase::Ready,
             phase_ends_at: Time::ZERO,
@@ -240,6 +248,14 @@ impl<Tag> Writer<Tag> {
         let is_sooner = |deadline: Time| deadline < self.phase_ends_at.saturating_sub(PAUSE);
         matches!(self.phase, Phase::Sent | Phase::AtGate)
             && self.waiting.next_deadline().is_some_and(is_sooner)
+            || self.is_held && self.phase == Phase::Ready
+    }
+
+    /// The writes of its open attempt, if no other of its writes can still run.
+    fn all_that_may_run(&self) -> Option<&[Write]> {
+        let has_others = !self.is_settled || self.is_held || self.waiting.len() > 0;
+        let flight = self.flight.as_ref().filter(|_| self.phase == Phase::Sent && !has_others)?;
+        Some(&flight.request.writes)
     }
 
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
@@ -277,11 +293,14 @@ impl<Tag> Writer<Tag> {
             Phase::Ready | Phase::MustPause => None,
         };
         self.end_due(due);
-        if self.flight.is_none() {
+        if self.flight.is_none() && self.is_held {
+            self.phase = Phase::Ready;
+            return Step::Wait;
+        } else if self.flight.is_none() {
             self.waiting.refill(now);
         }
-        let is_held = self.flight.as_ref().is_some_and(|flight| now < flight.held_until);
-        let mut must_pause = self.phase == Phase::MustPause || is_held;
+        let is_resting = self.flight.as_ref().is_some_and(|flight| now < flight.held_until);
+        let mut must_pause = self.phase == Phase::MustPause || is_resting;
         while !must_pause && let Some((deadline, bytes)) = self.first() {
             match verdict.take().or_else(|| gate(self.leader, deadline, size_time(bytes))) {
                 Some(Verdict::Go { patience, places, .. }) => {
@@ -341,7 +360,7 @@ impl<Tag> Writer<Tag> {
     /// The deadline and the size of the flight, or else of what would start the next.
     fn first(&self) -> Option<(Time, usize)> {
         let flight = self.flight.as_ref().map(|flight| (flight.deadline, flight.bytes));
-        flight.or_else(|| self.waiting.first())
+        flight.or_else(|| self.waiting.first().filter(|_| !self.is_held))
     }
 
     /// Gives up the writes that are `due`. No attempt is under way.
@@ -417,6 +436,7 @@ impl<Tag> Writer<Tag> {
                 if (flight.request.writes.len()..=flight.callers.len())
                     .contains(&replies.len()) =>
             {
+                self.is_settled = true;
                 let seen = self.known.seen().max(progress.seen());
                 (self.known.position, self.known.fingerprint) = (seen.position, seen.fingerprint);
                 self.known.time_ms = self.known.time_ms.max(progress.time_ms);
@@ -428,6 +448,7 @@ impl<Tag> Writer<Tag> {
                 self.end(replies.into_iter().map(Ending::Saved));
             }
             Answer::Done(..) | Answer::Unknown => {
+                self.is_settled = false;
                 flight.unknown += u32::from(flight.probe.is_none());
                 flight.extensions += 1;
                 self.leader = after(self.leader);
@@ -454,7 +475,7 @@ impl<Tag> Writer<Tag> {
                 }
                 // No copy of the old request can run, so the same writes may go as a new one.
                 // Those that came during a probe join them, instead of waiting for a whole write.
-                if was_probe {
+                if was_probe && !self.is_held {
                     flight.take_from(&mut self.waiting);
                 }
                 self.sequence += 1;

@@ -10,38 +10,27 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::write::ShardWriter;
 use crate::unique::unique;
 
-pub(super) struct Writers {
+pub(super) struct Writers<Writer> {
     pub(super) client: u128,
-    /// As in [`oncue_store::Writer::shared`].
-    pub(super) is_shared: bool,
     /// No writer that has gone used a later one.
     sequence: AtomicU64,
     /// By shard. What keeps a writer alive is its attempt, its pause or its turn at a gate.
-    live: Mutex<BTreeMap<usize, Weak<ShardWriter>>>,
+    live: Mutex<BTreeMap<usize, Weak<Writer>>>,
 }
 
-impl Writers {
+impl<Writer> Writers<Writer> {
     pub(super) fn new() -> Arc<Self> {
-        Self::of_kind(false)
-    }
-
-    pub(super) fn shared() -> Arc<Self> {
-        Self::of_kind(true)
-    }
-
-    fn of_kind(is_shared: bool) -> Arc<Self> {
-        Arc::new(Self { client: unique(), is_shared, sequence: 0.into(), live: Mutex::default() })
+        Arc::new(Self { client: unique(), sequence: 0.into(), live: Mutex::default() })
     }
 
     /// The shard's writer, or else the one that `make` makes from the latest sequence number.
     pub(super) fn get_or(
         &self,
         shard: usize,
-        make: impl FnOnce(u64) -> Arc<ShardWriter>,
-    ) -> Arc<ShardWriter> {
+        make: impl FnOnce(u64) -> Arc<Writer>,
+    ) -> Arc<Writer> {
         let mut live = self.live.lock();
         let place = live.entry(shard).or_default();
         place.upgrade().unwrap_or_else(|| {

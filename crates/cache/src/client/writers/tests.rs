@@ -18,7 +18,7 @@ fn a_fork_does_not_share_its_parents_next_name() {
     let (mut from_child, mut to_parent) = std::io::pipe().unwrap();
     // SAFETY: the only other thread waits for this one and holds no lock.
     let forked = unsafe { fork() }.unwrap();
-    let own = Writers::new().client.to_le_bytes();
+    let own = Writers::<()>::new().client.to_le_bytes();
     let ForkResult::Parent { child } = forked else {
         std::process::exit(to_parent.write_all(&own).is_err().into());
     };
