@@ -5,6 +5,16 @@
 //! has a line of its own and they take turns, so one that is stuck holds up no other. The server's
 //! [`Usher`] says with each answer what may be sent.
 
+/// A setting of this trial, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |it| it.parse().unwrap())
+        });
+        *IT
+    }};
+}
+
 mod notice;
 mod pace;
 mod slope;
@@ -144,6 +154,9 @@ impl<Waiter> Gate<Waiter> {
         }
         if send_by <= now {
             self.pace.heed(None);
+            if knob!("WHY", 0.) > 0. {
+                eprintln!("WHY margin");
+            }
             return Some(Verdict::Refuse { until: now + needed });
         }
         let place = self.lines.iter().position(|line| line.kind == kind);
@@ -201,6 +214,9 @@ impl<Waiter> Gate<Waiter> {
                     self.behind_until = self.overloaded_until;
                 }
                 self.pace.heed(None);
+                if knob!("WHY", 0.) > 0. {
+                    eprintln!("WHY line");
+                }
                 let (_, (until, waiter)) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));
             }

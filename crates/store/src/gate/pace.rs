@@ -187,7 +187,8 @@ impl Pace {
     }
 
     pub(super) fn is_full(&self, now: Time) -> bool {
-        self.shards.open_unstuck(now) as f32 >= self.window.round() || now < self.rests_until
+        knob!("WINDOW", 1.) > 0. && self.shards.open_unstuck(now) as f32 >= self.window.round()
+            || now < self.rests_until
     }
 
     /// Whether this shard may pass a full gate, since the latest news is of other shards' silence.
@@ -213,7 +214,11 @@ impl Pace {
 
     /// With less time left, an attempt would be likely to turn a `Busy` into a `Timeout`.
     pub(super) fn time_needed(&self, timeout: Duration) -> Duration {
-        let usual = (self.took + DEVIATIONS_NEEDED * self.deviation).min(timeout * 5 / 6);
+        let usual = (self.took
+            + self.deviation.mul_f32(
+                knob!("DEV", 5.) * (self.refused / knob!("FULL", 0.1) + knob!("BASE", 0.)).min(1.0),
+            ))
+        .min(timeout * 5 / 6);
         // A gate that rests has too few answers to go by, and more writes than turns.
         let resting = self.rest.min(timeout / 2);
         usual.max(resting).max(self.took.min(timeout * 9 / 10))
@@ -221,7 +226,7 @@ impl Pace {
 
     /// Whether a write that just misses one attempt may have no time for the next.
     pub(super) fn is_slow(&self, timeout: Duration) -> bool {
-        self.took > timeout / SLOW_PARTS
+        self.took > timeout / knob!("SLOW", 4.) as u32
     }
 
     /// A short attempt is for getting past a dead server. At one that is far or slow it adds load.
@@ -348,7 +353,7 @@ impl Pace {
     pub(super) fn heed(&mut self, sign: Option<Sign>) {
         self.refused += (f32::from(sign.is_none()) - self.refused) / REFUSED_MEMORY;
         let step = CAUTION_STEP * (f32::from(sign == Some(Sign::Silence)) - SILENT_SHARE);
-        self.caution = (self.caution + step).clamp(0.0, 1.0);
+        self.caution = (self.caution + step).clamp(knob!("CMIN", 0.5), knob!("CMAX", 0.5));
     }
 
     fn resize(
@@ -397,6 +402,9 @@ impl Pace {
     fn places_kept(&self, now: Time) -> f32 {
         if now >= self.answered_at + NOTICE_LIFE {
             return 0.0;
+        }
+        if knob!("KEPT", 1.) > 0. {
+            return self.places_told * (1.0 - self.refused);
         }
         // Closing the gate does not raise this, so a light load always gets its places back.
         let wanted = self.peak.min(self.window) / (1.0 - self.refused).max(1.0 / REFUSED_MEMORY);

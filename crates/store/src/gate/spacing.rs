@@ -49,7 +49,7 @@ impl Spacing {
             Sign::Saved(_) => {
                 // A long gap brings few answers, so each must count for more.
                 let gain = GAIN.max(self.gap.div_duration_f32(REST_MAX));
-                self.gap.mul_f32(1.0 - EASING_MIN.max(gain * (1.0 - load)))
+                self.gap.mul_f32(1.0 - knob!("EASE", EASING_MIN).max(gain * (1.0 - load)))
             }
             // Attempts that were open together fail together, and count as one.
             _ if sample.sent_at < self.widened_at => return,

@@ -108,7 +108,16 @@ impl Usher {
         let harmless = self.slope.open_within(KEPT_DELAY_SHARE * self.allowed / self.count);
         Notice {
             held,
-            places: if is_standing { 0 } else { (share * harmless.min(PLACES_FEW)) as u16 },
+            places: if is_standing {
+                0
+            } else {
+                (share
+                    * if knob!("SLOPE", 0.) > 0. {
+                        harmless.min(PLACES_FEW)
+                    } else {
+                        knob!("FEW", 32.)
+                    }) as u16
+            },
             rest: if visit.places <= 1 { self.next_turn(now) - now } else { Duration::ZERO },
         }
     }
