@@ -50,11 +50,27 @@ Each side is three runs, in turn. No answer was wrong.
 
 The cluster's second build also had batches at the caller and quicker writes, so only the link's figure is this change's own. On the slice it neither gains nor costs.
 
+## Batches, and so the gateway
+
+A batch's calls hold many keys, take their memory from a quota and wait for the link if they are large. Its further calls are made only while it is awaited.
+
+| option | outcome |
+|---|---|
+| Join the fetches of lone reads. | Not built. Their responses lack the time to live and the marks, and they pass no quota. A value of 1 MiB is hot at 12 reads a second, so every large read of a gateway would have left its pool. |
+| Let one batch's own call be the fetch. | Not built. A batch that is not awaited would hold up all that joined it. |
+| **Share the call, and not the read.** | Chosen. A hot key has a call of its own, which a callback ends. Every batch that waited hears that response as its own, so a size, a redirection and a refusal need no new code. |
+
+The keys of a call divide its cost in the count. Otherwise a client that read the same 300 small keys very often would have had dozens of them taken out of calls that are made anyway, into calls of their own. That is from the arithmetic, and was not run.
+
+## An expired value that was read 97 ms late
+
+A run with faults once showed that, and its record was not kept. It is within [the limit for any value](../docs/store.md#expiry): while no entry can commit, a replica answers for 100 ms past a value's time, and no copy outlived that.
+But copies were kept right up to that limit, where the manual said that they are not, so with no fault a hot value could go 50 ms late in place of 40.
+Keeping nothing once a value is due would have sent a celebrity's every read to its replicas for those 40 ms. So such an answer is now kept for 1 ms. `a_hot_value_is_read_no_later_than_any_other` checks every age.
+
 ## What is left
 
 The margin is thin: 450 of the first fetches are late, which is four fifths of what the SLO allows. The first value has 1.7 KB, so 2,000 copies take 2.3 ms of what three links have to spare.
 A seed whose first value is larger misses, and so does a run in which a value of 10 KB lasts for some milliseconds. Only more replicas, or callers that pass values on to each other, would change that.
 
 On a slice of `peak` each builder reads the hottest key 20 times a second, so there is little to share.
-
-The memcached gateway reads through `get_batch`, whose calls hold many keys and take their memory from a quota. It does not share yet.

@@ -215,7 +215,8 @@ fn write_through_faults(keys: u16, patient: f64, (count_max, flushes): (u32, f64
         world.run(Health::Well, 3000);
 
         let (mut runs, mut latest) = (vec![0; world.pushed.len()], [None; 256]);
-        for write in &world.shard.log {
+        let is_fence = |write: &Write| matches!(write.change, Change::Conditional(_));
+        for write in world.shard.log.iter().filter(|write| !is_fence(write)) {
             let (number, key) = (number_of(write), usize::from(write.key[0]));
             runs[number] += 1;
             let keys =

@@ -5,19 +5,8 @@
 //! has a line of its own and they take turns, so one that is stuck holds up no other. The server's
 //! [`Usher`] says with each answer what may be sent.
 
-/// A setting of this trial, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}
-
 mod notice;
 mod pace;
-mod slope;
 mod spacing;
 mod stuck;
 mod usher;
@@ -140,7 +129,7 @@ impl<Waiter> Gate<Waiter> {
         waiter: impl FnOnce() -> Waiter,
     ) -> Option<Verdict> {
         let kind = Kind { shard: want.shard, is_large: is_large(want.size_time) };
-        let needed = self.pace.time_needed(want.timeout);
+        let needed = self.pace.time_needed(want.timeout, now);
         let send_by = want.deadline.saturating_sub(needed);
         let may_go = self.lines.iter().all(|line| !self.has_room(line.kind, now))
             && self.has_room(kind, now);
@@ -148,15 +137,11 @@ impl<Waiter> Gate<Waiter> {
         // A writer has one attempt open at a time, so the rest of a pipeline would wait a whole
         // attempt for the first write. Where that is long, a moment in line lets them go together.
         let gathers = self.pace.is_slow(want.timeout) && now + 2 * PAUSE < send_by;
-        // An idle gate always tries, or it would never learn that attempts are quick again.
-        if (may_go && !gathers || is_exempt) && (now < send_by || self.pace.is_idle(now)) {
+        if (may_go && !gathers || is_exempt) && now < send_by {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }
         if send_by <= now {
-            self.pace.heed(None);
-            if knob!("WHY", 0.) > 0. {
-                eprintln!("WHY margin");
-            }
+            self.pace.note_late(want.deadline.saturating_sub(now), now);
             return Some(Verdict::Refuse { until: now + needed });
         }
         let place = self.lines.iter().position(|line| line.kind == kind);
@@ -164,7 +149,7 @@ impl<Waiter> Gate<Waiter> {
         let crowd = want.crowd as u32 * if now < self.behind_until { CROWD_CUT } else { 1 };
         if is_long && TIMEOUT_A_WAITING_WRITER * crowd > want.timeout {
             self.overloaded_until = now + OVERLOAD_MEMORY;
-            self.pace.heed(None);
+            self.pace.count_writer(true, now);
             return Some(Verdict::Refuse { until: want.deadline });
         }
         let place = place.unwrap_or_else(|| {
@@ -213,10 +198,7 @@ impl<Waiter> Gate<Waiter> {
                 if self.review_at + REFUSAL_DELAY_MAX < now {
                     self.behind_until = self.overloaded_until;
                 }
-                self.pace.heed(None);
-                if knob!("WHY", 0.) > 0. {
-                    eprintln!("WHY line");
-                }
+                self.pace.count_writer(true, now);
                 let (_, (until, waiter)) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));
             }

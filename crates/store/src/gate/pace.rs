@@ -12,7 +12,7 @@ use super::notice::Notice;
 use super::spacing::{Spacing, is_large};
 use super::stuck::Shards;
 use super::usher::REST_MAX;
-use crate::{Answer, Refusal, Time};
+use crate::{Answer, PAUSE, Refusal, Time};
 
 const WINDOW_FIRST: f32 = 64.0;
 /// Up to this window a patient caller's attempts may take an eighth of its timeout, or the most.
@@ -46,7 +46,7 @@ const QUEUE_MIN: Duration = Duration::from_millis(1);
 const TARGET_SHARE: f32 = 0.2;
 /// Attempts are slow if they take more than one part in this many of their timeout.
 const SLOW_PARTS: u32 = 8;
-/// The target is so much higher again while no attempt is silent.
+/// The target is so much higher again while few attempts are silent.
 const BOLDNESS: f32 = 0.75;
 /// A window of one may take this share more.
 const LEEWAY_SHARE: f32 = 0.2;
@@ -58,20 +58,18 @@ const TIMEOUTS: [Duration; 3] =
 const PATH_MAX: Duration = Duration::from_millis(20);
 /// The round trips of a request that must wait for grants.
 const LARGE_TRIPS: u32 = 3;
-/// What each silence adds to [`Pace::caution`].
-const CAUTION_STEP: f32 = 0.2;
-/// It settles where this share of the writers have no answer in time.
-const SILENT_SHARE: f32 = 0.0015;
 /// The share of writers that are refused is a mean of about this many.
 const REFUSED_MEMORY: f32 = 256.0;
-/// A cautious gate gives up the places that it may keep as its writers want so many times as many.
-const FLOODED_DEMANDS: [f32; 2] = [1.5, 2.5];
-/// An attempt is sent only with the mean left, and this many mean deviations.
-const DEVIATIONS_NEEDED: u32 = 5;
-/// The saves of one round trip count for at most so many times the mean, or this long. Otherwise
-/// one stall would have the gate refuse all that waited behind it, with most of their time left.
-const STALL_MEANS: u32 = 4;
-const STALL_MIN: Duration = Duration::from_millis(40);
+/// A gate that refuses this share of its writers is full.
+const FULL_SHARE: f32 = 0.2;
+/// It then sends only the writes that have this share of their timeout left.
+const FRESH_SHARE: f32 = 0.85;
+/// This share of its writers may have no answer in time, and a stall may add so many at once. As
+/// many again make it as strict as a full one.
+const SILENT_SHARE: f32 = 0.0015;
+const SILENCES_FORGIVEN: f32 = 4.0;
+/// No place is kept once attempts take this share of their timeout.
+const KEPT_SHARE_MAX: f32 = 0.6;
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
 /// repeat would only join that queue.
 const PATIENCE_QUEUEING: Duration = Duration::from_millis(33);
@@ -158,14 +156,12 @@ pub(super) struct Pace {
     /// Running means of a saved attempt's whole time, and of the part that any spends in queues.
     took: Duration,
     queued: Duration,
-    /// The mean deviation of the first.
-    deviation: Duration,
-    /// The most that a save counts for in those. It is set anew by one that was sent after then.
-    longest: (Duration, Time),
-    /// Zero while attempts are answered, and up to one while too many are silent.
-    caution: f32,
-    /// The share of its writers that it has lately refused.
-    refused: f32,
+    /// What a save takes at least. It falls at once and rises slowly, so a stall leaves no mark.
+    took_least: Duration,
+    /// The share of its writers that have lately waited in vain, and when it was last counted.
+    refused: (f32, Time),
+    /// Its attempts without an answer, beyond the share that is allowed. One is forgotten a second.
+    silences: f32,
     /// The quickest trips of this period and the last.
     trips: [Duration; 2],
     period_ends_at: Time,
@@ -187,8 +183,7 @@ impl Pace {
     }
 
     pub(super) fn is_full(&self, now: Time) -> bool {
-        knob!("WINDOW", 1.) > 0. && self.shards.open_unstuck(now) as f32 >= self.window.round()
-            || now < self.rests_until
+        self.shards.open_unstuck(now) as f32 >= self.window.round() || now < self.rests_until
     }
 
     /// Whether this shard may pass a full gate, since the latest news is of other shards' silence.
@@ -199,34 +194,34 @@ impl Pace {
             && self.shards.has_own_place(shard)
     }
 
-    /// Whether nothing is open, and its means are too old to refuse a write by.
-    pub(super) fn is_idle(&self, now: Time) -> bool {
-        self.shards.open_in_all() == 0 && self.saved_at + MEAN_MEMORY < now
-    }
-
     pub(super) fn excuses_silence(&self, sent_at: Time) -> bool {
         sent_at < self.saved_at.max(self.flooded_until)
     }
 
     fn is_queueing(&self) -> bool {
-        self.queued > QUEUE_MIN.mul_f32(1.5 - self.caution)
+        self.queued > QUEUE_MIN
     }
 
-    /// With less time left, an attempt would be likely to turn a `Busy` into a `Timeout`.
-    pub(super) fn time_needed(&self, timeout: Duration) -> Duration {
-        let usual = (self.took
-            + self.deviation.mul_f32(
-                knob!("DEV", 5.) * (self.refused / knob!("FULL", 0.1) + knob!("BASE", 0.)).min(1.0),
-            ))
-        .min(timeout * 5 / 6);
-        // A gate that rests has too few answers to go by, and more writes than turns.
-        let resting = self.rest.min(timeout / 2);
-        usual.max(resting).max(self.took.min(timeout * 9 / 10))
+    /// The time that a write must have left to be sent. Any that could be saved is tried, unless
+    /// there are more writers than places. The places then go to those least likely to time out.
+    pub(super) fn time_needed(&self, timeout: Duration, now: Time) -> Duration {
+        // A gate that rests has too few writers to count, and more of them than turns.
+        let least = self.took_least.max(self.rest).min(timeout / 2);
+        let fullness = (self.refused(now) / FULL_SHARE + self.caution()).min(1.0);
+        least + (timeout.mul_f32(FRESH_SHARE) - least).mul_f32(fullness)
+    }
+
+    /// Counts a writer that has come with too little time, if that is less than any save takes. The
+    /// others are refused only because the gate is full, so they cannot be what shows that it is.
+    pub(super) fn note_late(&mut self, time_left: Duration, now: Time) {
+        if time_left <= self.took_least {
+            self.count_writer(true, now);
+        }
     }
 
     /// Whether a write that just misses one attempt may have no time for the next.
     pub(super) fn is_slow(&self, timeout: Duration) -> bool {
-        self.took > timeout / knob!("SLOW", 4.) as u32
+        self.took_least > timeout / SLOW_PARTS
     }
 
     /// A short attempt is for getting past a dead server. At one that is far or slow it adds load.
@@ -279,7 +274,9 @@ impl Pace {
                 .saturating_sub(sample.sent_at)
                 .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
             self.measure(shard, sample, took, now);
-            self.heed(Some(sample.sign));
+            self.count_writer(false, now);
+            self.silences = (self.silences + f32::from(sample.sign == Sign::Silence))
+                .min(2.0 * SILENCES_FORGIVEN);
             self.rest(sample, now);
             self.resize(shard, sample, (took, is_wanted), now);
         }
@@ -320,11 +317,8 @@ impl Pace {
         }
         if matches!(sign, Sign::Saved(_)) {
             self.shards.note_save(shard, now);
-            if sent_at >= self.longest.1 {
-                self.longest = ((STALL_MEANS * self.took).max(STALL_MIN), now);
-            }
-            let whole = now.saturating_sub(sent_at).min(self.longest.0);
-            self.deviation = blend(self.deviation, whole.abs_diff(self.took));
+            let whole = now.saturating_sub(sent_at);
+            self.took_least = whole.min(blend(self.took_least, 2 * self.took_least + PAUSE));
             (self.took, self.saved_at) = (blend(self.took, whole), now);
         }
     }
@@ -348,12 +342,21 @@ impl Pace {
         }
     }
 
-    /// Refusing more than it takes to keep timeouts rare would fail writes that could be saved.
-    /// There is no `sign` for a writer that the gate has refused.
-    pub(super) fn heed(&mut self, sign: Option<Sign>) {
-        self.refused += (f32::from(sign.is_none()) - self.refused) / REFUSED_MEMORY;
-        let step = CAUTION_STEP * (f32::from(sign == Some(Sign::Silence)) - SILENT_SHARE);
-        self.caution = (self.caution + step).clamp(knob!("CMIN", 0.5), knob!("CMAX", 0.5));
+    /// Counts a writer that has made its attempt, or that `is_refused` for want of a place.
+    pub(super) fn count_writer(&mut self, is_refused: bool, now: Time) {
+        let (share, age) = (self.refused(now), now.saturating_sub(self.refused.1));
+        self.silences = (self.silences - SILENT_SHARE - age.as_secs_f32()).max(0.0);
+        self.refused = (share + (f32::from(is_refused) - share) / REFUSED_MEMORY, now);
+    }
+
+    /// Zero while attempts are answered, and up to one while too many are silent.
+    fn caution(&self) -> f32 {
+        (self.silences / SILENCES_FORGIVEN - 1.0).max(0.0)
+    }
+
+    fn refused(&self, now: Time) -> f32 {
+        let (share, counted_at) = self.refused;
+        if now < counted_at + REST_MAX { share } else { 0.0 }
     }
 
     fn resize(
@@ -368,9 +371,9 @@ impl Pace {
             .div_duration_f32(self.target(sample.timeout));
         if is_large(sample.size_time) {
             let is_shut = self.window.round() <= 1.0 && self.is_queueing();
-            self.spacing.learn(sample, load, is_shut, now);
+            self.spacing.learn(sample, load, (is_shut, self.refused(now) > FULL_SHARE / 10.0), now);
         }
-        let kept = self.places_kept(now);
+        let kept = self.places_kept(sample.timeout, now);
         let step = match sample.sign {
             _ if now < self.rests_until => -WINDOW_MAX,
             Sign::Saved(_) if self.window < kept => 1.0,
@@ -398,18 +401,15 @@ impl Pace {
     }
 
     /// Keeping places saves a light load from being refused. In a flood much is refused anyway, and
-    /// it matters more that few writes time out.
-    fn places_kept(&self, now: Time) -> f32 {
+    /// it matters more that few writes time out. A window that refuses a share of its writers could
+    /// take them all if it were larger by that share, so it grows just if the places would do.
+    fn places_kept(&self, timeout: Duration, now: Time) -> f32 {
         if now >= self.answered_at + NOTICE_LIFE {
             return 0.0;
         }
-        if knob!("KEPT", 1.) > 0. {
-            return self.places_told * (1.0 - self.refused);
-        }
-        // Closing the gate does not raise this, so a light load always gets its places back.
-        let wanted = self.peak.min(self.window) / (1.0 - self.refused).max(1.0 / REFUSED_MEMORY);
-        let (demand, [from, to]) = (wanted / self.places_told.max(1.0), FLOODED_DEMANDS);
-        self.places_told * (1.0 - self.caution * ((demand - from) / (to - from)).clamp(0.0, 1.0))
+        let limit = KEPT_SHARE_MAX - LEEWAY_SHARE * self.caution();
+        let slack = (limit - self.took.div_duration_f32(timeout)) / LEEWAY_SHARE;
+        self.places_told * (1.0 - self.refused(now)) * slack.clamp(0.0, 1.0)
     }
 
     /// What an attempt should take in an overload. A small window may take longer, so callers tend
@@ -423,7 +423,7 @@ impl Pace {
     }
 
     fn usual_target(&self, timeout: Duration) -> Duration {
-        let share = TARGET_SHARE * (1.0 + BOLDNESS * (1.0 - self.caution));
+        let share = TARGET_SHARE * (1.0 + BOLDNESS * (1.0 - self.caution()));
         timeout.clamp(TIMEOUTS[0], TIMEOUTS[1]).mul_f32(share)
     }
 

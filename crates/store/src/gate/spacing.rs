@@ -40,16 +40,24 @@ impl Spacing {
     }
 
     /// Takes the end of a large attempt, whose time was `load` times what it should be. A gap
-    /// begins only at a gate that `is_shut` down to one place, and only when an attempt fails.
-    pub(super) fn learn(&mut self, sample: Sample, load: f32, is_shut: bool, now: Time) {
+    /// begins only at a gate that `is_shut` down to one place, when an attempt fails, or is slow
+    /// while the gate `is_full`.
+    pub(super) fn learn(
+        &mut self,
+        sample: Sample,
+        load: f32,
+        (is_shut, is_full): (bool, bool),
+        now: Time,
+    ) {
         let took = now.saturating_sub(sample.sent_at);
         let widen = |by: f32| self.gap.max(took).mul_f32(1.0 + by).min(REST_MAX);
         let gap = match sample.sign {
             _ if self.gap.is_zero() && !is_shut => return,
+            Sign::Saved(_) if is_full && load > 1.0 => widen(GAIN / 2.0),
             Sign::Saved(_) => {
                 // A long gap brings few answers, so each must count for more.
                 let gain = GAIN.max(self.gap.div_duration_f32(REST_MAX));
-                self.gap.mul_f32(1.0 - knob!("EASE", EASING_MIN).max(gain * (1.0 - load)))
+                self.gap.mul_f32(1.0 - EASING_MIN.max(gain * (1.0 - load)))
             }
             // Attempts that were open together fail together, and count as one.
             _ if sample.sent_at < self.widened_at => return,

@@ -6,13 +6,10 @@
 use std::time::Duration;
 
 use super::notice::Notice;
-use super::slope::Slope;
 use crate::{PAUSE, Time};
 
 /// So many open attempts are no flood, however slow they are, unless they stand in a queue.
 const PLACES_FEW: f32 = 24.0;
-/// Of those, callers may keep as many as add this share of an attempt's time to it.
-const KEPT_DELAY_SHARE: f32 = 0.1;
 /// A queue is standing once so many attempts in a row have not been prompt.
 const STANDING_ATTEMPTS: u32 = 24;
 /// A wait is prompt if it is under this, or under a quarter of the mean. Waits for a CPU are of all
@@ -69,7 +66,6 @@ pub struct Usher {
     slow_in_a_row: u32,
     /// When the first of those was answered.
     slow_since: Time,
-    slope: Slope,
     /// When there was last a flood, and the rate that was served then.
     flood: Option<(Time, f32)>,
     last_turn_at: Time,
@@ -105,19 +101,9 @@ impl Usher {
             self.last_turn_at = self.last_turn_at.max(now + rest.min(ONSET_REST_MAX));
         }
         let share = (f32::from(visit.places) / open).min(1.0);
-        let harmless = self.slope.open_within(KEPT_DELAY_SHARE * self.allowed / self.count);
         Notice {
             held,
-            places: if is_standing {
-                0
-            } else {
-                (share
-                    * if knob!("SLOPE", 0.) > 0. {
-                        harmless.min(PLACES_FEW)
-                    } else {
-                        knob!("FEW", 32.)
-                    }) as u16
-            },
+            places: if is_standing { 0 } else { (share * PLACES_FEW) as u16 },
             rest: if visit.places <= 1 { self.next_turn(now) - now } else { Duration::ZERO },
         }
     }
@@ -133,7 +119,6 @@ impl Usher {
         self.rate = self.rate * kept(RATE_MEMORY) + 1.0 / RATE_MEMORY.as_secs_f32();
         let since_arrival = |at: Time| at.saturating_sub(arrived_at).as_secs_f32();
         let (kept, wait) = (kept(MEMORY), since_arrival(taken_at));
-        self.slope.add(self.open() * kept, since_arrival(now));
         self.count = self.count * kept + 1.0;
         self.lone = self.lone * kept + f32::from(places <= 1);
         self.waited = self.waited * kept + wait;
