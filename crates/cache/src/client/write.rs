@@ -491,13 +491,11 @@ mod tests {
             (ShardWriters::shared(1).of(&routes, 0).into_owned(), routes.gate(0, 0));
         wait_at_the_gate_in_vain(writer.writers.lock().writer(0), crate::now());
 
-        // Only a gate with no place in use admits a write whose time is over.
-        let (deadline, timeout, size_time) = Default::default();
+        let (deadline, (timeout, size_time)) = (oncue_store::Time::MAX, Default::default());
         let want = Want { shard: 0, deadline, timeout, crowd: 0, size_time };
-        let enter = || gate.enter(|| unreachable!(), want, false).unwrap();
-        let place = enter();
-        assert!(matches!((place, enter()), (Verdict::Go { .. }, Verdict::Refuse { .. })));
-        writer.take_verdict(0, place, &gate);
-        assert!(matches!(enter(), Verdict::Go { .. }), "the place was kept");
+        let enter = || gate.enter(|| Box::new(|_, gate| gate.leave(0, None)), want, false);
+        let last_place = std::iter::from_fn(enter).last().unwrap();
+        writer.take_verdict(0, last_place, &gate);
+        assert!(matches!(enter(), Some(Verdict::Go { .. })), "the place was kept");
     }
 }

@@ -61,6 +61,8 @@ pub enum Verdict {
         places: u16,
         /// A write that came while it waited, and needs an answer this soon, is not to be sent.
         needed: Duration,
+        /// The writes that come during its attempt are to gather, and not to pass it.
+        is_busy: bool,
     },
     /// Its writes that must end by then are not to be sent.
     Refuse {
@@ -72,7 +74,7 @@ pub enum Verdict {
 impl Verdict {
     /// For a writer that has no gate.
     pub const UNHINDERED: Self =
-        Self::Go { patience: Duration::ZERO, places: 1, needed: Duration::ZERO };
+        Self::Go { patience: Duration::ZERO, places: 1, needed: Duration::ZERO, is_busy: false };
 }
 
 /// Large attempts may have to wait while small ones go, so a shard has a line for each.
@@ -101,6 +103,8 @@ pub struct Gate<Waiter> {
     /// Until then its process counts as too slow to refuse a full crowd in time.
     behind_until: Time,
     is_away: bool,
+    /// As of the last writer that came.
+    is_busy: bool,
 }
 
 impl<Waiter> Default for Gate<Waiter> {
@@ -116,6 +120,7 @@ impl<Waiter> Default for Gate<Waiter> {
             overloaded_until,
             behind_until: Time::ZERO,
             is_away,
+            is_busy: false,
         }
     }
 }
@@ -136,7 +141,9 @@ impl<Waiter> Gate<Waiter> {
         let is_exempt = self.pace.exempts(want.shard, now) && self.is_due(kind, now);
         // A writer has one attempt open at a time, so the rest of a pipeline would wait a whole
         // attempt for the first write. Where that is long, a moment in line lets them go together.
-        let gathers = self.pace.is_slow(want.timeout) && now + 2 * PAUSE < send_by;
+        self.is_busy = self.pace.is_busy(want.timeout);
+        let gathers =
+            (self.is_busy || self.pace.is_slow(want.timeout)) && now + 2 * PAUSE < send_by;
         if (may_go && !gathers || is_exempt) && now < send_by {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }
@@ -246,6 +253,7 @@ impl<Waiter> Gate<Waiter> {
             patience: self.pace.patience().max(self.pace.patience_with(time_left)),
             places,
             needed,
+            is_busy: self.is_busy,
         }
     }
 }

@@ -67,7 +67,7 @@ const FRESH_SHARE: f32 = 0.85;
 /// This share of its writers may have no answer in time, and a stall may add so many at once. As
 /// many again make it as strict as a full one.
 const SILENT_SHARE: f32 = 0.0015;
-const SILENCES_FORGIVEN: f32 = 4.0;
+const SILENCES_FORGIVEN: f32 = 3.0;
 /// No place is kept once attempts take this share of their timeout.
 const KEPT_SHARE_MAX: f32 = 0.6;
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
@@ -219,6 +219,11 @@ impl Pace {
         }
     }
 
+    /// Whether its server would save more writes if they came in fewer attempts.
+    pub(super) fn is_busy(&self, timeout: Duration) -> bool {
+        self.is_queueing() && self.took > timeout.mul_f32(TARGET_SHARE)
+    }
+
     /// Whether a write that just misses one attempt may have no time for the next.
     pub(super) fn is_slow(&self, timeout: Duration) -> bool {
         self.took_least > timeout / SLOW_PARTS
@@ -275,8 +280,6 @@ impl Pace {
                 .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
             self.measure(shard, sample, took, now);
             self.count_writer(false, now);
-            self.silences = (self.silences + f32::from(sample.sign == Sign::Silence))
-                .min(2.0 * SILENCES_FORGIVEN);
             self.rest(sample, now);
             self.resize(shard, sample, (took, is_wanted), now);
         }
@@ -316,7 +319,10 @@ impl Pace {
             self.shards.note_queue(now);
         }
         if matches!(sign, Sign::Saved(_)) {
-            self.shards.note_save(shard, now);
+            // Only now is its silence known to be no outage. A patient writer can try again.
+            if self.shards.note_save(shard, now) && timeout <= TIMEOUTS[1] {
+                self.silences = (self.silences + 1.0).min(2.0 * SILENCES_FORGIVEN);
+            }
             let whole = now.saturating_sub(sent_at);
             self.took_least = whole.min(blend(self.took_least, 2 * self.took_least + PAUSE));
             (self.took, self.saved_at) = (blend(self.took, whole), now);
@@ -346,6 +352,8 @@ impl Pace {
     pub(super) fn count_writer(&mut self, is_refused: bool, now: Time) {
         let (share, age) = (self.refused(now), now.saturating_sub(self.refused.1));
         self.silences = (self.silences - SILENT_SHARE - age.as_secs_f32()).max(0.0);
+        // A server that saves nothing is not full, but away.
+        let is_refused = is_refused && now < self.saved_at + self.rest + NOTICE_LIFE;
         self.refused = (share + (f32::from(is_refused) - share) / REFUSED_MEMORY, now);
     }
 
@@ -407,8 +415,7 @@ impl Pace {
         if now >= self.answered_at + NOTICE_LIFE {
             return 0.0;
         }
-        let limit = KEPT_SHARE_MAX - LEEWAY_SHARE * self.caution();
-        let slack = (limit - self.took.div_duration_f32(timeout)) / LEEWAY_SHARE;
+        let slack = (KEPT_SHARE_MAX - self.took.div_duration_f32(timeout)) / LEEWAY_SHARE;
         self.places_told * (1.0 - self.refused(now)) * slack.clamp(0.0, 1.0)
     }
 

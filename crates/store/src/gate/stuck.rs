@@ -83,12 +83,13 @@ impl Shards {
         (self.queued_at, self.is_prompt) = (now, false);
     }
 
-    pub(super) fn note_save(&mut self, shard: usize, now: Time) {
-        self.silent_since.remove(&shard);
+    /// Says whether the shard has been silent since its last save.
+    pub(super) fn note_save(&mut self, shard: usize, now: Time) -> bool {
         self.is_prompt = self.queued_at + QUEUE_MEMORY <= now;
         if self.is_prompt {
             self.prompt_at = now;
         }
+        self.silent_since.remove(&shard).is_some()
     }
 
     pub(super) fn forget_silences(&mut self) {

@@ -136,6 +136,8 @@ pub struct Writer<Tag> {
     is_shared: bool,
     /// A gate has refused it since its latest attempt.
     is_crowded: bool,
+    /// As in its gate's last [`Verdict`].
+    is_busy: bool,
     /// It has had a request saved, and no attempt since is in doubt.
     is_settled: bool,
     /// Its [set](WriterSet) lets none of its waiting writes go.
@@ -163,6 +165,7 @@ impl<Tag> Writer<Tag> {
             time_heard_at: None,
             is_shared: false,
             is_crowded: false,
+            is_busy: false,
             is_settled: false,
             is_held: false,
             latest_deadline: Time::ZERO,
@@ -303,7 +306,8 @@ impl<Tag> Writer<Tag> {
         let mut must_pause = self.phase == Phase::MustPause || is_resting;
         while !must_pause && let Some((deadline, bytes)) = self.first() {
             match verdict.take().or_else(|| gate(self.leader, deadline, size_time(bytes))) {
-                Some(Verdict::Go { patience, places, .. }) => {
+                Some(Verdict::Go { patience, places, is_busy, .. }) => {
+                    self.is_busy = is_busy;
                     self.shed_oldest_if_crowded();
                     if self.first().is_none() {
                         break;

@@ -62,6 +62,7 @@ impl<Tag> WriterSet<Tag> {
         };
         let beside = self.bypasses.iter().filter(|bypass| bypass.key.is_some()).count();
         ahead.len() + beside < WRITES_APART_MAX
+            && !self.main.is_busy
             && write.value_bytes() <= BYPASS_BYTES_MAX
             && !matches!(write.change, Change::FlushAll(_))
             && !ahead.iter().any(|earlier| earlier.affects(&write.key))

@@ -108,7 +108,12 @@ fn a_write_that_comes_too_late_at_a_gate_does_not_shorten_the_others_attempt() {
     assert!(matches!(writer.poll_through(Time::ZERO, |_, _, _| None), Step::Wait));
     writer.push(Write::delete([1]), ms(10), 1);
     writer.push(Write::delete([2]), ms(39), 2);
-    writer.handle_verdict(Verdict::Go { patience: ms(33), places: 1, needed: ms(15) });
+    writer.handle_verdict(Verdict::Go {
+        patience: ms(33),
+        places: 1,
+        needed: ms(15),
+        is_busy: false,
+    });
     let Step::Send(attempt) = writer.poll(ms(1)) else { panic!("it should send") };
     assert_eq!((attempt.request.writes.len(), attempt.deadline), (2, ms(39)));
     assert_eq!(writer.take_ended(), [(1, Ending::Busy)]);
