@@ -61,13 +61,12 @@ const LARGE_TRIPS: u32 = 3;
 /// The share of writers that are refused is a mean of about this many.
 const REFUSED_MEMORY: f32 = 256.0;
 /// A gate that refuses this share of its writers is full.
-const FULL_SHARE: f32 = 0.2;
-/// It then sends only the writes that have this share of their timeout left.
-const FRESH_SHARE: f32 = 0.85;
-/// This share of its writers may have no answer in time, and a stall may add so many at once. As
-/// many again make it as strict as a full one.
-const SILENT_SHARE: f32 = 0.0015;
-const SILENCES_FORGIVEN: f32 = 3.0;
+const FULL_SHARE: f32 = 0.02;
+/// It then sends an attempt only with the mean time left, and this many mean deviations.
+const DEVIATIONS_NEEDED: u32 = 5;
+/// This share of its writers may have no answer in time, and one more in each of these times.
+const SILENT_SHARE: f32 = 0.001;
+const SILENCE_MEMORY: Duration = Duration::from_secs(4);
 /// No place is kept once attempts take this share of their timeout.
 const KEPT_SHARE_MAX: f32 = 0.6;
 /// An attempt at a server with a queue is not repeated within the default timeouts, since the
@@ -156,11 +155,13 @@ pub(super) struct Pace {
     /// Running means of a saved attempt's whole time, and of the part that any spends in queues.
     took: Duration,
     queued: Duration,
+    /// The mean deviation of the first.
+    deviation: Duration,
     /// What a save takes at least. It falls at once and rises slowly, so a stall leaves no mark.
     took_least: Duration,
     /// The share of its writers that have lately waited in vain, and when it was last counted.
     refused: (f32, Time),
-    /// Its attempts without an answer, beyond the share that is allowed. One is forgotten a second.
+    /// Its attempts without an answer, beyond those that are allowed.
     silences: f32,
     /// The quickest trips of this period and the last.
     trips: [Duration; 2],
@@ -207,8 +208,11 @@ impl Pace {
     pub(super) fn time_needed(&self, timeout: Duration, now: Time) -> Duration {
         // A gate that rests has too few writers to count, and more of them than turns.
         let least = self.took_least.max(self.rest).min(timeout / 2);
-        let fullness = (self.refused(now) / FULL_SHARE + self.caution()).min(1.0);
-        least + (timeout.mul_f32(FRESH_SHARE) - least).mul_f32(fullness)
+        // One with nothing open must try, or a stall's silences would keep it shut.
+        let caution = if self.shards.open_in_all() > 0 { self.caution() } else { 0.0 };
+        let strictness = (self.refused(now) / FULL_SHARE + caution).min(1.0);
+        let safe = (self.took + DEVIATIONS_NEEDED * self.deviation).min(timeout * 5 / 6);
+        least + safe.saturating_sub(least).mul_f32(strictness)
     }
 
     /// Counts a writer that has come with too little time, if that is less than any save takes. The
@@ -321,9 +325,10 @@ impl Pace {
         if matches!(sign, Sign::Saved(_)) {
             // Only now is its silence known to be no outage. A patient writer can try again.
             if self.shards.note_save(shard, now) && timeout <= TIMEOUTS[1] {
-                self.silences = (self.silences + 1.0).min(2.0 * SILENCES_FORGIVEN);
+                self.silences = (self.silences + 1.0).min(3.0);
             }
             let whole = now.saturating_sub(sent_at);
+            self.deviation = blend(self.deviation, whole.abs_diff(self.took));
             self.took_least = whole.min(blend(self.took_least, 2 * self.took_least + PAUSE));
             (self.took, self.saved_at) = (blend(self.took, whole), now);
         }
@@ -351,7 +356,8 @@ impl Pace {
     /// Counts a writer that has made its attempt, or that `is_refused` for want of a place.
     pub(super) fn count_writer(&mut self, is_refused: bool, now: Time) {
         let (share, age) = (self.refused(now), now.saturating_sub(self.refused.1));
-        self.silences = (self.silences - SILENT_SHARE - age.as_secs_f32()).max(0.0);
+        self.silences =
+            (self.silences - SILENT_SHARE - age.div_duration_f32(SILENCE_MEMORY)).max(0.0);
         // A server that saves nothing is not full, but away.
         let is_refused = is_refused && now < self.saved_at + self.rest + NOTICE_LIFE;
         self.refused = (share + (f32::from(is_refused) - share) / REFUSED_MEMORY, now);
@@ -359,7 +365,7 @@ impl Pace {
 
     /// Zero while attempts are answered, and up to one while too many are silent.
     fn caution(&self) -> f32 {
-        (self.silences / SILENCES_FORGIVEN - 1.0).max(0.0)
+        (self.silences - 1.0).clamp(0.0, 1.0)
     }
 
     fn refused(&self, now: Time) -> f32 {
@@ -379,7 +385,7 @@ impl Pace {
             .div_duration_f32(self.target(sample.timeout));
         if is_large(sample.size_time) {
             let is_shut = self.window.round() <= 1.0 && self.is_queueing();
-            self.spacing.learn(sample, load, (is_shut, self.refused(now) > FULL_SHARE / 10.0), now);
+            self.spacing.learn(sample, load, (is_shut, self.refused(now) > FULL_SHARE), now);
         }
         let kept = self.places_kept(sample.timeout, now);
         let step = match sample.sign {

@@ -9,7 +9,7 @@ use super::notice::Notice;
 use crate::{PAUSE, Time};
 
 /// So many open attempts are no flood, however slow they are, unless they stand in a queue.
-const PLACES_FEW: f32 = 24.0;
+const PLACES_FEW: f32 = 32.0;
 /// A queue is standing once so many attempts in a row have not been prompt.
 const STANDING_ATTEMPTS: u32 = 24;
 /// A wait is prompt if it is under this, or under a quarter of the mean. Waits for a CPU are of all
