@@ -38,6 +38,23 @@ With them, and one binary switched between the two designs, two runs each gave:
 | a session for each connection | 18,400 and 5,500 | 0.4 and 0.3% |
 | one writer | 31,800 and 19,600 | 0.6 and 0.5% |
 
+## Bypasses
+
+With one request in flight, [a lone write waited for another connection's flush](bugs/a-write-waits-for-another-connections-request.md) and then for its own. These were weighed by reasoning.
+
+| option | outcome |
+|---|---|
+| Two requests of one client in flight. | Not built. A shard keeps only a client's last result, so after a failover the first could not be found again. Keeping two changes every snapshot. |
+| Four equal writers, each with a changing set of keys. | Not built. A flush needs them all, and one that holds patient writes for a full shard would keep it out for a minute. |
+| **One main writer, and three bypasses that each take one brief write.** | Chosen. There is still one queue and one backlog, and the servers need no change. |
+
+A write takes a bypass only if the main writer has nothing waiting, nothing in doubt, and no write to that key or flush in flight. A later write to that key holds the main writer until the bypass is done.
+If the bypass timed out, it first sends a request that changes nothing, after which the shard would drop the late one. That fence is sent only when a write waits for it or the shard has saved again, so an outage costs no traffic.
+A shared session's writers now live as long as it does, since they know what is in doubt.
+
+At first any small request could be passed. In the audit's flood on crowded CPUs, three runs beside the old build then saved 27 to 60% more with 4 connections, and 18 to 29% less with 256, though the gate had changed too.
+We took it that bypasses used the gate's few places for single writes. Nothing now passes at a server whose attempts queue and take a fifth of their timeout.
+
 ## At most once
 
 A shard keeps a client's last result until that request expires, which was 3 s of log time. A shared writer's requests live 63 s. That is cheap only because a gateway is now one client, and not one for each connection.

@@ -55,3 +55,25 @@ The simulated floods in `crates/store/tests/flood` play the transport, so they c
 
 The simulator now runs the gates, the ushers and the engine's limit. It does not charge the engine's work to a core, or end an attempt early when its server has been replaced.
 On `faults` with eight servers at a fiftieth of the load, before the last of the changes above, its longest gaps were 26 and 27 ms in two seeds.
+
+## Second and third designs
+
+All runs here were on a machine that other programs kept at a load of 20 to 100, with debug assertions. Builds were compared by running the audit's flood on each at the same moment, on eight CPUs each.
+The *light load* is `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused`. Counting showed that three fifths to four fifths of the gate's refusals there were for the margin, and the rest for want of a place.
+
+**No window** (`bd113a70`, `WINDOW=0`). Only the server's turns and the merging of each writer's waiting writes pace small writes. In two runs the light load had 1.4 and 3.9% refused and 0.27 and 0.11% of timeouts, against 1.0 and 3.8%, and 0.01 and 0.12%, with the window.
+With 300 callers 6.5 and 3.9% timed out, against 3.9 and 3.7. So the window costs a light load nothing, and removing it gained nothing. A server also cannot see a caller whose own cores are full, or large requests that never arrive whole.
+We also worked through a server that keeps a virtual backlog and has no rate to estimate. With a thousand callers its feedback takes 100 ms to act on a queue of 5 ms, so it needs the rate after all, and is the usher again.
+
+**Refuse only when full.** A gate with room sends whatever could be saved, and leaves the judgment to the leader's own forecast. These are the shares of timeouts in the audit's `flood`, from 16 to 256 connections, each with the old gate's in the same minute.
+
+| a full gate's margin | timeouts, % | the old gate |
+|---|---|---|
+| 85% of the timeout, once a fifth of the writers are refused or 4 to 6 silences are owed (`553f72b2`) | 0.2, 0.3, 0.4, 0.9, 0.6 | 0, 0, 0.1, 0.1, 0.2 |
+| **the mean and five deviations, once 2% are refused or two silences are owed** | 0, 0.1, 0, 0.3, 0.2 and 0.2, 0.3, 0.2, 0.3, 0.3 | 0, 0, 0.2, 0.1, 0.1 and 0, 0, 0.3, 0.1, 0.7 |
+
+Without counting silences at all, `swamp` had 0.5 to 2.8% of timeouts. We had hoped to drop the deviation, but it is the one measure that rises before the first timeout.
+What went is the fit of time to number open, the rule for an idle gate and the clamp on a stall's samples. The places that a gate may keep now shrink by the share of writers that it refuses, which needs no threshold of demand.
+With 256 connections the new gate saved from half to twice what the old one did, so the noise hides any difference there.
+
+A refusal must not count as proof of a full gate when the margin itself caused it, or when the server saves nothing. The first keeps a gate shut for good. The second made a pipeline to dead shards wait again and again, since its writes were refused too early to pass for silence; that is read from the code, after one test failed.

@@ -242,6 +242,18 @@ fn write_through_faults(keys: u16, patient: f64, (count_max, flushes): (u32, f64
 }
 
 #[test]
+fn a_lone_write_passes_the_request_that_is_under_way() {
+    let mut world = World::new(0);
+    world.push(append("first"), Retry::Briefly);
+    world.run(Health::Well, 10);
+    world.push(append("k"), Retry::Briefly);
+    world.run(Health::Mute, 1);
+    let [other, same] = ["other", "k"].map(|key| world.push(append(key), Retry::Briefly));
+    world.run(Health::Well, 2);
+    assert!(world.is_saved(other) && !world.ended.contains_key(&same));
+}
+
+#[test]
 fn a_result_is_found_after_an_outage_of_most_of_a_minute() {
     let mut world = World::new(0);
     world.push(append("first"), Retry::Briefly);

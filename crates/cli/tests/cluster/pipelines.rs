@@ -237,7 +237,7 @@ fn a_dead_shard_fails_only_its_own_requests_however_they_are_pipelined() {
 }
 
 #[test]
-#[ignore = "known bug, at times: a-write-waits-for-another-connections-request"]
+#[ignore = "needs quiet CPUs"]
 fn connections_that_share_a_writer_save_as_much_as_separate_sessions() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
