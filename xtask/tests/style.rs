@@ -40,6 +40,8 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/host/src/os/vmclock.rs",
     // Child processes and TUN devices, for tests and benchmarks.
     "crates/rig/src/sys.rs",
+    // A reference count of four bytes, for the keys of the store.
+    "crates/store/src/table/block.rs",
     // The prefetch instructions, which the standard library has only as unstable or unsafe.
     "crates/sync/src/prefetch.rs",
     // A test node's stand-ins for two of libc's functions, which make its clock jump.

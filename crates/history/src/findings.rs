@@ -29,6 +29,8 @@ pub enum Promise {
     Tokens,
     /// Writes and linearizable reads take effect at one instant, in real-time order.
     Linearizable,
+    /// No read gives a value that was replaced over a second before.
+    Fresh,
 }
 
 /// One breach of a promise.

@@ -1,8 +1,9 @@
 //! Holds a record of what clients sent and got back against the promises in `docs/promises.md`.
 //!
-//! It shares no code with the system that it checks. There are three checkers:
+//! It shares no code with the system that it checks. There are four checkers:
 //!
 //! - [`check`] takes millions of reads and writes that carry the store's versions.
+//! - [`check_volatile`] does the same for a cache that may lose keys.
 //! - [`check_runs`] compares writes with independent evidence of what ran, such as a service's own
 //!   log or a value that the writes appended to. It does not rely on versions.
 //! - `linearizability::check` searches for a legal order of any operations on one key. It needs the
@@ -27,11 +28,13 @@ pub mod linearizability;
 mod record;
 mod runs;
 mod timeline;
+mod volatile;
 mod writes;
 
 pub use findings::{Findings, Promise, Violation};
 pub use record::{Ending, Event, Record};
 pub use runs::check_runs;
+pub use volatile::check_volatile;
 
 /// Checks a history, in any order, in O(n log n).
 ///

@@ -2,7 +2,7 @@
 //!
 //! Both are an operator's doing, and are the same to a replica. The operator takes a new [`Epoch`]
 //! from the map and gives it to one replica, whose log becomes the truth. The others follow it; see
-//! `joining`. No replica ever makes an epoch up, so empty disks found nothing.
+//! `joining`. No durable replica ever makes an epoch up, so empty disks found nothing.
 //!
 //! A server's word of a later epoch stops a replica. Only the operator's lets it give up its data.
 //!
@@ -161,6 +161,10 @@ impl Replica {
         }
         ready!(self.prepare_snapshot_for_epoch());
         roster.into_iter().for_each(|roster| self.adopt(roster));
+        if self.is_volatile() {
+            self.begin_empty(epoch);
+            return Poll::Ready(Ok(()));
+        }
         self.carry_log_into(epoch, Disk::Whole);
         // An operator's choice gets past a replica that is away. A new shard waits for all, so that
         // it does not begin with a disk that counts as lost.

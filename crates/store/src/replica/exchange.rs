@@ -82,10 +82,12 @@ impl Replica {
                 self.handle_raft(from, message, &sender, arrived_at, latest_date)
             }
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
+            Body::RecoveryVoteRequest { is_forced: true, .. } if self.declines_renewal(from) => {}
             Body::RecoveryVoteRequest { term, log_end, formers, .. } => {
                 self.handle_recovery_vote_request(from, term, log_end, formers)
             }
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
+            Body::Usage(report) => self.handle_usage(from, &report),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
             Body::Chunk(chunk) => self.handle_chunk(from, &sender, chunk),
             Body::ChunkTaken { transfer, next, wants } => {

@@ -260,7 +260,9 @@ impl Replica {
             incoming.stage = Stage::Done;
         } else if self.saving.snapshot_job.is_none() {
             self.saving.snapshot_job = Some(SnapshotJob::Received(snapshot.clone()));
-            self.outputs.push_back(Output::SaveSnapshot(snapshot.clone()));
+            if self.volatile.is_none() {
+                self.outputs.push_back(Output::SaveSnapshot(snapshot.clone()));
+            }
             incoming.stage = Stage::Saving { applied: self.state.summary.index };
         }
     }

@@ -33,9 +33,10 @@ impl Replica {
         self.peer_ranks().filter_map(here).filter(|(_, it)| self.may_join_from(it))
     }
 
-    /// A replica with no data has nothing to lose, so any peer's word will do.
+    /// A replica with no data has nothing to lose, so any peer's word will do. A volatile shard's
+    /// epochs begin empty, so its data is of no more use.
     pub(super) fn join_if_empty(&mut self, sender: &Standing) {
-        if self.is_behind(sender) && self.log_end().index == 0 {
+        if self.is_behind(sender) && (self.log_end().index == 0 || self.is_volatile()) {
             self.start_over_in(sender.epoch, None);
         }
     }
@@ -152,6 +153,7 @@ impl Replica {
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
         (self.intake, self.headroom, self.garbage) = (old.intake, old.headroom, old.garbage);
         (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
+        (self.quota_bytes, self.volatile) = (old.quota_bytes, old.volatile);
         self.clock = old.clock.for_later_epoch();
         self.confirmation.note_new_disk();
         self.let_go(old.state.table);

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admission::Incarnation;
 use super::clock::ClockReading;
+use super::eviction::UsageReport;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
@@ -173,6 +174,8 @@ pub(super) enum Body {
     },
     /// The answer, as an append that comes from no leader.
     Entries(RaftMessage),
+    /// From a follower of a volatile shard to its leader.
+    Usage(UsageReport),
 }
 
 /// Names one sending of a snapshot. A later one is greater, and replaces an earlier.

@@ -34,6 +34,9 @@
 //! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
 //! | `catch_up` | keeping the log that such a replica needs next |
 //! | `succession` | going on with both when the leader changes |
+//! | `volatile` | what a replica that keeps no keys on disk does in place of saving them |
+//! | `renewal` | beginning a volatile shard again, empty, where a durable one would stop |
+//! | `eviction` | keeping a volatile shard within its quota |
 
 mod admission;
 mod ancestry;
@@ -43,6 +46,7 @@ mod confirmation;
 mod doubts;
 mod echoes;
 mod epoch;
+mod eviction;
 mod exchange;
 mod export;
 mod failover;
@@ -64,6 +68,7 @@ mod peer;
 mod record;
 mod recovery;
 mod recovery_election;
+mod renewal;
 mod rounds;
 mod saving;
 mod serving;
@@ -76,6 +81,7 @@ mod succession;
 mod successors;
 mod tail;
 mod transfer;
+mod volatile;
 mod window;
 
 use std::collections::VecDeque;
@@ -136,6 +142,8 @@ pub struct Replica {
     /// Until when it may lead writes into the last of its disk.
     reserve_open_until: Time,
     headroom: Headroom,
+    quota_bytes: u64,
+    volatile: Option<Box<volatile::Volatile>>,
     stopping: bool,
     now: Time,
     next_beat: Time,
@@ -181,6 +189,7 @@ impl Replica {
         let disk_id = *recovery.promises.disk_id.get_or_insert(start_id);
         let outputs = recovery.repair().into_iter().map(Output::Save).collect();
         let saving = saving::Saving::new(&recovery);
+        let volatile = volatile::Volatile::new(&recovery);
         let Recovery { settings, promises, state, log, .. } = recovery;
         let is_member = promises.roster.members[settings.rank] == settings.member
             && promises.roster.epoch <= promises.epoch;
@@ -197,6 +206,8 @@ impl Replica {
             intake: Intake::All,
             reserve_open_until: now,
             headroom: Headroom::default(),
+            quota_bytes: u64::MAX,
+            volatile,
             stopping: false,
             now,
             next_beat: now,
@@ -227,7 +238,7 @@ impl Replica {
 
     /// Tells the replica whether its host can take more.
     pub fn set_room(&mut self, room: Room) {
-        self.room = room;
+        self.room = if self.is_volatile() { self.room } else { room };
     }
 
     /// Does only the part of [`Replica::advance`] that other replicas and the disk wait for. A host
@@ -235,6 +246,7 @@ impl Replica {
     pub fn replicate(&mut self, now: Time) {
         self.now = now;
         self.notice_role();
+        self.evict_if_due();
         self.tend_rounds();
         self.pass_on_decisions();
     }
@@ -242,6 +254,7 @@ impl Replica {
     /// Acts on the inputs so far, and on the time.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        self.install_if_volatile();
         self.drain_library();
         self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
@@ -254,6 +267,7 @@ impl Replica {
         self.campaign_if_due();
         self.move_if_ready();
         self.admit_newcomers();
+        self.evict_if_due();
         self.tend_rounds();
         self.drain_library();
         self.refresh();
@@ -272,7 +286,9 @@ impl Replica {
         self.tend_confirmation();
         self.greet_peers();
         self.ask_to_join();
+        self.renew_if_due();
         self.hold_recovery_election_if_needed();
+        self.report_usage();
         self.tend_transfers();
         self.tend_incoming();
         self.snapshot_if_due();
@@ -304,11 +320,10 @@ impl Replica {
     /// The keys as of the last applied entry, once the replica has caught up.
     pub fn view(&self) -> Option<View> {
         self.life.caught_up.then(|| {
-            self.state.view(
-                self.progress().position,
-                self.lineage(),
-                (self.now, self.lateness_ms()),
-            )
+            let time = (self.now, self.lateness_ms());
+            let mut view = self.state.view(self.progress().position, self.lineage(), time);
+            view.hits = self.volatile.as_ref().map(|it| it.evicting.hits.clone());
+            view
         })
     }
 

@@ -184,6 +184,12 @@ impl Replica {
         self.replaces(next, rank)
     }
 
+    /// Whether the map or the log has a move of this rank, whose end the replica has not heard of.
+    pub(super) fn may_have_left(&self, rank: usize) -> bool {
+        let is_open = |wish: Move| wish.rank == rank && wish.to.since > self.roster().version;
+        rank >= REPLICAS_MAX || self.moving.wish.is_some_and(is_open) || self.is_leaving(rank)
+    }
+
     /// As leader, the map's wish and the roster that settles it, if that could be committed now.
     fn due_move(&mut self) -> Option<(Move, Roster)> {
         let wish = self.moving.wish?;

@@ -190,7 +190,7 @@ impl Recovery {
         }
         let (state, hashes) = match snapshot {
             Some(snapshot) => (snapshot.state, snapshot.hashes),
-            None => (State::new(settings.initial.clone()), Vec::new()),
+            None => (settings.first_state(promises.epoch), Vec::new()),
         };
         let mut log = Log::new(settings.replicas, applied_end(&state), state.summary.hash);
         keep_hashes(&mut log, &promises.marks, &settings);

@@ -227,20 +227,22 @@ impl Replica {
             (hard_state.term, hard_state.vote, hard_state.commit);
         let saving = &mut self.saving;
         saving.needed = false;
-        saving.last_number += 1;
-        let number = saving.last_number;
-        let (started_at, marks) = (self.now, promises.marks);
-        saving.flushes.push_back(Flush { number, started_at, marks, then: Vec::new() });
-        let (clear, compact_before) =
-            (std::mem::take(&mut saving.clear), saving.compact_before.take());
-        self.outputs.push_back(Output::Save(Save {
+        let (number, started_at, marks) = (saving.last_number + 1, self.now, promises.marks);
+        let mut save = Save {
             number,
             sets_aside: std::mem::take(&mut saving.sets_aside),
-            clear,
+            clear: std::mem::take(&mut saving.clear),
             entries,
-            compact_before,
+            compact_before: saving.compact_before.take(),
             promises: *promises,
-        }));
+        };
+        if self.volatile.as_mut().is_some_and(|volatile| !volatile.pare_down(&mut save)) {
+            *saving.flushes.back_mut().map_or(&mut saving.saved_marks, |it| &mut it.marks) = marks;
+            return;
+        }
+        saving.last_number = number;
+        saving.flushes.push_back(Flush { number, started_at, marks, then: Vec::new() });
+        self.outputs.push_back(Output::Save(save));
     }
 
     fn after_flush(&mut self, step: AfterFlush) {
@@ -327,7 +329,8 @@ impl Replica {
     }
 
     fn start_snapshot(&mut self) {
-        if self.saving.snapshot_job.is_none() && self.now >= self.saving.snapshot_after {
+        let is_free = self.saving.snapshot_job.is_none() && self.now >= self.saving.snapshot_after;
+        if is_free && !self.is_volatile() {
             self.saving.is_snapshot_wanted = false;
             let (index, epoch) = (self.state.summary.index, self.promises.epoch);
             let log_bytes = self.saving.bytes_since_snapshot;

@@ -48,7 +48,7 @@ pub struct Settings {
     /// The roster in the shard map. The disk or a peer may know a later one.
     pub roster: Roster,
     /// What an empty log amounts to, which must be the same on every replica. On a server it has no
-    /// keys. Later tables have its seed.
+    /// keys. Later tables have its seed, which the replicas of a volatile shard should share.
     pub initial: Table,
     /// Its bounds.
     pub limits: Limits,
@@ -71,6 +71,9 @@ pub struct Limits {
     pub waiting: usize,
     /// The size of the requests that wait for an answer.
     pub waiting_bytes: usize,
+    /// It keeps no keys on disk and evicts them for room, and its shard begins again, empty, where
+    /// another would stop. All the replicas of a shard must agree on this, for good.
+    pub is_volatile: bool,
 }
 
 impl Limits {
@@ -97,6 +100,7 @@ impl Default for Limits {
             clients: 1 << 16,
             waiting: 4096,
             waiting_bytes: 16 << 20,
+            is_volatile: false,
         }
     }
 }

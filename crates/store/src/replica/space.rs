@@ -52,10 +52,17 @@ impl Space {
 impl Replica {
     /// Tells the replica which entries its host's disk can take.
     pub fn set_intake(&mut self, intake: Intake) {
+        let intake = if self.is_volatile() { Intake::All } else { intake };
         if self.intake != Intake::Needed {
             self.reserve_open_until = self.now + HANDING_OVER_TIME;
         }
         self.intake = intake;
+    }
+
+    /// Tells the replica how much memory its keys may take. At that, a volatile shard evicts, and a
+    /// durable one takes only writes that need no more.
+    pub fn set_quota(&mut self, bytes: u64) {
+        self.quota_bytes = bytes;
     }
 
     pub(super) fn space(&self) -> Space {
@@ -100,22 +107,30 @@ impl Replica {
     /// A write needs the memory of every replica that will take it. One that is sent nothing, since
     /// its disk is full, is as good as away: it does not grow, and no delete could give it room.
     pub(super) fn has_memory_room(&self) -> bool {
+        if self.is_volatile() {
+            return self.least_quota_bytes() > 0;
+        }
         let is_left_out =
             |peer: &Standing| peer.space.intake == Intake::Needed && !self.may_send_log_to(peer);
         let mut peers = self.peers.iter().filter_map(|peer| peer.present(self.now));
-        self.room.memory && peers.all(|peer| peer.room.memory || is_left_out(peer))
+        self.room.memory && self.memory_bytes() < self.quota_bytes && peers.all(|peer| peer.room.memory || is_left_out(peer))
     }
 
     /// As leader, whether the shard's disks and memory can take these writes.
     pub(super) fn check_room(&self, writes: &[Write]) -> Result<(), Refusal> {
-        let frees = writes.first().is_none_or(Write::frees_memory);
-        let alike = writes.iter().take_while(|write| write.frees_memory() == frees).count();
-        let is_full = self.lacks_space() || !self.has_memory_room();
+        let lacks_space = self.lacks_space();
+        let is_full = lacks_space || !self.has_memory_room();
+        if !is_full && self.has_disk_room() && !self.is_eviction_behind() {
+            return Ok(());
+        }
+        // A smaller value frees memory, but takes disk as any other does.
+        let may_shrink = !lacks_space && self.has_disk_room();
+        let frees_room = |it: &Write| it.frees_memory() || may_shrink && self.state.fits_in_place(it);
+        let frees = writes.first().is_none_or(frees_room);
+        let alike = writes.iter().take_while(|write| frees_room(write) == frees).count();
         let takes_deletes =
             || self.space().takes_deletes() && self.majority_has(Space::takes_deletes);
-        if !is_full && self.has_disk_room() {
-            Ok(())
-        } else if is_full && alike < writes.len() {
+        if is_full && alike < writes.len() {
             // The writes that free memory must not share the fate of those that take it.
             Err(Refusal::TooHeavy(alike))
         } else if is_full && !frees {

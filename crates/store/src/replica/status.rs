@@ -36,6 +36,10 @@ pub struct Status {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
+    /// What they may take, if that has a limit of its own.
+    pub quota_bytes: Option<u64>,
+    /// How many keys its shard has evicted in this epoch.
+    pub evictions: u64,
     /// The latest roster that it knows.
     pub roster: Roster,
     /// If it leads, the ranks that it does not hear.
@@ -97,6 +101,11 @@ pub enum Problem {
     SnapshotsBehind,
     /// Writes are refused, because a replica's host is at its memory limit.
     MemoryFull,
+    /// Writes are refused, because the shard is at its part of its cache's quota.
+    QuotaFull,
+    /// Its volatile shard has lost too much to go on. It begins again, empty, once a majority of
+    /// its replicas hear each other.
+    AwaitingRenewal,
 }
 
 impl Problem {
@@ -119,7 +128,7 @@ impl Replica {
     pub fn status(&self, now: Time) -> Status {
         let ready = now < self.readable_until();
         let is_unheard = |&rank: &usize| self.leads() && self.peers[rank].present(now).is_none();
-        let problem_besides_disk = self.problem(ready);
+        let problem_besides_disk = self.problem(ready).map(|problem| self.unless_renewed(problem));
         let is_full = !self.own_room().disk && !self.are_snapshots_behind();
         let is_in_shard = !self.has_foreign_map() && self.is_member();
         Status {
@@ -137,6 +146,8 @@ impl Replica {
             chunks_received: self.chunks_received(),
             keys: self.state.table.keys(),
             memory_bytes: self.memory_bytes(),
+            quota_bytes: Some(self.quota_bytes).filter(|&bytes| bytes < u64::MAX),
+            evictions: self.state.summary.evictions,
             roster: self.roster(),
             unheard: self.peer_ranks().filter(is_unheard).collect(),
             is_filling: self.is_filling(),
@@ -207,6 +218,8 @@ impl Replica {
             Some(Problem::CatchingUp)
         } else if self.leads() && !self.has_disk_room() {
             Some(Problem::DiskFull)
+        } else if !self.is_volatile() && self.memory_bytes() >= self.quota_bytes {
+            Some(Problem::QuotaFull)
         } else {
             (!self.has_memory_room()).then_some(Problem::MemoryFull)
         }

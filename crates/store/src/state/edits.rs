@@ -7,7 +7,7 @@ use crate::{Conditional, Edit, Marks, Reply, Ttl, Value};
 impl State {
     pub(super) fn edit(&mut self, key: &[u8], change: &Conditional, old: Option<Item>) -> Reply {
         let Some(old) = old else { return self.edit_absent(key, &change.edit) };
-        let (header, value) = (*old.header(), old.as_ref().value);
+        let (header, value) = (old.header(), old.as_ref().value);
         match (&change.edit, change.cas.filter(|&cas| cas != header.cas)) {
             (Edit::Refill(new), Some(cas)) if cas < header.cas => {
                 let marks = Marks { is_stale: true, ..header.marks };
@@ -33,12 +33,12 @@ impl State {
                 let is_claimed = was_claimed || claim.holds(old_ttl_s);
                 let marks = Marks { is_claimed, ..header.marks };
                 let expires_ms = self.expiry_after(&header, touch);
-                self.table.put(&old.with_header(Header { marks, expires_ms, ..header }));
+                self.keep(&old.with_header(Header { marks, expires_ms, ..header }));
                 Reply::Visited { was_claimed, old_ttl_s }
             }
             (Edit::Release, _) => {
                 let marks = Marks { is_claimed: false, ..header.marks };
-                self.table.put(&old.with_header(Header { marks, ..header }));
+                self.keep(&old.with_header(Header { marks, ..header }));
                 Reply::Touched
             }
             (&Edit::Count { step, is_down, touch, .. }, _) => {
@@ -59,7 +59,7 @@ impl State {
     ) -> Reply {
         let Some(number) = number_in(old.as_ref().value) else { return Reply::NotANumber };
         let number = if is_down { number.saturating_sub(step) } else { number.wrapping_add(step) };
-        let (header, digits) = (old.header(), number.to_string());
+        let (header, digits) = (&old.header(), number.to_string());
         let expires_ms = self.expiry_after(header, touch);
         self.put(old.key(), digits.as_bytes(), (header.flags, marks), expires_ms);
         let old_ttl_s = header.ttl_s(self.summary.time_ms);

@@ -1,6 +1,7 @@
 //! The replicated state: what a shard's log amounts to.
 
 mod edits;
+mod eviction;
 mod flush;
 mod offers;
 mod operations;
@@ -9,6 +10,9 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
+pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
 pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
@@ -20,7 +24,7 @@ pub use snapshot::{Snapshot, SnapshotReader};
 use crate::batch::EntryRef;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
-use crate::table::{FIRST_CAS, Item, NEVER_MS};
+use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS};
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
     decode_record,
@@ -82,6 +86,8 @@ pub(crate) enum Action {
     Gap {
         missed_ms_max: u64,
     },
+    /// Makes room in a volatile shard; see `replica::eviction`.
+    Evict(Eviction),
 }
 
 /// What became of a request in the log.
@@ -117,6 +123,11 @@ pub(crate) struct Summary {
     /// How far request time is behind log time.
     #[serde(default)]
     skipped_ms: u64,
+    #[serde(default)]
+    pub(crate) age: Age,
+    /// How many keys have been evicted.
+    #[serde(default)]
+    pub(crate) evictions: u64,
 }
 
 impl Summary {
@@ -154,12 +165,24 @@ pub struct View {
     made_ms: u64,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
+    age: Age,
+    /// Set if its shard evicts, and so counts reads.
+    pub(crate) hits: Option<Arc<Hits>>,
 }
 
 impl View {
     /// Looks up a key, with no lock and no allocation.
     pub fn get(&self, key: &[u8]) -> Option<ItemRef<'_>> {
-        self.table.get(key, self.time_ms).map(|item| item.as_ref())
+        self.read(key).map(Item::as_ref)
+    }
+
+    #[inline]
+    fn read(&self, key: &[u8]) -> Option<&Item> {
+        let item = self.table.get(key, self.time_ms)?;
+        if let Some(hits) = self.hits.as_ref().filter(|_| item.warm(self.age)) {
+            hits.add(&self.table, key);
+        }
+        Some(item)
     }
 
     /// Makes the look-ups of these keys that follow cheaper.
@@ -169,7 +192,7 @@ impl View {
 
     /// As [`Self::get`], with all else that is known of the key.
     pub fn entry(&self, key: &[u8]) -> Option<EntryRef<'_>> {
-        let item = self.table.get(key, self.time_ms)?;
+        let item = self.read(key)?;
         // Entries usually come within a second, and then replicas at one position give one answer.
         let is_late = self.made_ms > self.time_ms + 1_000;
         let time_ms = if is_late { self.made_ms - LATENESS_MAX_MS } else { self.time_ms };
@@ -185,7 +208,7 @@ impl View {
         let time_ms = self.made_ms + now().saturating_sub(made_at).as_millis() as u64;
         let due_by_ms = time_ms.saturating_sub(LATENESS_MAX_MS);
         let is_due =
-            |item: &Item| self.flush_doubt.end_ms(self.flush_ms, item.header()) <= due_by_ms;
+            |item: &Item| self.flush_doubt.end_ms(self.flush_ms, &item.header()) <= due_by_ms;
         due_by_ms > self.time_ms && self.table.get(key, self.time_ms).is_some_and(is_due)
     }
 
@@ -235,6 +258,8 @@ impl State {
             flush_ms: NEVER_MS,
             flush_doubt: FlushDoubt::default(),
             skipped_ms: 0,
+            age: 0,
+            evictions: 0,
         };
         Self { summary, results: Results::default(), table }
     }
@@ -260,6 +285,8 @@ impl State {
             made_ms,
             epoch,
             roster_version,
+            age: self.summary.age,
+            hits: None,
         }
     }
 
@@ -296,6 +323,7 @@ impl State {
         match action {
             Action::Tick => {}
             Action::Gap { missed_ms_max } => self.note_gap(missed_ms_max),
+            Action::Evict(eviction) => self.evict(eviction),
             Action::Admit(admissions) => {
                 self.summary.admitted.add(entry.index, admissions);
                 for rank in (0..REPLICAS_MAX).filter(|&rank| admissions[rank].is_some()) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{State, Summary};
 use crate::table::{Header, Item, NEVER_MS};
-use crate::{Change, ItemRef, Marks, Reply, VALUE_BYTES_MAX, Value, Write};
+use crate::{Change, Epoch, ItemRef, Marks, Reply, VALUE_BYTES_MAX, Value, Write};
 
 /// What one request may copy of old values: about a millisecond's work.
 const COPIED_BYTES_MAX: usize = 4 << 20;
@@ -16,8 +16,21 @@ const EPOCH_VERSIONS: u64 = 1 << 26;
 const SPARE_VERSIONS: u64 = 1 << 31;
 const SPARE_SHARES: u64 = 1024;
 const SHARE_MIN: u64 = 1 << 16;
+/// Each epoch of a volatile shard has eight years of log time to itself.
+const EPOCH_TIME_BITS: u32 = 38;
 
 impl State {
+    /// Makes a new state that of a volatile shard, which knows nothing of its earlier epochs.
+    ///
+    /// A retry that ran again could bring back a value that was since deleted. So it begins at a
+    /// time by which all their requests have expired. Its versions begin anywhere.
+    pub(crate) fn renewed_in(mut self, epoch: Epoch) -> Self {
+        self.summary.time_ms = u64::from(epoch.number.saturating_sub(1)) << EPOCH_TIME_BITS;
+        self.summary.last_cas += u64::from(epoch.nonce) % (SPARE_VERSIONS / 2);
+        self.summary.epoch_of_versions = epoch.number;
+        self
+    }
+
     /// Moves on to versions that no other log of the shard has given out. Nothing here knows how
     /// far those logs came, and even an epoch's number can come twice, so chance decides.
     pub(super) fn skip_versions(&mut self, nonce: u64, epoch_number: u16) {
@@ -40,6 +53,13 @@ impl State {
             copied_bytes <= COPIED_BYTES_MAX
         };
         writes.iter().take_while(fits).count()
+    }
+
+    /// Whether it would replace a value with one that is no longer.
+    pub(crate) fn fits_in_place(&self, write @ Write { key, change }: &Write) -> bool {
+        let old = self.table.get(key, self.summary.time_ms);
+        matches!(change, Change::Set(_) | Change::Replace(_) | Change::Cas(..))
+            && old.is_some_and(|old| write.value_bytes() <= old.as_ref().value.len())
     }
 
     pub(super) fn run(&mut self, Write { key, change }: &Write) -> Reply {
@@ -86,11 +106,15 @@ impl State {
                 Reply::Deleted
             }
             (Change::Touch(ttl), Some(old)) => {
-                let header = Header { expires_ms: self.after(*ttl), ..*old.header() };
-                self.table.put(&old.with_header(header));
+                let header = Header { expires_ms: self.after(*ttl), ..old.header() };
+                self.keep(&old.with_header(header));
                 Reply::Touched
             }
         }
+    }
+
+    pub(super) fn keep(&mut self, item: &Item) {
+        self.table.write(item, self.summary.age);
     }
 
     pub(super) fn after(&self, delay: Option<Duration>) -> u64 {
@@ -119,7 +143,7 @@ impl State {
         }
         self.summary.last_cas += 1;
         let cas = self.summary.last_cas;
-        self.table.put(&Item::marked(key, ItemRef { value, flags, cas }, expires_ms, marks));
+        self.keep(&Item::marked(key, ItemRef { value, flags, cas }, expires_ms, marks));
         Reply::Stored { cas }
     }
 }

@@ -112,7 +112,7 @@ impl Iterator for Chunks {
             let piece = match self.head.next() {
                 Some(piece) => piece,
                 None => match self.offers.next(&mut self.items) {
-                    Next::Item(item) => encode(&Piece::Item(*item.header(), item.body())),
+                    Next::Item(item) => encode(&Piece::Item(item.header(), item.body())),
                     Next::Offer(offer) => {
                         has_offer = true;
                         encode(&Piece::Offer(offer))

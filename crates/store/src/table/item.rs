@@ -1,16 +1,24 @@
 //! A key, its value and their metadata, in one allocation.
 
-use serde::{Deserialize, Serialize};
-use triomphe::ThinArc;
+use std::sync::atomic::AtomicU8;
 
-use crate::Marks;
+use serde::{Deserialize, Serialize};
+
+use super::block::Block;
+use crate::{KEY_BYTES_MAX, Marks, VALUE_BYTES_MAX};
 
 /// The expiry of an item that has none.
 pub(crate) const NEVER_MS: u64 = u64::MAX;
 
-/// What an item costs beyond its key and value: this header, the allocator's, and a share of the
-/// trie.
-const OVERHEAD_BYTES: u64 = 80;
+/// What an item costs beyond its block's bytes: the block's start, a share of the trie, and what an
+/// allocator adds to a small allocation.
+const OVERHEAD_BYTES: u64 = 32;
+
+// The first word has the key's length in its low byte, then the marks, then these.
+const HAS_FLAGS: u64 = 1 << 10;
+const HAS_EXPIRY: u64 = 1 << 11;
+/// That leaves a shard room for a million versions a second for over a century.
+const CAS_SHIFT: u32 = 12;
 
 /// All of an item but its key and its value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,9 +63,10 @@ impl From<SavedHeader> for Header {
     }
 }
 
-/// Immutable, and shared by every version of the table that holds it.
+/// Immutable, and shared by every version of the table that holds it. Its bytes are a word with
+/// most of the header, the expiry and the flags if it has them, the key and the value.
 #[derive(Clone)]
-pub(crate) struct Item(ThinArc<Header, u8>);
+pub(crate) struct Item(Block);
 
 /// A stored value, as a reader sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,53 +87,91 @@ impl Item {
     pub(crate) fn marked(key: &[u8], value: ItemRef<'_>, expires_ms: u64, marks: Marks) -> Self {
         let ItemRef { value, flags, cas } = value;
         let header = Header { cas, expires_ms, flags, key_bytes: length(key), marks };
-        Self(ThinArc::from_header_and_slice(header, &[key, value].concat()))
+        Self::pack(header, key, value)
     }
 
     /// A copy of the key and the value, under a header that was made from this one's.
     pub(crate) fn with_header(&self, header: Header) -> Self {
-        Self(ThinArc::from_header_and_slice(header, self.body()))
+        Self::pack(header, self.body(), &[])
     }
 
     /// The reverse of [`Item::header`] and [`Item::body`].
     pub(crate) fn from_parts(header: Header, body: &[u8]) -> Option<Self> {
-        (usize::from(header.key_bytes) <= body.len())
-            .then(|| Self(ThinArc::from_header_and_slice(header, body)))
+        let sizes = usize::from(header.key_bytes)..=KEY_BYTES_MAX + VALUE_BYTES_MAX;
+        (sizes.contains(&body.len()) && header.cas.leading_zeros() >= CAS_SHIFT)
+            .then(|| Self::pack(header, body, &[]))
     }
 
-    pub(crate) fn header(&self) -> &Header {
-        &self.0.header.header
+    fn pack(Header { cas, expires_ms, flags, key_bytes, marks }: Header, a: &[u8], b: &[u8]) -> Self {
+        let (has_expiry, has_flags) = (expires_ms != NEVER_MS, flags != 0);
+        let word = cas << CAS_SHIFT
+            | (u64::from(has_expiry) * HAS_EXPIRY)
+            | (u64::from(has_flags) * HAS_FLAGS)
+            | u64::from(marks.to_bits()) << u8::BITS
+            | u64::from(key_bytes);
+        let expiry = if has_expiry { &expires_ms.to_le_bytes()[..] } else { &[] };
+        let flags = if has_flags { &flags.to_le_bytes()[..] } else { &[] };
+        Self(Block::new(&[&word.to_le_bytes(), expiry, flags, a, b]))
+    }
+
+    #[inline]
+    fn unpack(&self) -> (Header, &[u8]) {
+        fn take<const BYTES: usize>(rest: &mut &[u8]) -> [u8; BYTES] {
+            let (first, after) = rest.split_first_chunk().expect("it was packed");
+            *rest = after;
+            *first
+        }
+        let rest = &mut self.0.bytes();
+        let word = u64::from_le_bytes(take(rest));
+        let expiry = (word & HAS_EXPIRY != 0).then(|| u64::from_le_bytes(take(rest)));
+        let flags = (word & HAS_FLAGS != 0).then(|| u32::from_le_bytes(take(rest)));
+        let header = Header {
+            cas: word >> CAS_SHIFT,
+            expires_ms: expiry.unwrap_or(NEVER_MS),
+            flags: flags.unwrap_or(0),
+            key_bytes: word as u8,
+            marks: Marks::from_bits((word >> u8::BITS) as u8),
+        };
+        (header, rest)
+    }
+
+    #[inline]
+    pub(crate) fn header(&self) -> Header {
+        self.unpack().0
     }
 
     /// The key, then the value.
+    #[inline]
     pub(crate) fn body(&self) -> &[u8] {
-        &self.0.slice
+        self.unpack().1
     }
 
+    #[inline]
     pub(crate) fn key(&self) -> &[u8] {
-        &self.body()[..usize::from(self.header().key_bytes)]
+        let (header, body) = self.unpack();
+        &body[..usize::from(header.key_bytes)]
     }
 
+    #[inline]
     pub(crate) fn as_ref(&self) -> ItemRef<'_> {
-        let header = self.header();
-        ItemRef {
-            value: &self.body()[usize::from(header.key_bytes)..],
-            flags: header.flags,
-            cas: header.cas,
-        }
+        let (Header { cas, flags, key_bytes, .. }, body) = self.unpack();
+        ItemRef { value: &body[usize::from(key_bytes)..], flags, cas }
     }
 
     /// Its length is behind the pointer too, so the caller guesses.
+    #[inline]
     pub(super) fn prefetch(&self, lines: usize) {
-        oncue_sync::prefetch_lines(self.0.heap_ptr().cast(), lines);
+        oncue_sync::prefetch_lines(self.0.address(), lines);
     }
 
-    pub(super) fn references(&self) -> usize {
-        ThinArc::strong_count(&self.0)
+    /// See [`usage`](super::usage).
+    #[inline]
+    pub(super) fn note(&self) -> &AtomicU8 {
+        self.0.note()
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.body().len() as u64 + OVERHEAD_BYTES
+        self.0.bytes().len() as u64 + OVERHEAD_BYTES
     }
 }
 

@@ -1,16 +1,20 @@
 //! The keys of one shard.
 
+mod block;
 mod fingerprint;
 mod item;
 mod trie;
+mod usage;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use fingerprint::Fingerprint;
 pub use item::ItemRef;
 pub(crate) use item::{Header, Item, NEVER_MS};
 pub(crate) use trie::Items;
 use trie::Trie;
+pub(crate) use usage::{Age, Hand, Hits};
 
 use crate::{InvalidWrite, VALUE_BYTES_MAX, check_key};
 
@@ -49,6 +53,7 @@ impl Table {
     }
 
     /// The item under `key`, unless it has expired by `time_ms`.
+    #[inline]
     pub(crate) fn get(&self, key: &[u8], time_ms: u64) -> Option<&Item> {
         self.trie.get(key).filter(|item| item.header().expires_ms > time_ms)
     }
@@ -75,6 +80,13 @@ impl Table {
 
     pub(crate) fn put(&mut self, item: &Item) {
         self.keys += u64::from(self.trie.set(item.key(), Some(item.clone())).is_none());
+    }
+
+    /// The same for a write. One that replaces a value counts as a use of its key.
+    pub(crate) fn write(&mut self, item: &Item, age: Age) {
+        let Some(old) = self.trie.set(item.key(), Some(item.clone())) else { return self.keys += 1 };
+        item.note().store(old.note().load(Relaxed), Relaxed);
+        item.warm(age);
     }
 
     pub(crate) fn remove(&mut self, key: &[u8]) {

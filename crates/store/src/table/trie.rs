@@ -3,48 +3,49 @@
 //! A clone is one pointer and never changes, so readers and snapshots need no lock. A change copies
 //! only the nodes on its path that a clone still shares. The trie grows a leaf at a time, so there
 //! is never a pause to rehash.
+//!
+//! A branch takes one digit of the hash. A child covers a run of digits, and a full leaf is split in
+//! two, so leaves are at least about half full at any size. Each node is one allocation, and a link
+//! says what it points to. So a look-up waits for memory three times: for the last branch, the leaf
+//! and the item.
 
-use std::sync::Arc;
+use std::iter::once;
 
-use oncue_sync::prefetch;
+use oncue_sync::prefetch_lines;
 use smallvec::SmallVec;
+use triomphe::{Arc, ThinArc};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::item::{Item, NEVER_MS};
 
-const FAN_OUT_BITS: u32 = 3;
-const FAN_OUT: usize = 1 << FAN_OUT_BITS;
-/// Larger leaves cost less memory a key, and more time to copy. This makes one as large as a
-/// branch.
-const LEAF_ITEMS_MAX: usize = 40;
-/// The path takes the low bits of a hash, and a leaf's tags the high ones.
-const PATH_BITS: u32 = 54;
+const DIGIT_BITS: u32 = 4;
+const DIGITS: u32 = 1 << DIGIT_BITS;
+/// Larger leaves cost less memory a key, and more time to copy.
+const LEAF_ITEMS_MAX: usize = 24;
+/// The path takes the high bits of a hash, and a leaf's tags the low byte.
+const PATH_BITS: u32 = 56;
 
-/// The cache lines of an item's header and key, and of a usual item.
+/// The cache lines of a leaf, of an item's header and key, and of a usual item.
+const LEAF_LINES: usize = 4;
 const HEAD_LINES: usize = 2;
 const USUAL_LINES: usize = 10;
 
-type Link = Option<Arc<Node>>;
-
-#[derive(Clone)]
-struct Node {
-    /// The first expiry beneath this node, which makes the trie its own expiry index.
-    earliest_ms: u64,
-    kind: Kind,
-}
-
-#[derive(Clone)]
-enum Kind {
-    Branch([Link; FAN_OUT]),
+/// Each node holds the first expiry beneath it, which makes the trie its own expiry index.
+#[derive(Clone, Default)]
+enum Link {
+    #[default]
+    Empty,
+    Branch(Runs, ThinArc<u64, Link>),
     Leaf(Leaf),
 }
 
+/// A bit for each digit at which a child's run begins.
+#[derive(Clone, Copy)]
+struct Runs(u32);
+
 /// A look-up scans the tags, and touches an item only when its tag matches.
 #[derive(Clone)]
-struct Leaf {
-    tags: [u8; LEAF_ITEMS_MAX],
-    items: Vec<Item>,
-}
+struct Leaf(ThinArc<(u64, [u8; LEAF_ITEMS_MAX]), Option<Item>>);
 
 /// Items by their keys.
 #[derive(Clone)]
@@ -59,35 +60,50 @@ pub(crate) struct Trie {
 struct Path {
     hash: u64,
     bits_used: u32,
-    seed: u64,
 }
 
 impl Path {
+    #[inline]
     fn new(key: &[u8], seed: u64) -> Self {
-        Self { hash: xxh3_64_with_seed(key, seed), bits_used: 0, seed }
+        Self { hash: xxh3_64_with_seed(key, seed), bits_used: 0 }
     }
 
-    fn descend(&mut self) -> usize {
-        let child = (self.hash >> self.bits_used) as usize % FAN_OUT;
-        self.bits_used += FAN_OUT_BITS;
-        child
+    #[inline]
+    fn descend(&mut self) -> u32 {
+        let digit = (self.hash << self.bits_used >> (u64::BITS - DIGIT_BITS)) as u32;
+        self.bits_used += DIGIT_BITS;
+        digit
     }
 
+    #[inline]
     fn tag(self) -> u8 {
-        (self.hash >> (u64::BITS - u8::BITS)) as u8
+        self.hash as u8
     }
 }
 
 /// The start of a key's path, and its tag. That finds a key among some hundreds of millions.
 pub(super) fn place_of(key: &[u8], seed: u64) -> u32 {
     let path = Path::new(key, seed);
-    (path.hash as u32) << u8::BITS | u32::from(path.tag())
+    (path.hash >> u32::BITS) as u32 & !0xff | u32::from(path.tag())
+}
+
+impl Runs {
+    #[inline]
+    fn child_of(self, digit: u32) -> usize {
+        (self.0 << (u32::BITS - 1 - digit)).count_ones() as usize - 1
+    }
+
+    /// The digits that share a child with this one.
+    fn around(self, digit: u32) -> std::ops::Range<u32> {
+        let before = (self.0 << (u32::BITS - 1 - digit)).leading_zeros();
+        digit - before..(digit + 1 + (self.0 >> digit >> 1).trailing_zeros()).min(DIGITS)
+    }
 }
 
 impl Trie {
     /// `seed` keeps clients from choosing keys that collide.
     pub(crate) fn new(seed: u64) -> Self {
-        Self { root: None, seed, memory_bytes: 0 }
+        Self { root: Link::Empty, seed, memory_bytes: 0 }
     }
 
     pub(crate) fn seed(&self) -> u64 {
@@ -98,210 +114,314 @@ impl Trie {
         self.memory_bytes
     }
 
+    #[inline]
     pub(crate) fn get(&self, key: &[u8]) -> Option<&Item> {
-        let mut node = self.root.as_deref()?;
-        let mut path = Path::new(key, self.seed);
+        let path = Path::new(key, self.seed);
+        let leaf = self.leaf(path)?;
+        leaf.prefetch();
+        let tagged = leaf.tagged(path.tag()).map(|(_, item)| item);
+        tagged.inspect(|item| item.prefetch(USUAL_LINES)).find(|item| item.key() == key)
+    }
+
+    #[inline]
+    fn leaf(&self, mut path: Path) -> Option<&Leaf> {
+        let mut link = &self.root;
         loop {
-            match &node.kind {
-                Kind::Branch(children) => {
-                    node = children[path.descend()].as_deref()?;
-                    prefetch(node);
-                }
-                Kind::Leaf(leaf) => {
-                    prefetch(&leaf.items[..]);
-                    let tagged = leaf.tagged(path.tag()).map(|(_, item)| item);
-                    return tagged
-                        .inspect(|item| item.prefetch(USUAL_LINES))
-                        .find(|item| item.key() == key);
-                }
+            match link {
+                Link::Empty => return None,
+                Link::Branch(runs, node) => link = child(node, runs.child_of(path.descend())),
+                Link::Leaf(leaf) => return Some(leaf),
             }
         }
     }
 
-    /// Starts to fetch what [`Self::get`] will read. A look-up is five cache misses in a row, so
-    /// this takes each step for several keys before the next.
-    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
-        let Some(root) = self.root.as_deref() else { return };
+    /// The leaves of these keys, with the keys' tags. It takes each step for all of them before the
+    /// next, so that they wait for memory together. `visit` is shown the children of each branch.
+    fn walk_together<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a [u8]>,
+        visit: impl Fn(&[Link]),
+    ) -> SmallVec<[(&Leaf, u8); 32]> {
         let mut walks: SmallVec<[_; 32]> =
-            keys.iter().map(|key| (root, Path::new(key, self.seed))).collect();
-        let mut leaves = SmallVec::<[_; 32]>::new();
+            keys.map(|key| (&self.root, Path::new(key, self.seed))).collect();
+        let mut leaves = SmallVec::new();
         while !walks.is_empty() {
-            walks.retain(|(node, path)| match &node.kind {
-                Kind::Branch(children) => {
-                    let child = children[path.descend()].as_deref();
-                    child.inspect(|&child| prefetch(child)).map(|child| *node = child).is_some()
+            walks.iter().for_each(|&(link, path)| link.prefetch(path));
+            walks.retain(|(link, path)| match *link {
+                Link::Empty => false,
+                Link::Branch(runs, node) => {
+                    visit(&node.slice);
+                    *link = &node.slice[runs.child_of(path.descend())];
+                    true
                 }
-                Kind::Leaf(leaf) => {
-                    prefetch(&leaf.items[..]);
+                Link::Leaf(leaf) => {
                     leaves.push((leaf, path.tag()));
                     false
                 }
             });
         }
+        leaves
+    }
+
+    /// Starts to fetch what [`Self::get`] will read.
+    pub(crate) fn prefetch_reads(&self, keys: &[&[u8]]) {
+        let leaves = self.walk_together(keys.iter().copied(), |_| ());
         let items = leaves.into_iter().flat_map(|(leaf, tag)| leaf.tagged(tag));
         items.for_each(|(_, item)| item.prefetch(HEAD_LINES));
     }
 
+    /// The same for [`Self::set`]. A copy of a node counts a reference to each child. Those counts
+    /// are atomic, so the processor would wait for each one's memory in turn.
+    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let fetch_count = |link: &Link| match link {
+            Link::Empty => {}
+            Link::Branch(_, node) => prefetch_lines(node.heap_ptr().cast(), 1),
+            Link::Leaf(leaf) => prefetch_lines(leaf.0.heap_ptr().cast(), 1),
+        };
+        let leaves = self.walk_together(keys, |children| children.iter().for_each(fetch_count));
+        leaves.into_iter().flat_map(|(leaf, _)| leaf.items()).for_each(|item| item.prefetch(1));
+    }
+
     /// The items whose keys may have this [`place_of`].
     pub(super) fn items_at(&self, place: u32) -> impl Iterator<Item = &Item> {
-        let mut path = Path { hash: u64::from(place >> u8::BITS), bits_used: 0, seed: self.seed };
-        let mut node = self.root.as_deref();
-        let leaf = loop {
-            match node.map(|node| &node.kind) {
-                Some(Kind::Branch(children)) => node = children[path.descend()].as_deref(),
-                Some(Kind::Leaf(leaf)) => break Some(leaf),
-                None => break None,
-            }
-        };
+        let leaf = self.leaf(Path { hash: u64::from(place) << u32::BITS, bits_used: 0 });
         leaf.into_iter().flat_map(move |leaf| leaf.tagged(place as u8)).map(|(_, item)| item)
     }
 
-    /// A copy of a node counts a reference to each child. Those counts are atomic, so the
-    /// processor waits for each one's memory in turn. Plain reads of many paths, a level at a time,
-    /// wait together.
-    pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        let Some(root) = self.root.as_deref() else { return };
-        let mut walks: Vec<_> = keys.map(|key| (root, Path::new(key, self.seed))).collect();
-        let (mut leaves, mut sum) = (Vec::with_capacity(walks.len()), 0);
-        while !walks.is_empty() {
-            walks.retain_mut(|(node, path)| match &node.kind {
-                Kind::Branch(children) => {
-                    sum += children.iter().flatten().map(Arc::strong_count).sum::<usize>();
-                    children[path.descend()].as_deref().map(|child| *node = child).is_some()
-                }
-                Kind::Leaf(leaf) => {
-                    leaves.push(&leaf.items);
-                    false
-                }
-            });
+    /// The items of the leaf that covers this hash, and the last hash that it covers.
+    pub(super) fn leaf_at(&self, hash: u64) -> (impl Iterator<Item = &Item>, u64) {
+        let (mut link, mut path, mut last) = (&self.root, Path { hash, bits_used: 0 }, u64::MAX);
+        while let Link::Branch(runs, node) = link {
+            let digit = path.descend();
+            let further = u64::from(runs.around(digit).end - 1 - digit);
+            last = (hash | u64::MAX >> path.bits_used) + (further << (u64::BITS - path.bits_used));
+            link = &node.slice[runs.child_of(digit)];
         }
-        sum += leaves.into_iter().flatten().map(Item::references).sum::<usize>();
-        std::hint::black_box(sum);
+        let slots = if let Link::Leaf(leaf) = link { &leaf.0.slice } else { &[][..] };
+        (slots.iter().flatten(), last)
     }
 
     /// Puts `item` under `key`, or removes the key if there is none. Returns what was there.
     pub(crate) fn set(&mut self, key: &[u8], item: Option<Item>) -> Option<Item> {
         self.memory_bytes += item.as_ref().map_or(0, Item::memory_bytes);
-        let old = set(&mut self.root, key, Path::new(key, self.seed), item);
+        let old = self.root.set((key, self.seed), Path::new(key, self.seed), item);
         self.memory_bytes -= old.as_ref().map_or(0, Item::memory_bytes);
         old
     }
 
     pub(crate) fn earliest_expiry_ms(&self) -> u64 {
-        self.root.as_ref().map_or(NEVER_MS, |root| root.earliest_ms)
+        self.root.earliest_ms()
     }
 
     /// An item that expires at or before `time_ms`.
     pub(crate) fn find_expired(&self, time_ms: u64) -> Option<&Item> {
-        let mut node = self.root.as_deref().filter(|root| root.earliest_ms <= time_ms)?;
+        let is_due = |link: &&Link| link.earliest_ms() <= time_ms;
+        let mut link = Some(&self.root).filter(is_due)?;
         loop {
-            match &node.kind {
-                Kind::Branch(children) => {
-                    node = children.iter().flatten().find(|child| child.earliest_ms <= time_ms)?
-                }
-                Kind::Leaf(leaf) => {
-                    return leaf.items.iter().find(|item| item.header().expires_ms <= time_ms);
-                }
+            match link {
+                Link::Empty => return None,
+                Link::Branch(_, node) => link = node.slice.iter().find(is_due)?,
+                Link::Leaf(leaf) => return leaf.items().find(|it| expiry_of(it) <= time_ms),
             }
         }
     }
 
     /// Every item of the trie as it is now.
     pub(crate) fn items(&self) -> Items {
-        Items { nodes: self.root.iter().cloned().collect(), leaf: Vec::new() }
+        Items { links: vec![self.root.clone()], leaf: Vec::new() }
     }
 }
 
-fn set(link: &mut Link, key: &[u8], mut path: Path, item: Option<Item>) -> Option<Item> {
-    let empty = || Arc::new(Node { earliest_ms: NEVER_MS, kind: Kind::Leaf(Leaf::EMPTY) });
-    let node = Arc::make_mut(link.get_or_insert_with(empty));
-    node.split_if_full(path);
-    node.earliest_ms =
-        node.earliest_ms.min(item.as_ref().map_or(NEVER_MS, |item| item.header().expires_ms));
-    let old = match &mut node.kind {
-        Kind::Branch(children) => set(&mut children[path.descend()], key, path, item),
-        Kind::Leaf(leaf) => leaf.set(key, path.tag(), item),
-    };
-    if node.earliest_ms != NEVER_MS
-        && old.as_ref().is_some_and(|old| old.header().expires_ms == node.earliest_ms)
-    {
-        node.earliest_ms = node.find_earliest_ms();
-    }
-    if node.is_empty() {
-        *link = None;
-    }
-    old
+/// The node's length and this child are often in two cache lines, which are then fetched together.
+#[inline]
+fn child(node: &ThinArc<u64, Link>, index: usize) -> &Link {
+    prefetch_child(node, index);
+    &node.slice[index]
 }
 
-impl Node {
-    fn split_if_full(&mut self, Path { bits_used, seed, .. }: Path) {
-        let Kind::Leaf(leaf) = &mut self.kind else { return };
-        if leaf.items.len() < LEAF_ITEMS_MAX {
-            return;
-        }
-        assert!(bits_used < PATH_BITS, "so many keys cannot share a hash whose seed is secret");
-        let mut children = <[Link; FAN_OUT]>::default();
-        for item in &leaf.items {
-            let mut path = Path { bits_used, ..Path::new(item.key(), seed) };
-            set(&mut children[path.descend()], item.key(), path, Some(item.clone()));
-        }
-        self.kind = Kind::Branch(children);
-    }
+#[inline]
+fn prefetch_child(node: &ThinArc<u64, Link>, index: usize) {
+    let offset = 3 * size_of::<u64>() + index * size_of::<Link>();
+    prefetch_lines(node.heap_ptr().cast::<u8>().wrapping_add(offset + size_of::<u64>()), 1);
+}
 
-    fn find_earliest_ms(&self) -> u64 {
-        let earliest = match &self.kind {
-            Kind::Branch(children) => {
-                children.iter().flatten().map(|child| child.earliest_ms).min()
+fn expiry_of(item: &Item) -> u64 {
+    item.header().expires_ms
+}
+
+/// Changes a node, after copying it if a clone shares it.
+fn change<Head: Copy, Part: Clone, T>(
+    node: &mut ThinArc<Head, Part>,
+    work: impl FnOnce(&mut Head, &mut [Part]) -> T,
+) -> T {
+    if !node.with_arc(Arc::is_unique) {
+        *node = ThinArc::from_header_and_iter(node.header.header, node.slice.iter().cloned());
+    }
+    node.with_arc_mut(|node| {
+        let node = Arc::get_mut(node).expect("nothing else points to it");
+        let mut head = *node.header();
+        let result = work(&mut head, node.slice_mut());
+        *node.header_mut() = head;
+        result
+    })
+}
+
+/// Keeps a node's first expiry right, once an item that expires at `new_ms` has replaced `old`.
+fn update_earliest(
+    earliest_ms: &mut u64,
+    (old, new_ms): (Option<&Item>, u64),
+    all: impl Iterator<Item = u64>,
+) {
+    if *earliest_ms < new_ms && old.is_some_and(|old| expiry_of(old) == *earliest_ms) {
+        *earliest_ms = all.fold(NEVER_MS, u64::min);
+    }
+    *earliest_ms = new_ms.min(*earliest_ms);
+}
+
+impl Link {
+    fn set(&mut self, (key, seed): (&[u8], u64), path: Path, item: Option<Item>) -> Option<Item> {
+        if item.is_some() {
+            self.make_room(path, seed);
+        }
+        let new_ms = item.as_ref().map_or(NEVER_MS, expiry_of);
+        let (old, is_empty) = match self {
+            Self::Empty => {
+                *self = Leaf::link(item.map(|item| (path.tag(), item)).into_iter().collect());
+                return None;
             }
-            Kind::Leaf(leaf) => leaf.items.iter().map(|item| item.header().expires_ms).min(),
+            Self::Branch(runs, node) => change(node, |earliest_ms, children| {
+                let mut path = path;
+                let old = children[runs.child_of(path.descend())].set((key, seed), path, item);
+                let all = children.iter().map(Self::earliest_ms);
+                update_earliest(earliest_ms, (old.as_ref(), new_ms), all);
+                (old, children.iter().all(|child| matches!(child, Self::Empty)))
+            }),
+            Self::Leaf(leaf) => {
+                let found = leaf.tagged(path.tag()).find(|(_, item)| item.key() == key);
+                let free = || leaf.0.slice.iter().position(Option::is_none);
+                let Some(slot) = found.map(|(slot, _)| slot).or_else(free) else {
+                    let new = (path.tag(), item?);
+                    *self = Leaf::link(leaf.take_all().into_iter().chain([new]).collect());
+                    return None;
+                };
+                change(&mut leaf.0, |(earliest_ms, tags), slots| {
+                    tags[slot] = path.tag();
+                    let old = std::mem::replace(&mut slots[slot], item);
+                    let all = slots.iter().flatten().map(expiry_of);
+                    update_earliest(earliest_ms, (old.as_ref(), new_ms), all);
+                    (old, slots.iter().all(Option::is_none))
+                })
+            }
         };
-        earliest.unwrap_or(NEVER_MS)
+        if is_empty {
+            *self = Self::Empty;
+        }
+        old
     }
 
-    fn is_empty(&self) -> bool {
-        match &self.kind {
-            Kind::Branch(children) => children.iter().all(Option::is_none),
-            Kind::Leaf(leaf) => leaf.items.is_empty(),
+    /// Puts a full leaf under a branch, and splits the leaf on this path if that is full and has
+    /// more than one digit.
+    fn make_room(&mut self, path @ Path { bits_used, .. }: Path, seed: u64) {
+        if self.is_full() {
+            assert!(bits_used < PATH_BITS, "so many keys cannot share a hash whose seed is secret");
+            let (earliest_ms, leaf) = (self.earliest_ms(), std::mem::take(self));
+            *self = Self::Branch(Runs(1), ThinArc::from_header_and_iter(earliest_ms, once(leaf)));
+        }
+        let Self::Branch(runs, node) = self else { return };
+        let digit = { path }.descend();
+        while let (run, index) = (runs.around(digit), runs.child_of(digit))
+            && run.len() > 1
+            && node.slice[index].is_full()
+        {
+            let middle = run.start.midpoint(run.end);
+            let mut children: Vec<_> =
+                change(node, |_, children| children.iter_mut().map(std::mem::take).collect());
+            let Self::Leaf(leaf) = &mut children[index] else { unreachable!("it is full") };
+            let (low, high) = leaf.take_all().into_iter().partition(|(_, item)| {
+                Path { bits_used, ..Path::new(item.key(), seed) }.descend() < middle
+            });
+            children.splice(index..=index, [low, high].map(Leaf::link));
+            *node = ThinArc::from_header_and_iter(node.header.header, children.into_iter());
+            runs.0 |= 1 << middle;
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        let Self::Leaf(Leaf(node)) = self else { return false };
+        node.slice.len() == LEAF_ITEMS_MAX && node.slice.iter().all(Option::is_some)
+    }
+
+    fn earliest_ms(&self) -> u64 {
+        match self {
+            Self::Empty => NEVER_MS,
+            Self::Branch(_, node) => node.header.header,
+            Self::Leaf(leaf) => leaf.0.header.header.0,
+        }
+    }
+
+    /// Starts to fetch what this path will read of its node.
+    fn prefetch(&self, mut path: Path) {
+        match self {
+            Self::Empty => {}
+            Self::Branch(runs, node) => {
+                prefetch_lines(node.heap_ptr().cast(), 1);
+                prefetch_child(node, runs.child_of(path.descend()));
+            }
+            Self::Leaf(leaf) => leaf.prefetch(),
         }
     }
 }
+
+/// Items, each with its tag.
+type Tagged = SmallVec<[(u8, Item); LEAF_ITEMS_MAX]>;
 
 impl Leaf {
-    const EMPTY: Self = Self { tags: [0; LEAF_ITEMS_MAX], items: Vec::new() };
+    fn link(items: Tagged) -> Link {
+        if items.is_empty() {
+            return Link::Empty;
+        }
+        let earliest_ms = items.iter().map(|(_, item)| expiry_of(item)).fold(NEVER_MS, u64::min);
+        let tags = std::array::from_fn(|slot| items.get(slot).map_or(0, |&(tag, _)| tag));
+        // With the six words before them, these make a multiple of 32 bytes.
+        let count = ((items.len() + 2).next_multiple_of(4) - 2).min(LEAF_ITEMS_MAX);
+        let mut items = items.into_iter().map(|(_, item)| item);
+        let slots = (0..count).map(|_| items.next());
+        Link::Leaf(Self(ThinArc::from_header_and_iter((earliest_ms, tags), slots)))
+    }
 
-    fn find(&self, key: &[u8], tag: u8) -> Option<usize> {
-        self.tagged(tag).find(|(_, item)| item.key() == key).map(|(slot, _)| slot)
+    fn take_all(&mut self) -> Tagged {
+        self.items().for_each(|item| item.prefetch(1));
+        change(&mut self.0, |(_, tags), slots| {
+            tags.iter().zip(slots).filter_map(|(&tag, slot)| Some((tag, slot.take()?))).collect()
+        })
+    }
+
+    fn items(&self) -> impl Iterator<Item = &Item> {
+        self.0.slice.iter().flatten()
     }
 
     /// The items that have this tag, with their slots.
+    #[inline]
     fn tagged(&self, tag: u8) -> impl Iterator<Item = (usize, &Item)> {
-        self.items.iter().enumerate().filter(move |&(slot, _)| self.tags[slot] == tag)
+        let tags = self.0.header.header.1.iter().enumerate();
+        let mut matches = tags.fold(0u32, |all, (slot, &it)| all | u32::from(it == tag) << slot);
+        let slots = std::iter::from_fn(move || {
+            let slot = (matches != 0).then(|| matches.trailing_zeros() as usize);
+            matches &= matches.wrapping_sub(1);
+            slot
+        });
+        slots.filter_map(|slot| Some((slot, self.0.slice.get(slot)?.as_ref()?)))
     }
 
-    fn set(&mut self, key: &[u8], tag: u8, item: Option<Item>) -> Option<Item> {
-        match (self.find(key, tag), item) {
-            (Some(slot), Some(item)) => Some(std::mem::replace(&mut self.items[slot], item)),
-            (Some(slot), None) => {
-                self.tags[slot] = self.tags[self.items.len() - 1];
-                Some(self.items.swap_remove(slot))
-            }
-            (None, Some(item)) => {
-                if self.items.len() == self.items.capacity() {
-                    // Doubling would waste up to half of every leaf.
-                    self.items.reserve_exact(4);
-                }
-                self.tags[self.items.len()] = tag;
-                self.items.push(item);
-                None
-            }
-            (None, None) => None,
-        }
+    #[inline]
+    fn prefetch(&self) {
+        prefetch_lines(self.0.heap_ptr().cast(), LEAF_LINES);
     }
 }
 
 /// Owns what it has yet to visit, and lets go of the rest.
 pub(crate) struct Items {
-    nodes: Vec<Arc<Node>>,
+    links: Vec<Link>,
     leaf: Vec<Item>,
 }
 
@@ -310,9 +430,10 @@ impl Iterator for Items {
 
     fn next(&mut self) -> Option<Item> {
         while self.leaf.is_empty() {
-            match &self.nodes.pop()?.kind {
-                Kind::Branch(children) => self.nodes.extend(children.iter().flatten().cloned()),
-                Kind::Leaf(leaf) => self.leaf.extend_from_slice(&leaf.items),
+            match self.links.pop()? {
+                Link::Empty => {}
+                Link::Branch(_, node) => self.links.extend_from_slice(&node.slice),
+                Link::Leaf(leaf) => self.leaf.extend(leaf.items().cloned()),
             }
         }
         self.leaf.pop()
@@ -364,11 +485,18 @@ mod tests {
                     trie.find_expired(3).is_some(),
                     model.values().any(|&expires_ms| expires_ms <= 3)
                 );
+                let (mut walked, mut next) = (Vec::new(), Some(0));
+                while let Some((items, last)) = next.map(|hash| trie.leaf_at(hash)) {
+                    walked.extend(items.map(Item::key));
+                    next = last.checked_add(1);
+                }
+                walked.sort_unstable();
+                assert!(walked.into_iter().eq(model.keys()));
                 clones.push((trie.clone(), model.clone()));
             }
         }
         assert!(clones.iter().all(|(trie, model)| contents(trie) == *model));
         model.keys().for_each(|key| drop(trie.set(key, None)));
-        assert!(trie.root.is_none() && trie.memory_bytes() == 0);
+        assert!(matches!(trie.root, Link::Empty) && trie.memory_bytes() == 0);
     }
 }

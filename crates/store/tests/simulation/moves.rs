@@ -35,7 +35,7 @@ impl Mover {
         Self { maps, bad_disk: None, backups, made: 0, called_off: 0 }
     }
 
-    fn map(&self) -> Map {
+    pub(crate) fn map(&self) -> Map {
         *self.maps.last().unwrap()
     }
 
@@ -44,8 +44,8 @@ impl Mover {
         let (roster, index) = (self.map().0, world.servers.len());
         let to = Member { server: index as u32, since: roster.version + 1 };
         self.maps.push((roster, Some(Move { rank, to, is_called_off: false })));
-        let epoch = world.servers[0].epoch;
-        world.servers.push(Server { epoch, ..Server::newcomer(rank, self.map()) });
+        let Server { epoch, quota_bytes, .. } = world.servers[0];
+        world.servers.push(Server { epoch, quota_bytes, ..Server::newcomer(rank, self.map()) });
         world.start(index);
         index
     }
@@ -56,7 +56,7 @@ impl Mover {
     }
 
     /// Copies the roster of a server into the map, if that settles the move.
-    fn record(&mut self, world: &mut World, index: usize) {
+    pub(crate) fn record(&mut self, world: &mut World, index: usize) {
         let (known, wish) = self.map();
         let Some(Status { roster, .. }) = world.status(index) else { return };
         if roster.version == known.version {
@@ -73,7 +73,7 @@ impl Mover {
         world.servers.iter_mut().for_each(|server| server.take_map(self.map()));
     }
 
-    fn running(&self, world: &mut World) -> Vec<usize> {
+    pub(crate) fn running(&self, world: &mut World) -> Vec<usize> {
         let (roster, count) = (self.map().0, world.servers.len());
         let is_kept = |&index: &usize| {
             index + RUNNING_MAX >= count + 2 || !roster.rules_out(world.servers[index].member)

@@ -20,6 +20,7 @@ const LIMITS: Limits = Limits {
     clients: 64,
     waiting: 64,
     waiting_bytes: 1 << 20,
+    is_volatile: false,
 };
 
 /// What the shard map says of the shard.
@@ -60,6 +61,8 @@ pub(crate) struct Server {
     pub(crate) snapshot_save_time: Duration,
     pub(crate) snapshot_saved_at: Time,
     pub(crate) snapshots_installed: u64,
+    /// If set, its shard is volatile.
+    pub(crate) quota_bytes: Option<u64>,
 }
 
 impl Server {
@@ -86,6 +89,7 @@ impl Server {
             snapshot_save_time: Duration::ZERO,
             snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
+            quota_bytes: None,
         }
     }
 
@@ -109,12 +113,13 @@ impl Server {
         }
         let mut table = Table::new(random.random());
         (0..crate::clients::KEYS).for_each(|key| table.insert(&[key as u8], b"").unwrap());
-        let settings = self.settings(table);
+        let settings = self.settings(self.quota_bytes.map_or(table, |_| Table::new(1)));
         if !std::mem::take(&mut self.has_proof) {
             self.disk.lose_proof();
         }
-        let replica =
+        let mut replica =
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
+        replica.set_quota(self.quota_bytes.unwrap_or(u64::MAX));
         let (inbox, unflushed) = Default::default();
         let receipts = Receipts::new(boot);
         self.process =
@@ -125,7 +130,8 @@ impl Server {
 
     pub(crate) fn settings(&self, initial: Table) -> Settings {
         let Self { rank, replicas, member, .. } = *self;
-        Settings { rank, replicas, member, roster: self.map.0, initial, limits: LIMITS }
+        let limits = Limits { is_volatile: self.quota_bytes.is_some(), ..LIMITS };
+        Settings { rank, replicas, member, roster: self.map.0, initial, limits }
     }
 
     pub(crate) fn clocks(&self, now: Time) -> HostClocks {

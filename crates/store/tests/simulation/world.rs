@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Ending, NewEpoch, Replica, Roster, Status, Time};
+use oncue_store::{Answer, Ending, NewEpoch, Replica, Roster, Status, Time};
 use rand::prelude::*;
 
 use crate::clients::Clients;
@@ -27,6 +27,8 @@ pub(crate) struct World {
     nonce: u32,
     /// If set, it gets a copy of each envelope that arrives.
     pub(crate) overheard: Option<Vec<Packet>>,
+    /// The same for answers, with their tickets.
+    pub(crate) answers: Option<Vec<(u64, Answer)>>,
 }
 
 impl World {
@@ -43,8 +45,20 @@ impl World {
     }
 
     pub(crate) fn of_founding(seed: u64, replicas: usize, nonce: u32) -> Self {
+        Self::found(seed, replicas, nonce, None)
+    }
+
+    /// Its own clients keep still, since they expect nothing to be lost.
+    pub(crate) fn volatile(seed: u64, replicas: usize, quota_bytes: u64) -> Self {
+        let mut world = Self::found(seed, replicas, 0, Some(quota_bytes));
+        (world.clients.writing, world.clients.reading) = (false, false);
+        world
+    }
+
+    fn found(seed: u64, replicas: usize, nonce: u32, quota_bytes: Option<u64>) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let servers = (0..replicas).map(|rank| Server::new(rank, replicas)).collect();
+        let server = |rank| Server { quota_bytes, ..Server::new(rank, replicas) };
+        let servers = (0..replicas).map(server).collect();
         let clients = Clients::new(replicas, &mut random);
         let (network, roster) = (Network::default(), Roster::founding(0..replicas as u32));
         let mut world = Self {
@@ -58,6 +72,7 @@ impl World {
             proof_odds: 0.0,
             nonce,
             overheard: None,
+            answers: None,
         };
         (0..replicas).for_each(|rank| world.start(rank));
         world.force(0);
@@ -129,7 +144,10 @@ impl World {
             self.now += Duration::from_millis(1);
             while let Some((to, packet)) = self.network.receive(self.now) {
                 match packet {
-                    Packet::Answer { ticket, answer } => self.clients.deliver(ticket, answer),
+                    Packet::Answer { ticket, answer } => {
+                        self.answers.iter_mut().for_each(|all| all.push((ticket, answer.clone())));
+                        self.clients.deliver(ticket, answer)
+                    }
                     Packet::Envelope { to, .. } => {
                         self.overheard.iter_mut().for_each(|copies| copies.push(packet.clone()));
                         self.servers[to].deliver(packet, self.now);

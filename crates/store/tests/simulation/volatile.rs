@@ -1,0 +1,281 @@
+//! A volatile shard under any faults at all: it may forget, but never brings a value back.
+
+use std::time::Duration;
+
+use oncue_history::{self as history, Event, Record, check_volatile};
+use oncue_store::{Answer, Ending, Holds, Problem, Reply, Seen, Step, Time, Write, Writer};
+use rand::prelude::*;
+
+use crate::moves::Mover;
+use crate::network::{CLIENTS, Packet};
+use crate::steward::Steward;
+use crate::world::World;
+
+const KEYS: u64 = 40;
+/// About half of what those take.
+const QUOTA_BYTES: u64 = 1_000;
+/// Longer than a renewal, so that retries reach the next epoch.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
+
+struct Client {
+    /// A write's tag is the index of its record, which is also its id and its value.
+    writer: Writer<usize>,
+    attempt: Option<(u64, Time)>,
+    is_paused: bool,
+    open: usize,
+    seen: Seen,
+}
+
+struct Trial {
+    world: World,
+    clients: Vec<Client>,
+    records: Vec<Record>,
+    last_ticket: u64,
+    saved: u64,
+    hits: u64,
+}
+
+impl Trial {
+    fn new(seed: u64, replicas: usize, quota_bytes: u64) -> Self {
+        let mut world = World::volatile(seed, replicas, quota_bytes);
+        let client = |_| {
+            let writer = Writer::new(world.random.random(), replicas);
+            Client { writer, attempt: None, is_paused: false, open: 0, seen: Seen::default() }
+        };
+        let clients = (0..4).map(client).collect();
+        let mut trial =
+            Self { world, clients, records: Vec::new(), last_ticket: 1 << 40, saved: 0, hits: 0 };
+        trial.record(0, 0, Event::Read { saw: 0, version: 0 });
+        trial
+    }
+
+    /// No two calls begin at the same instant.
+    fn now_ns(&self) -> u64 {
+        self.world.now.as_nanos() as u64 + self.records.len() as u64
+    }
+
+    fn record(&mut self, client: usize, key: u64, event: Event) {
+        let (client, start_ns) = (client as u32, self.now_ns());
+        self.records.push(Record { client, shard: 0, key, start_ns, end_ns: start_ns, event });
+    }
+
+    fn run_ms(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.world.run_ms(1);
+            let answers = self.world.answers.replace(Vec::new()).unwrap_or_default();
+            for client in 0..self.clients.len() {
+                self.write(client);
+                self.drive(client, &answers);
+                self.read(client);
+            }
+        }
+    }
+
+    fn write(&mut self, client: usize) {
+        let (random, id) = (&mut self.world.random, self.records.len() as u32);
+        if self.clients[client].open < 4 && random.random_bool(0.1) {
+            let key = random.random_range(0..KEYS);
+            let write = match random.random_bool(0.3) {
+                true => Write::delete([key as u8]),
+                false => Write::set([key as u8], id.to_le_bytes()),
+            };
+            self.clients[client].open += 1;
+            self.clients[client].writer.push(write, self.world.now + WRITE_TIMEOUT, id as usize);
+            self.record(client, key, Event::Write { id, ending: history::Ending::Timeout });
+        }
+    }
+
+    fn drive(&mut self, index: usize, answers: &[(u64, Answer)]) {
+        let end_ns = self.now_ns();
+        let (client, World { now, network, random, .. }) = (&mut self.clients[index], &mut self.world);
+        if let Some((ticket, deadline)) = client.attempt {
+            let answer = answers.iter().find(|it| it.0 == ticket).map(|it| it.1.clone());
+            if let Some(answer) = answer.or((deadline <= *now).then_some(Answer::Unknown)) {
+                client.attempt = None;
+                client.writer.handle_answer(answer);
+            }
+        }
+        if std::mem::take(&mut client.is_paused) {
+            client.writer.resume();
+        }
+        match client.writer.poll(*now) {
+            Step::Send(attempt) => {
+                self.last_ticket += 1;
+                client.attempt = Some((self.last_ticket, attempt.deadline));
+                let (request, time) = (attempt.request.clone(), attempt.deadline - *now);
+                let packet = Packet::Write { ticket: self.last_ticket, request, time };
+                network.send(CLIENTS, attempt.replica, packet, *now, random);
+            }
+            Step::Pause => client.is_paused = true,
+            Step::Wait => {}
+        }
+        client.seen = client.seen.max(client.writer.progress().seen());
+        for (id, ending) in client.writer.take_ended() {
+            self.saved += u64::from(matches!(ending, Ending::Saved(_)));
+            let ending = match ending {
+                Ending::Saved(Reply::Stored { cas }) => history::Ending::Saved { version: cas },
+                Ending::Saved(_) => history::Ending::Saved { version: 0 },
+                Ending::Timeout => history::Ending::Timeout,
+                _ => history::Ending::Busy,
+            };
+            client.open -= 1;
+            let record = &mut self.records[id];
+            (record.event, record.end_ns) = (Event::Write { id: id as u32, ending }, end_ns);
+        }
+    }
+
+    fn read(&mut self, client: usize) {
+        let World { servers, random, now, .. } = &mut self.world;
+        let (key, seen) = (random.random_range(0..KEYS), &mut self.clients[client].seen);
+        let Some(view) = servers.choose(random).unwrap().readable_view(*now) else { return };
+        assert_ne!(view.holds(*seen), Holds::Never, "a sound client would be refused");
+        if view.holds(*seen) == Holds::Yes {
+            *seen = view.seen();
+            if let Some(item) = view.get(&[key as u8]) {
+                self.hits += 1;
+                let saw = u32::from_le_bytes(item.value.try_into().unwrap());
+                self.record(client, key, Event::Read { saw, version: item.cas });
+            }
+        }
+    }
+
+    fn strike(&mut self, mover: &mut Mover, has_moves: bool) {
+        let world = &mut self.world;
+        let (running, now) = (mover.running(world), world.now);
+        let random = &mut world.random;
+        let [index, other] = [(); 2].map(|()| *running.choose(random).unwrap());
+        let span = Duration::from_millis(*[20, 400, 1_500, 3_000].choose(random).unwrap());
+        let mut starting = Vec::new();
+        match random.random_range(0..if has_moves { 34 } else { 24 }) {
+            0 => running.iter().for_each(|&index| world.crash(index)),
+            1 | 2 => world.crash(index),
+            3..=6 => {
+                world.crash(index);
+                starting.push(index);
+            }
+            7 => world.servers[index].paused_until = now + span,
+            8 => world.servers[index].disk_hangs_until = now + span,
+            9 => drop(world.network.severed.insert((index, other))),
+            10..=12 => running.iter().for_each(|&other| {
+                world.network.severed.extend([(index, other), (other, index)]);
+            }),
+            13 => world.network.harm = *[0.0, 0.001, 0.02, 0.15].choose(random).unwrap(),
+            14..=18 => world.network.severed.clear(),
+            19..=23 => starting = running,
+            24 => mover.call_off(),
+            25..=28 => mover.tell_all(world),
+            _ if mover.map().1.is_some() => mover.record(world, index),
+            _ => drop(mover.begin(world, index % 3)),
+        }
+        for index in starting {
+            if world.servers[index].process.is_none() {
+                world.servers[index].map = mover.map();
+                world.start(index);
+            }
+        }
+    }
+
+    /// Demands progress, and checks the record.
+    fn finish(mut self) -> [u64; 2] {
+        let (saved, hits) = (self.saved, self.hits);
+        self.run_ms(1_000);
+        assert!(self.saved > saved && self.hits > hits, "the shard does not serve");
+        let findings = check_volatile(self.records);
+        assert!(findings.is_clean(), "{findings}");
+        let mut disks = self.world.servers.iter().map(|server| &server.disk);
+        assert!(disks.all(|it| it.entries.is_empty() && it.snapshot.is_none() && it.set_aside == 0));
+        [saved, hits]
+    }
+
+    fn ready(&self) -> impl Iterator<Item = oncue_store::Status> {
+        (0..self.world.servers.len()).filter_map(|it| self.world.status(it)).filter(|it| it.ready)
+    }
+
+    fn await_ready(&mut self, count: usize) -> Duration {
+        let start = self.world.now;
+        while self.ready().count() != count {
+            let statuses = || Vec::from_iter((0..self.world.servers.len()).map(|it| self.world.status(it)));
+            assert!(self.world.now < start + Duration::from_secs(15), "{:?}", statuses());
+            self.run_ms(10);
+        }
+        self.world.now - start
+    }
+}
+
+/// Writes saved, hits, evictions, and epochs that served.
+pub(crate) fn run(seed: u64) -> [u64; 4] {
+    let replicas = [3, 3, 3, 3, 3, 3, 2, 1][seed as usize % 8];
+    let mut trial = Trial::new(seed, replicas, QUOTA_BYTES);
+    if seed.is_multiple_of(5) {
+        trial.world.stewards = Steward::of_all_ages();
+    }
+    let (mut mover, mut evictions) = (Mover::new(&trial.world), std::collections::BTreeMap::new());
+    while trial.world.now.as_secs() < 30 {
+        trial.strike(&mut mover, seed % 8 < 3);
+        let gap_ms = trial.world.random.random_range(0..[100, 500, 2_000][seed as usize % 3]);
+        trial.run_ms(gap_ms);
+        evictions.extend(trial.ready().map(|status| (status.epoch, status.evictions)));
+    }
+    mover.tell_all(&mut trial.world);
+    mover.finish(&mut trial.world);
+    trial.run_ms(1_000);
+    trial.await_ready(replicas);
+    let [saved, hits] = trial.finish();
+    [saved, hits, evictions.values().sum(), evictions.len() as u64]
+}
+
+#[test]
+fn restarts_one_at_a_time_keep_the_keys_and_need_no_disk() {
+    let mut trial = Trial::new(1, 3, u64::MAX);
+    trial.run_ms(1_000);
+    let epoch = trial.ready().next().unwrap().epoch;
+    for rank in [0, 1, 2, 0] {
+        trial.world.servers.iter_mut().for_each(|it| it.disk_hangs_until = Time::MAX);
+        trial.world.crash(rank);
+        trial.world.start(rank);
+        assert!(trial.await_ready(3) < Duration::from_secs(1));
+    }
+    assert!(trial.ready().all(|it| it.epoch == epoch && it.keys > 0 && it.evictions == 0));
+    trial.finish();
+}
+
+#[test]
+fn a_restart_beside_a_dead_replica_begins_again_with_nothing() {
+    let mut trial = Trial::new(1, 3, u64::MAX);
+    trial.run_ms(1_000);
+    let clients = std::mem::take(&mut trial.clients);
+    [0, 1].into_iter().for_each(|rank| trial.world.crash(rank));
+    trial.run_ms(5_000);
+    let survivor = trial.world.status(2).unwrap();
+    assert!(survivor.keys > 0 && survivor.problem == Some(Problem::AwaitingRenewal));
+    trial.world.start(1);
+    assert!(trial.await_ready(2) < Duration::from_millis(2_500));
+    assert!(trial.ready().all(|it| it.epoch > survivor.epoch && it.keys == 0));
+    trial.clients = clients;
+    trial.finish();
+}
+
+#[test]
+fn a_followers_quota_and_reads_count_as_the_leaders_do() {
+    let mut trial = Trial::new(1, 3, u64::MAX);
+    trial.await_ready(3);
+    trial.world.replica(2).set_quota(20_000);
+    let set = |trial: &mut Trial, key: &str| {
+        let deadline = trial.world.now + WRITE_TIMEOUT;
+        trial.clients[0].open += 1;
+        trial.clients[0].writer.push(Write::set(key, [0; 50]), deadline, 0);
+        trial.run_ms(5);
+    };
+    let has = |trial: &Trial, key: &str| {
+        let view = trial.world.servers[1].readable_view(trial.world.now).unwrap();
+        view.get(key.as_bytes()).is_some()
+    };
+    ["read", "unread"].into_iter().for_each(|key| set(&mut trial, key));
+    trial.run_ms(100);
+    for number in 0..2_000 {
+        set(&mut trial, &format!("scanned {number}"));
+        assert!(has(&trial, "read"), "{number}");
+    }
+    assert!(!has(&trial, "unread") && trial.world.status(0).unwrap().leads);
+    assert!(trial.ready().all(|it| (19_000..20_500).contains(&it.memory_bytes)));
+}
