@@ -58,6 +58,11 @@ pub struct ReplicaStatus {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
+    /// What they may take: its part of its cache's quota, or less if it is volatile and its server
+    /// is short of memory.
+    pub quota_bytes: Option<u64>,
+    /// How many keys its shard has evicted in this epoch.
+    pub evictions: u64,
     /// The latest roster that it knows.
     pub roster: Roster,
     /// That roster lists it. One that is moving in or out has no say, and answers nothing.

@@ -51,8 +51,8 @@ pub use client::{
 };
 pub use error::Error;
 pub use map::{
-    CacheEntry, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry, ServerState,
-    ShardMap, ShardTable, SparseShardTable,
+    CacheEntry, Class, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry,
+    ServerState, ShardMap, ShardTable, SparseShardTable,
 };
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest,

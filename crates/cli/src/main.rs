@@ -13,8 +13,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve, shard, top,
-    up, verify,
+    cache, call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve, shard,
+    top, up, verify,
 };
 
 /// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
@@ -62,6 +62,9 @@ enum Command {
     /// Shows, adds, drains and replaces servers, while shards move under load.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Adds and lists caches, and changes their quotas.
+    #[command(subcommand)]
+    Cache(cache::Command),
     /// Shows how shards are doing, and restarts one that cannot safely go on.
     #[command(subcommand)]
     Shard(shard::Command),
@@ -92,6 +95,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
         Command::Cluster(command) => cluster::run(command),
+        Command::Cache(command) => cache::run(command),
         Command::Shard(command) => shard::run(command),
         Command::Top(arguments) => top::run(arguments),
         Command::Doctor(arguments) => doctor::run(arguments),

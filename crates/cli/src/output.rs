@@ -13,3 +13,16 @@ pub(crate) fn print_exactly(bytes: &[u8]) -> Result<()> {
     }
     Ok(output.flush()?)
 }
+
+/// The lines of a table, with its columns aligned.
+pub(crate) fn table<const COLUMNS: usize>(
+    header: [&str; COLUMNS],
+    rows: impl IntoIterator<Item = [String; COLUMNS]>,
+) -> Vec<String> {
+    let rows = Vec::from_iter([header.map(String::from)].into_iter().chain(rows));
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: [_; COLUMNS] = std::array::from_fn(width);
+    let pad = |(cell, width): (&String, usize)| format!("{cell:width$}  ");
+    let line = |row: &[String; COLUMNS]| row.iter().zip(widths).map(pad).collect::<String>();
+    rows.iter().map(|row| line(row).trim_end().into()).collect()
+}

@@ -1,7 +1,9 @@
 //! An operator's changes to the map. Each only states a wish, which the stewards carry out. Each
 //! may be repeated, so a command that was interrupted can simply be run again.
 
-use oncue_cache::{REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
+use std::num::NonZeroU32;
+
+use oncue_cache::{CacheEntry, REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
 
 use crate::{Error, invalid};
 
@@ -35,6 +37,36 @@ pub fn remove(map: &mut ShardMap, name: &str) -> Result<(), Error> {
     let Ok(index) = map.server_index(name) else { return Ok(()) };
     let held = || invalid(format!("{name} still has shards; run `oncue cluster drain {name}`"));
     take_out(map, index).map(drop).ok_or_else(held)
+}
+
+/// Adds a cache that running servers can take up, since the map's first cache serves it. It has yet
+/// to be [founded](crate::found).
+pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
+    let describe = |it: &CacheEntry| {
+        let quota = it.quota_mib.map_or("no quota".into(), |mib| format!("a quota of {mib} MiB"));
+        let (shards, replicas) = (it.shards.len(), it.shards.get(0).map_or(0, |it| it.len()));
+        format!("{}, with {shards} shards, {replicas} replicas and {quota}", it.class)
+    };
+    match map.cache(&cache.name).map(describe) {
+        Ok(known) if known == describe(&cache) => Ok(()),
+        Ok(known) => Err(invalid(format!(
+            "the map has {} already, which is {known}; choose another name, or use `oncue cache \
+             quota`",
+            cache.name
+        ))),
+        Err(_) => {
+            let served_by = map.caches.first().map(|first| first.service().into());
+            map.caches.push(CacheEntry { served_by, ..cache });
+            Ok(())
+        }
+    }
+}
+
+/// Changes a cache's [quota](CacheEntry::quota_mib).
+pub fn set_quota(map: &mut ShardMap, name: &str, mib: Option<NonZeroU32>) -> Result<(), Error> {
+    map.cache(name)?;
+    map.caches.iter_mut().filter(|it| it.name == name).for_each(|it| it.quota_mib = mib);
+    Ok(())
 }
 
 /// Removes a server unless it holds something. Its heir is then filled, since a repair may have

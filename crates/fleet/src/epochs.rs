@@ -114,6 +114,7 @@ pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String
             let (heard, silent) = members(map, survey, (cache, shard), in_map.1);
             let mut all = replicas.of(&cache.name, shard);
             if heard.iter().any(|it| it.log_end.1 > 0)
+                || cache.is_volatile() && in_map.0.number > 0
                 || all.any(|it| it.roster.version > in_map.1.version)
             {
                 continue;
@@ -145,6 +146,11 @@ pub fn choose(
         return decline(format!("does not exist; use one from 0 to {}", cache.shards.len() - 1));
     };
     map.server_index(server)?;
+    if cache.is_volatile() {
+        return decline(
+            "is volatile, and begins again by itself once most of its servers run".into(),
+        );
+    }
     let in_map = (cache.epoch(shard), map.roster(cache, shard));
     let answered = AllReplicas::new(survey);
     let all = answered.of(name, shard);
@@ -420,6 +426,8 @@ mod tests {
                 keys: index,
                 memory_bytes: 0,
                 roster: map.roster(&map.caches[0], 0),
+                quota_bytes: None,
+                evictions: 0,
                 is_member: true,
                 unheard: Vec::new(),
                 is_filling: false,

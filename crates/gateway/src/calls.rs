@@ -17,7 +17,7 @@ use crate::look::Visit;
 use crate::memory::{Account, Charge};
 use crate::order::Seat;
 use crate::stats::{Kind, Stats};
-use crate::step::{Action, Answer, Failure, Hit, Step, result_of};
+use crate::step::{Action, Answer, Failure, Hit, Step, result_of, result_of_write};
 use crate::store::{Call, Portions, Store};
 use crate::window::Ticket;
 
@@ -95,7 +95,7 @@ impl<Session: Store> Calls<Session> {
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
         let call = self.session.write_retrying(step.deadline, step.shard, write, retry);
         self.writes.push(Box::pin(async move {
-            let result = result_of(call.await);
+            let result = result_of_write(call.await);
             result.iter().for_each(|&reply| stats.count_written(kind, reply));
             if let Some(ticket) = ticket {
                 ticket.give_back(result.is_ok(), oncue::now());

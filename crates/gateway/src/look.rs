@@ -17,7 +17,7 @@ use oncue_cache::{Change, Claim, Edit, Entry, Reply, Retry, Ttl, Write};
 
 use crate::background::Share;
 use crate::memory::Charge;
-use crate::step::{Answer, Failure, Hit, result_of};
+use crate::step::{Answer, Failure, Hit, result_of, result_of_write};
 use crate::store::{Call, Store};
 
 /// No value has this version.
@@ -112,7 +112,7 @@ impl<Session: Store> Visit<Session> {
         let retry = if may_win { Retry::OnceInDoubt } else { Retry::Briefly };
         let mut call = self.session.write_retrying(self.deadline, self.shard, write, retry);
         if let Ok(outcome) = tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
-            return result_of(outcome);
+            return result_of_write(outcome);
         }
         if may_win {
             self.release_if_won(call, cas, claim);

@@ -104,6 +104,8 @@ pub(crate) enum Failure {
     Timeout,
     /// The gateway has no room for the keys or the values of a `get`.
     OutOfMemory,
+    /// The cache has no room for a write.
+    CacheFull,
     Error(String),
 }
 
@@ -111,6 +113,13 @@ impl Failure {
     /// Whether the write has not run only because a later one has erased all that it could do.
     pub(crate) fn is_superseded(&self) -> bool {
         matches!(self, Self::Error(message) if message == SUPERSEDED)
+    }
+}
+
+pub(crate) fn result_of_write(outcome: Outcome<Reply>) -> Result<Reply, Failure> {
+    match outcome {
+        Outcome::Busy(oncue::Refusal::Full) => Err(Failure::CacheFull),
+        outcome => result_of(outcome),
     }
 }
 

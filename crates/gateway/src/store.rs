@@ -19,6 +19,11 @@ pub trait Store: Clone + Send + Sync + 'static {
     /// As [`Session::shard_count`].
     fn shards(&self) -> usize;
 
+    /// Whether it may lose keys, and so should rather miss than give a value that is out of date.
+    fn is_volatile(&self) -> bool {
+        false
+    }
+
     /// As [`Session::write_to`].
     fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>>;
 
@@ -46,6 +51,10 @@ pub trait Store: Clone + Send + Sync + 'static {
 impl Store for Session {
     fn shards(&self) -> usize {
         self.shard_count()
+    }
+
+    fn is_volatile(&self) -> bool {
+        self.class() == oncue_cache::Class::Volatile
     }
 
     fn write_by(&self, deadline: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {

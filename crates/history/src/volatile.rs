@@ -147,7 +147,8 @@ mod tests {
         let saved = Ending::Saved { version: 0 };
         let delete = Event::Write { id: 2, ending: saved };
         let [miss, old, new] = [0, 1, 2].map(|saw| Event::Read { saw, version: 7 });
-        let (exact, token) = (Event::LinearizableRead { saw: 1, version: 7 }, Event::Token { from: 2 });
+        let (exact, token) =
+            (Event::LinearizableRead { saw: 1, version: 7 }, Event::Token { from: 2 });
         let cases: [(Ending, &[_], &[_]); 10] = [
             (saved, &[(1, miss), (1, old), (1, miss)], &[]),
             (saved, &[(2, delete), (3, old)], &[]),

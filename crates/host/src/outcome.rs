@@ -121,8 +121,8 @@ fn explain(why: Refusal) -> &'static str {
         }
         Refusal::CallerOverloaded => "this host is overloaded; make fewer calls, or give it cores",
         Refusal::Full => {
-            "its server has no memory left for this machine's calls to the service; \
-             have fewer open at once, and look for handlers that hang"
+            "its server has no memory left for it; if it is a write to a cache, delete keys or raise \
+             the limit, and if not, have fewer calls open at once and look for handlers that hang"
         }
         Refusal::Stopped => "this client's host is not running; start it, and keep it alive",
     }

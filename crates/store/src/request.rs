@@ -67,7 +67,7 @@ pub enum Refusal {
     Overloaded,
     /// Running all the writes at once would hold up every other client. Send only this many.
     TooHeavy(usize),
-    /// A disk is full, or a memory limit is reached.
+    /// A disk is full.
     NoRoom,
     /// The request breaks a limit, or a later one of the same client has run.
     Invalid,
@@ -77,4 +77,6 @@ pub enum Refusal {
     Shed,
     /// The client has seen something that this log does not have, or that is too old to check.
     OtherHistory,
+    /// A memory limit or a quota is reached.
+    NoMemory,
 }

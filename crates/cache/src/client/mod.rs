@@ -37,7 +37,7 @@ pub use write::SUPERSEDED;
 use self::gates::Gates;
 use self::place::ShardPlace;
 use crate::wire::{Methods, Whereabouts};
-use crate::{Error, ShardMap};
+use crate::{Class, Error, ShardMap};
 
 /// Both leave room under the promised 50 ms for a machine that stalls just as they fall due.
 const READ_TIMEOUT: Duration = Duration::from_millis(20);
@@ -46,6 +46,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_millis(22);
 /// One cache of a map. Make it once in a process, and make [`Session`]s from it.
 #[derive(Clone)]
 pub struct Cache {
+    name: &'static str,
+    class: Class,
     methods: Methods,
     shards: Arc<[ShardPlace]>,
     /// The last map that it took, so that it need look only at what the next one changes.
@@ -82,7 +84,9 @@ impl Cache {
         };
         pause::start();
         Ok(Self {
-            methods: Methods::of(name),
+            name: Methods::of(name).service,
+            class: cache.class,
+            methods: Methods::of(cache.service()),
             shards: (0..cache.shards.len()).map(place).collect(),
             map: Arc::new(map.clone().into()),
             gates: Arc::default(),
@@ -97,7 +101,7 @@ impl Cache {
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
         let mut before = self.map.lock();
         map.check_since(Some(&before))?;
-        let (name, count) = (self.methods.service, self.shards.len());
+        let (name, count) = (self.name, self.shards.len());
         let cache = map.cache(name)?;
         if cache.shards.len() != count || map.shard_id(cache, 0) != self.shards[0].id {
             let advice = "the map must keep both";
@@ -146,6 +150,11 @@ impl Cache {
     /// called their key hot.
     pub fn reads_answered_at_caller(&self) -> u64 {
         self.answered_at_caller.load(Ordering::Relaxed)
+    }
+
+    /// Whether it may lose keys.
+    pub fn class(&self) -> Class {
+        self.class
     }
 
     /// How many shards it has.

@@ -135,6 +135,11 @@ impl Session {
         self.routes.cache.shards.len()
     }
 
+    /// As [`Cache::class`](super::Cache::class).
+    pub fn class(&self) -> crate::Class {
+        self.routes.cache.class
+    }
+
     fn shard_of(&self, key: &[u8]) -> usize {
         self.routes.cache.shard_of(key)
     }
@@ -147,7 +152,8 @@ impl Session {
     /// Writes, after this session's earlier writes to the shard, whether or not those have ended.
     ///
     /// A reply means that it is saved. `Busy` means that it never runs. `Timeout` means that it
-    /// runs at most once, and if so before the session's later writes to the key.
+    /// runs at most once, and if so before the session's later writes to the key. In a volatile
+    /// cache, a `Set` that fails for its size deletes the key.
     pub fn write(&self, write: Write) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
         self.write_to(self.shard_of(&write.key), write)
     }
@@ -205,7 +211,12 @@ impl Session {
 
     fn enqueue(&self, shard: usize, write: Write, retry: Retry, done: Done) {
         if let Err(error) = write.check() {
-            return done(Outcome::Response(Err(call_error(ErrorKind::Service, error))));
+            let error = Err(call_error(ErrorKind::Service, error));
+            if self.class() == crate::Class::Volatile && matches!(write.change, Change::Set(_)) {
+                let then = move |deleted: Outcome<Reply>| done(deleted.and_then(|_| error));
+                return self.enqueue(shard, Write::delete(write.key), retry, Box::new(then));
+            }
+            return done(Outcome::Response(error));
         }
         let writer = ShardWriter::of(&self.writers, &self.routes, shard);
         writer.write(write, self.deadline, retry, done);
@@ -235,7 +246,7 @@ impl Session {
     /// Everything that this session has read or saved so far.
     pub fn position(&self) -> Position {
         let all = |shard| self.routes.seen(shard).all().into_iter().map(move |seen| (shard, seen));
-        let cache = self.routes.cache.methods.service.into();
+        let cache = self.routes.cache.name.into();
         Position { cache, shards: (0..self.shard_count()).flat_map(all).collect() }
     }
 
@@ -244,7 +255,7 @@ impl Session {
     /// If a shard has lost that, then calls to it fail for this session and its siblings, until
     /// the shard has a new epoch. No other session is affected.
     pub fn observe(&self, position: &Position) -> Result<(), Error> {
-        let (cache, shards) = (self.routes.cache.methods.service, self.shard_count());
+        let (cache, shards) = (self.routes.cache.name, self.shard_count());
         if position.cache != cache || position.shards.iter().any(|&(shard, _)| shard >= shards) {
             let advice = format!("take it from a session of {cache}, with the same shard map");
             return Err(Error::Invalid(format!("{position} is from another cache; {advice}")));

@@ -177,7 +177,9 @@ impl ShardWriter {
                 writer.handle_answer_choosing(Answer::Unknown, |rank| rank);
             }
             Input::Undelivered(why) => {
-                self.last_refusal.store(why);
+                // To a writer, `Full` is the cache's own word.
+                let is_full = why == oncue::Refusal::Full;
+                self.last_refusal.store(if is_full { oncue::Refusal::Overloaded } else { why });
                 self.hear(&mut writer, Answer::Refused(as_if_by_replica(why)));
             }
             Input::Error(_) => {
@@ -404,6 +406,7 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
             oncue::Refusal::Overloaded
         }
         Answer::Refused(Refusal::Late) => oncue::Refusal::Deadline,
+        Answer::Refused(Refusal::NoMemory) => oncue::Refusal::Full,
         Answer::Refused(_) => oncue::Refusal::Declined,
         Answer::Unknown => oncue::Refusal::Unreachable,
         // It waited behind the writes that ran.

@@ -43,6 +43,9 @@ impl ShardMap {
         if shards.is_empty() {
             return Err(format!("{name} has no shards; give it at least one"));
         }
+        if let Some(other) = cache.served_by.as_ref().filter(|it| self.cache(it).is_err()) {
+            return Err(format!("{name} is served by {other:?}, which is no cache; name one"));
+        }
         let servers = self.servers.len();
         let wrong_moves =
             || Err(format!("the rosters or moves of {name} are wrong; undo your edit of them"));

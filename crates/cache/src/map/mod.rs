@@ -1,5 +1,6 @@
 //! Which servers hold which shards.
 
+mod cache;
 mod change;
 mod check;
 mod evidence;
@@ -9,17 +10,16 @@ mod spread;
 mod stewards;
 mod tables;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
-use oncue_store::{Epoch, REPLICAS_MAX, encode};
+use oncue_store::encode;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::cache::{CacheEntry, Class, Replicas};
 pub use self::change::MapChange;
 pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
@@ -61,30 +61,6 @@ pub struct ShardMap {
     pub caches: Vec<CacheEntry>,
 }
 
-/// The servers of one shard, by rank, as indices into the map's servers.
-pub type Replicas = SmallVec<[usize; REPLICAS_MAX]>;
-
-/// One cache: a space of keys, and a service of the same name on each of its servers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CacheEntry {
-    /// Its name.
-    pub name: String,
-    /// For each shard, its replicas as indices into `servers`. The first leads whenever it is
-    /// healthy. With fewer than three, a shard stops when any of them does.
-    pub shards: ShardTable<Replicas>,
-    /// For each shard, the latest epoch that it was given, as a number, a nonce and a founding. It
-    /// is empty until the cache is founded. Never write one by hand: servers give up data on its
-    /// word.
-    #[serde(default, skip_serializing_if = "ShardTable::is_empty")]
-    pub epochs: ShardTable<Epoch>,
-    /// For each shard that has ever been asked to move.
-    #[serde(default, skip_serializing_if = "SparseShardTable::is_empty")]
-    pub rosters: SparseShardTable<RosterEntry>,
-    /// By shard.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub moves: BTreeMap<usize, MoveEntry>,
-}
-
 impl ShardMap {
     /// How many shards a new cache has for each server, unless its operator says. Shards cannot
     /// split, so this is how many times the cluster can grow before a server has none to lead.
@@ -96,14 +72,7 @@ impl ShardMap {
     /// exchanges heartbeats with four others, however many there are. Failure domains are kept
     /// apart, and the servers of a domain get equal shares.
     pub fn spread(servers: Vec<ServerEntry>, caches: &[&str], shards_per_cache: usize) -> Self {
-        let shards = spread::spread(&servers, shards_per_cache);
-        let cache = |name: &&str| CacheEntry {
-            name: name.to_string(),
-            shards: shards.clone(),
-            epochs: ShardTable::default(),
-            rosters: SparseShardTable::default(),
-            moves: BTreeMap::new(),
-        };
+        let cache = |name: &&str| CacheEntry::spread(name, &servers, shards_per_cache);
         let caches = caches.iter().map(cache).collect();
         let cluster = format!("{:032x}", unique::<u128>());
         Self { cluster, version: 1, repair_after_seconds: None, etcd: None, servers, caches }
@@ -160,9 +129,11 @@ impl ShardMap {
     }
 
     /// A shard's identity, in calls and on disk. Parties of different clusters, or that split the
-    /// keys differently, get errors instead of wrong answers.
+    /// keys differently, or that differ on whether they may be lost, get errors instead of wrong
+    /// answers.
     pub fn shard_id(&self, cache: &CacheEntry, shard: usize) -> u64 {
-        xxh3_64(&encode(&(&self.cluster, &cache.name, shard, cache.shards.len())))
+        let name = encode(&(&self.cluster, &cache.name, shard, cache.shards.len()));
+        xxh3_64_with_seed(&name, cache.is_volatile().into())
     }
 
     /// Whether the two are of different clusters, or of different foundings of one. Then neither is
@@ -175,13 +146,6 @@ impl ShardMap {
             })
         };
         self.cluster != other.cluster || self.caches.iter().any(differs)
-    }
-}
-
-impl CacheEntry {
-    /// The latest epoch that the shard was given. The default means that it was never founded.
-    pub fn epoch(&self, shard: usize) -> Epoch {
-        self.epochs.get(shard).copied().unwrap_or_default()
     }
 }
 

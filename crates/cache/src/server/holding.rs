@@ -18,6 +18,9 @@ pub(super) struct Holding {
     pub(super) roster: Roster,
     pub(super) wish: Option<Move>,
     pub(super) epoch: Epoch,
+    pub(super) quota_bytes: u64,
+    /// The map lives in etcd, which has not confirmed it since the start.
+    pub(super) is_from_a_copy: bool,
 }
 
 impl Holding {
@@ -25,6 +28,14 @@ impl Holding {
     pub(super) fn inform(&self, replica: &mut Replica) {
         replica.handle_epoch(self.epoch);
         replica.handle_map(self.roster, self.wish);
+        replica.set_map_is_a_copy(self.is_from_a_copy);
+        replica.set_quota(self.quota_bytes);
+    }
+
+    /// The same, with no more memory than this if it is volatile.
+    pub(super) fn capped(self, ceiling_bytes: u64) -> Self {
+        let ceiling_bytes = if self.limits.is_volatile { ceiling_bytes } else { u64::MAX };
+        Self { quota_bytes: self.quota_bytes.min(ceiling_bytes), ..self }
     }
 
     /// A server that leaves a shard and comes back has another replica of it.

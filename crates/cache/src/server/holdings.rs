@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use oncue_store::{Limits, Replica, Settings, Table};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
+use super::allowances::ceiling_bytes;
 use super::disk::Disk;
 use super::fatal::exit;
 use super::holding::Holding;
@@ -21,9 +22,11 @@ use crate::wire::Methods;
 use crate::{CacheEntry, Error, ShardMap};
 
 const REVIVAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a server that has volatile replicas looks at what its durable ones take.
+const SHARING_INTERVAL: Duration = Duration::from_millis(50);
 
-/// What the map gives to this server, of these shards. A cache that was added since the server
-/// started is left out.
+/// What the map gives to this server, of these shards. A cache for which it has no service is left
+/// out.
 pub(super) fn holdings<'a>(
     map: &ShardMap,
     shards: impl Iterator<Item = (&'a CacheEntry, usize)>,
@@ -45,18 +48,21 @@ pub(super) fn holdings<'a>(
             rank,
             member: wish.filter(|_| held.is_none()).map_or(roster.members[rank], |it| it.to),
             replicas: servers.len(),
-            limits: Limits::default(),
+            limits: Limits { is_volatile: cache.is_volatile(), ..Limits::default() },
             roster,
             wish,
             epoch: cache.epoch(shard),
+            quota_bytes: cache.shard_quota_bytes(),
+            is_from_a_copy: map.etcd.is_some(),
         })
     };
     let holdings = Vec::from_iter(shards.filter_map(holding));
     let limits = Limits::shared_by(holdings.len());
-    holdings.into_iter().map(|holding| Holding { limits, ..holding }).collect()
+    let limits = |it: Holding| Limits { is_volatile: it.limits.is_volatile, ..limits };
+    holdings.into_iter().map(|it| Holding { limits: limits(it), ..it }).collect()
 }
 
-/// Whether the map has this server in a founded shard of a cache that it did not start with.
+/// Whether the map has this server in a founded shard of a cache for which it has no service.
 fn lacks_a_cache(map: &ShardMap, shared: &Shared) -> bool {
     let Ok(index) = map.server_index(&shared.name) else { return false };
     let mut added = map.caches.iter().filter(|cache| shared.find(map.shard_id(cache, 0)).is_none());
@@ -69,7 +75,8 @@ fn lacks_a_cache(map: &ShardMap, shared: &Shared) -> bool {
 /// Reads a replica from the disk, which may have nothing of it.
 fn load(disk: &Disk, holding: Holding) -> Result<Order, Error> {
     let Holding { shard_id, rank, replicas, member, roster, limits, .. } = holding;
-    let initial = Table::new(rand::random());
+    // A follower names the keys that are read by their hashes. The id is as secret as the map.
+    let initial = Table::new(if limits.is_volatile { shard_id } else { rand::random() });
     let settings = Settings { rank, replicas, member, roster, initial, limits };
     let replica = Replica::new(disk.recover(shard_id, settings)?, unique(), crate::now());
     Ok(Order::Join(holding, Box::new(replica)))
@@ -95,6 +102,9 @@ pub(super) struct Keeper {
     pub(super) wanted: Vec<Holding>,
     /// What the engines run. After an error that may be less.
     pub(super) held: Vec<Holding>,
+    pub(super) memory_limit_bytes: u64,
+    /// The most that any volatile replica was last allowed.
+    pub(super) ceiling_bytes: u64,
 }
 
 impl Keeper {
@@ -102,6 +112,10 @@ impl Keeper {
     pub(super) fn follow(&mut self, map: &ShardMap) -> Result<(), Error> {
         let (shared, before) = (Arc::clone(&self.shared), self.shared.map.load_full());
         map.check_since(Some(&before))?;
+        let map = &Arc::new(map.clone());
+        if map.cluster == before.cluster && map.version >= before.version {
+            shared.slots.learn_caches(map);
+        }
         let wanted = self.holdings_in(map, &before);
         let unsaved = self.saver.unsaved();
         let last_change = unsaved.as_ref().map(|it| &it.change);
@@ -109,7 +123,7 @@ impl Keeper {
         if map.servers != before.servers {
             shared.directory.store(Arc::new(slot::directory(map)));
         }
-        let map = Arc::new(map.clone());
+        let map = Arc::clone(map);
         shared.map.store(Arc::clone(&map));
         self.wanted = wanted;
         let coming = self.release_departing(&change.departures);
@@ -124,7 +138,7 @@ impl Keeper {
             false => self.saver.save_soon(unsaved),
         }
         for holding in coming {
-            self.shared.order(load(&self.disk, holding)?);
+            self.shared.order(load(&self.disk, holding.capped(self.ceiling_bytes))?);
             self.held.push(holding);
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
@@ -140,7 +154,27 @@ impl Keeper {
                 .extend(self.wanted.iter().filter(|it| it.cache == cache.name).map(|it| it.shard));
             shards.into_iter().map(move |shard| (cache, shard))
         });
-        holdings(map, shards, &self.shared)
+        let holdings = holdings(map, shards, &self.shared).into_iter();
+        holdings.map(|holding| Holding { is_from_a_copy: false, ..holding }).collect()
+    }
+
+    fn inform_held(&self) {
+        let held = self.held.iter().map(|holding| holding.capped(self.ceiling_bytes));
+        self.shared.order(Order::Heed(held.collect()));
+    }
+
+    /// Lets the volatile replicas have what the durable ones leave, and says whether there are any.
+    fn share_memory(&mut self) -> bool {
+        let (volatile, durable): (Vec<&Holding>, Vec<_>) =
+            self.held.iter().partition(|it| it.limits.is_volatile);
+        let status = |it: &&Holding| self.shared.slot(it.slot).status.load_full();
+        let durable_bytes = durable.iter().filter_map(status).map(|it| it.memory_bytes).sum();
+        let quotas = volatile.iter().map(|it| it.quota_bytes).collect();
+        let bytes = ceiling_bytes(self.memory_limit_bytes, durable_bytes, quotas);
+        if std::mem::replace(&mut self.ceiling_bytes, bytes) != bytes {
+            self.inform_held();
+        }
+        !volatile.is_empty()
     }
 
     /// Tells the replicas that stay what the map says, and stops the others. Returns those that are
@@ -160,7 +194,7 @@ impl Keeper {
         let held = members(&self.held);
         let (staying, coming) = self.wanted.iter().partition(|it| held.contains(&it.key()));
         self.held = staying;
-        self.shared.order(Order::Heed(self.held[..].into()));
+        self.inform_held();
         drop(done);
         // Nothing is ever sent: this waits until every sender is dropped.
         let _ = all_done.recv();
@@ -181,7 +215,7 @@ impl Keeper {
                 self.shared.order(Order::Leave { slot: holding.slot, done });
                 let _ = all_done.recv();
                 if !self.shared.is_stopping() {
-                    self.shared.order(load(&self.disk, holding)?);
+                    self.shared.order(load(&self.disk, holding.capped(self.ceiling_bytes))?);
                 }
             }
         }
@@ -189,14 +223,18 @@ impl Keeper {
     }
 }
 
-/// The thread that does [`Keeper::revive`]. A server that cannot load a replica would not have
-/// started, so it does not go on either.
-pub(super) fn watch_for_panics(shared: &Shared, keeper: &Mutex<Keeper>) {
+/// The thread that does [`Keeper::revive`], and shares out memory. A server that cannot load a
+/// replica would not have started, so it does not go on either.
+pub(super) fn keep(shared: &Shared, keeper: &Mutex<Keeper>) {
     while !shared.is_stopping() {
         if let Err(error) = keeper.lock().revive() {
             exit(&format!("cannot load a replica that has panicked ({error})"));
         }
-        std::thread::park_timeout(REVIVAL_INTERVAL);
+        let next_at = Instant::now() + REVIVAL_INTERVAL;
+        while Instant::now() < next_at && !shared.is_stopping() {
+            let is_sharing = keeper.lock().share_memory();
+            std::thread::park_timeout(if is_sharing { SHARING_INTERVAL } else { REVIVAL_INTERVAL });
+        }
     }
 }
 

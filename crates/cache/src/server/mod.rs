@@ -27,11 +27,13 @@
 //! | `scrubber`, `pruner` | finding and mending damage on the disk; deleting needless copies |
 //! | `fatal` | the failures that end the process |
 //! | `holding`, `holdings` | taking up and letting go of replicas as the map changes |
+//! | `allowances` | how much memory each volatile replica may take |
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
 //! | `status`, `turned_away` | what an operator is told |
 
+mod allowances;
 mod answers;
 #[cfg(test)]
 pub(crate) mod children;
@@ -165,6 +167,8 @@ impl Server {
             saver: Arc::clone(&saver),
             wanted: held.clone(),
             held,
+            memory_limit_bytes: config.memory_limit_bytes,
+            ceiling_bytes: u64::MAX,
         };
         let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
@@ -190,7 +194,7 @@ impl Server {
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
         server.spawn("store-space", move || housekeeper.run())?;
-        server.spawn("store-revive", move || holdings::watch_for_panics(&watcher, &keeper))?;
+        server.spawn("store-keeper", move || holdings::keep(&watcher, &keeper))?;
         let shared = Arc::clone(&server.shared);
         server.spawn("store-map", move || saver.run(&shared))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
@@ -235,8 +239,9 @@ impl Server {
 
     /// Takes a later map: takes up the replicas that are moving here, and sets aside those that
     /// have moved away. Only then does it wait for the disk. Otherwise the
-    /// [kept map](Self::kept_map) follows within about a second. A new cache, or a new address of
-    /// its own, needs a restart. After an error it goes on as it was, and may be called again.
+    /// [kept map](Self::kept_map) follows within about a second. A new address of its own needs a
+    /// restart, and so does a new cache unless it is [served by](crate::CacheEntry::served_by) an
+    /// earlier one. After an error it goes on as it was, and may be called again.
     ///
     /// If the map lives in etcd, `map` must be one that etcd has confirmed in this life of the
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
@@ -270,7 +275,7 @@ impl Server {
         // A cache that is added can be founded only once all its servers have restarted.
         let is_founded = |slot: &Slot| slot.latest().epoch.number > 0;
         let map = self.shared.map.load();
-        let caches = self.shared.caches().iter().filter_map(|(_, name)| map.cache(name).ok());
+        let caches = self.shared.caches().into_iter().filter_map(|(_, name)| map.cache(name).ok());
         let is_cluster_new = caches.flat_map(|cache| &cache.epochs).all(|epoch| epoch.number == 0);
         let awaited = self.shared.held_slots().filter(|slot| is_cluster_new || is_founded(slot));
         let mut members = awaited.filter(|slot| status::is_member(slot));

@@ -160,7 +160,7 @@ impl Surroundings for Outlets {
         self.ushers.send_all(answers.inspect(|(_, answer)| {
             let bound = match answer {
                 Answer::Refused(Refusal::Overloaded) => Bound::Waiting,
-                Answer::Refused(Refusal::NoRoom) => Bound::Room,
+                Answer::Refused(Refusal::NoRoom | Refusal::NoMemory) => Bound::Room,
                 Answer::Refused(Refusal::Late) => Bound::Late,
                 Answer::Refused(Refusal::Shed) => Bound::Shed,
                 _ => return,

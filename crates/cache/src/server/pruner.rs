@@ -50,7 +50,7 @@ fn is_held_by_all(
         only_checks: EXACTLY,
         ..GetRequest::new_zeroed()
     };
-    let (method, request) = (Methods::of(slot.cache).get, [request.as_bytes(), b"any"].concat());
+    let (method, request) = (Methods::of(slot.service).get, [request.as_bytes(), b"any"].concat());
     let has_it = |server| {
         let call = admin::call(client, directory.get(&server)?.address, method, &request);
         let response = block_on(call).into_result().ok()?;

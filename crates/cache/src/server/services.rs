@@ -35,16 +35,13 @@ thread_local!(static HEAT: RefCell<Heat> = const { RefCell::new(Heat::new()) });
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
-    let &(first_slot, _) = shared.caches().iter().find(|it| it.1 == cache).expect("the map has it");
     let [for_batch, for_large] = [(); 2].map(|()| {
         let (shared, hook) = (Arc::clone(shared), hook.clone());
-        move |context: &Context, request: &[u8]| {
-            get_batch(&shared, first_slot, hook.as_ref(), context, request)
-        }
+        move |context: &Context, request: &[u8]| get_batch(&shared, hook.as_ref(), context, request)
     });
     Service::new(methods.service)
         .handle(methods.get, move |context, request| {
-            get(&for_get, first_slot, hook.as_ref(), context, &request)
+            get(&for_get, hook.as_ref(), context, &request)
         })
         .handle(methods.get_batch, move |context, request| for_batch(context, &request))
         .handle(methods.get_large, move |context, request| for_large(context, &request))
@@ -142,13 +139,12 @@ fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Resul
 /// The read path: no lock, no allocation, and no write to memory that another core reads.
 fn get(
     shared: &Shared,
-    first_slot: usize,
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let get = Get::parse(request).map_err(malformed)?;
-    read(shared, first_slot, (&get, &[get.key]), |slot, view| {
+    read(shared, (&get, &[get.key]), |slot, view| {
         if let Some(hook) = hook {
             hook(context, get.key);
         }
@@ -159,13 +155,12 @@ fn get(
 
 fn get_batch(
     shared: &Shared,
-    first_slot: usize,
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let (get, room, keys) = batch::parse_request(request).map_err(malformed)?;
-    read(shared, first_slot, (&get, &keys), |slot, view| {
+    read(shared, (&get, &keys), |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
@@ -179,12 +174,12 @@ fn get_batch(
 #[inline]
 fn read(
     shared: &Shared,
-    first_slot: usize,
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
-    let index = first_slot + request.shard.get() as usize;
-    let answer = shared.with_slot(index, |slot| read_slot(shared, slot, (get, keys), respond));
+    let answer = shared
+        .slots
+        .with_shard(request.shard_id.get(), |slot| read_slot(shared, slot, (get, keys), respond));
     answer.unwrap_or_else(|| Err(not_here()))
 }
 
@@ -195,9 +190,6 @@ fn read_slot(
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
-    if slot.id != request.shard_id.get() {
-        return Err(not_here());
-    }
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
     let is_overdue = |view: &View| matches!(keys, [key] if view.is_overdue(key, crate::now));

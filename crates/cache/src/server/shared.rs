@@ -102,7 +102,7 @@ impl Shared {
     }
 
     /// See [`Slots::caches`].
-    pub(super) fn caches(&self) -> &[(usize, &'static str)] {
+    pub(super) fn caches(&self) -> Vec<(usize, &'static str)> {
         self.slots.caches()
     }
 

@@ -10,7 +10,7 @@ use oncue_store::wire::NO_RANK;
 use oncue_store::{Epoch, Latest, Roster, Status, View, WRITE_WEIGHT_BYTES};
 
 use super::commit_watch::CommitWatch;
-use crate::wire::Whereabouts;
+use crate::wire::{Methods, Whereabouts};
 use crate::{CacheEntry, ServerEntry, ShardMap};
 
 /// The map's servers, by the ids that rosters use.
@@ -25,6 +25,8 @@ pub(super) struct Slot {
     pub(super) index: usize,
     pub(super) id: u64,
     pub(super) cache: &'static str,
+    pub(super) service: &'static str,
+    pub(super) is_volatile: bool,
     pub(super) shard: usize,
     /// How many shards its cache has.
     shards: usize,
@@ -53,7 +55,7 @@ pub(super) struct Slot {
 }
 
 impl Slot {
-    /// `map` is the one that the server started with.
+    /// `map` is the first in which the server saw this cache.
     pub(super) fn new(
         index: usize,
         map: &ShardMap,
@@ -68,6 +70,8 @@ impl Slot {
             index,
             id: map.shard_id(cache, shard),
             cache: name,
+            service: Methods::of(cache.service()).service,
+            is_volatile: cache.is_volatile(),
             shard,
             shards: cache.shards.len(),
             replicas: cache.shards[shard].len(),

@@ -1,6 +1,6 @@
 //! Finding a shard's slot. The server keeps slots only for the shards that it holds.
 //!
-//! Every shard of the map that the server started with has an index, which never changes. So an
+//! Every shard of the caches that the server can hold has an index, which never changes. So an
 //! input that waits for the engine while replicas come and go cannot reach another shard's replica.
 
 use std::sync::Arc;
@@ -10,56 +10,75 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::slot::Slot;
-use crate::ShardMap;
 use crate::wire::Methods;
+use crate::{CacheEntry, ShardMap};
 
 pub(super) struct Slots {
-    first_map: ShardMap,
     /// The last that the server has followed.
     map: Arc<ArcSwap<ShardMap>>,
     /// The server's.
     name: String,
-    /// For each cache of that map, the index of its first shard, and its name.
-    caches: Vec<(usize, &'static str)>,
-    /// By the shard's id, which is a hash, and is all that a write or a peer names it by.
+    /// Those of the caches that it started with.
+    services: Vec<String>,
+    known: ArcSwap<Known>,
+    kept: ArcSwap<Kept>,
+}
+
+#[derive(Clone, Default)]
+struct Known {
+    /// For each cache, the index of its first shard, its name, and the first map that had it.
+    caches: Vec<(usize, &'static str, Arc<ShardMap>)>,
+    /// By the shard's id, which is a hash, and is all that a call or a peer names it by.
     indices: FxHashMap<u64, usize>,
-    /// By index.
-    kept: ArcSwap<FxHashMap<usize, Arc<Slot>>>,
+}
+
+#[derive(Default)]
+struct Kept {
+    by_index: FxHashMap<usize, Arc<Slot>>,
+    by_id: FxHashMap<u64, Arc<Slot>>,
 }
 
 impl Slots {
-    pub(super) fn new(latest_map: Arc<ArcSwap<ShardMap>>, name: &str) -> Self {
-        let map = ShardMap::clone(&latest_map.load());
-        let (mut caches, mut ids) = (Vec::new(), Vec::new());
-        for cache in &map.caches {
-            caches.push((ids.len(), Methods::of(&cache.name).service));
-            ids.extend((0..cache.shards.len()).map(|shard| map.shard_id(cache, shard)));
+    pub(super) fn new(map: Arc<ArcSwap<ShardMap>>, name: &str) -> Self {
+        let (first, (known, kept)) = (map.load_full(), Default::default());
+        let services = first.caches.iter().map(|cache| cache.name.clone()).collect();
+        let slots = Self { map, name: name.into(), services, known, kept };
+        slots.learn_caches(&first);
+        slots
+    }
+
+    /// Gives indices to the shards of each new cache that one of the server's services can serve.
+    /// One thread at a time may call it.
+    pub(super) fn learn_caches(&self, map: &Arc<ShardMap>) {
+        let before = self.known.load_full();
+        let is_new = |cache: &&CacheEntry| {
+            self.services.iter().any(|service| service == cache.service())
+                && before.caches.iter().all(|(_, name, _)| *name != cache.name)
+        };
+        let mut after = None;
+        for cache in map.caches.iter().filter(is_new) {
+            let Known { caches, indices } = after.get_or_insert_with(|| Known::clone(&before));
+            let ids = (0..cache.shards.len()).map(|shard| map.shard_id(cache, shard));
+            caches.push((indices.len(), Methods::of(&cache.name).service, Arc::clone(map)));
+            indices.extend(ids.zip(indices.len()..));
         }
-        let indices = ids.into_iter().zip(0..).collect();
-        Self {
-            first_map: map,
-            map: latest_map,
-            name: name.into(),
-            caches,
-            indices,
-            kept: ArcSwap::default(),
-        }
+        after.into_iter().for_each(|after| self.known.store(Arc::new(after)));
     }
 
     /// The index of a shard.
     pub(super) fn find(&self, shard_id: u64) -> Option<usize> {
-        self.indices.get(&shard_id).copied()
+        self.known.load().indices.get(&shard_id).copied()
     }
 
-    /// For each cache that the server started with, the index of its first shard, and its name.
-    pub(super) fn caches(&self) -> &[(usize, &'static str)] {
-        &self.caches
+    /// For each cache that the server can hold, the index of its first shard, and its name.
+    pub(super) fn caches(&self) -> Vec<(usize, &'static str)> {
+        self.known.load().caches.iter().map(|&(first, name, _)| (first, name)).collect()
     }
 
     /// The slot of any shard. If the server does not hold the shard, one is made from the map for
     /// this caller alone, so nothing that is stored in it lasts.
     pub(super) fn slot(&self, index: usize) -> Arc<Slot> {
-        let kept = self.kept.load().get(&index).cloned();
+        let kept = self.kept.load().by_index.get(&index).cloned();
         kept.unwrap_or_else(|| self.make_slot(index).expect("a shard has this index"))
     }
 
@@ -69,7 +88,7 @@ impl Slots {
     pub(super) fn with_slot<T>(&self, index: usize, work: impl FnOnce(&Slot) -> T) -> Option<T> {
         let kept = self.kept.load();
         let made;
-        Some(work(match kept.get(&index) {
+        Some(work(match kept.by_index.get(&index) {
             Some(slot) => slot,
             None => {
                 made = self.make_slot(index)?;
@@ -78,10 +97,28 @@ impl Slots {
         }))
     }
 
+    /// The same, by the shard's id.
+    #[inline]
+    pub(super) fn with_shard<T>(&self, id: u64, work: impl FnOnce(&Slot) -> T) -> Option<T> {
+        let kept = self.kept.load();
+        let made;
+        Some(work(match kept.by_id.get(&id) {
+            Some(slot) => slot,
+            None => {
+                made = self.make_slot(self.find(id)?)?;
+                &made
+            }
+        }))
+    }
+
     /// In the map's order.
     pub(super) fn held_slots(&self) -> impl Iterator<Item = Arc<Slot>> + use<> {
         let kept = self.kept.load();
-        kept.values().filter(|slot| slot.is_held()).cloned().sorted_by_key(|slot| slot.index)
+        kept.by_index
+            .values()
+            .filter(|slot| slot.is_held())
+            .cloned()
+            .sorted_by_key(|slot| slot.index)
     }
 
     /// Keeps the slots with these indices and no others, and gives each what the map now says.
@@ -92,14 +129,16 @@ impl Slots {
             slot.follow(&map);
             (index, slot)
         };
-        self.kept.store(Arc::new(indices.map(keep).collect()));
+        let by_index = FxHashMap::from_iter(indices.map(keep));
+        let by_id = by_index.values().map(|slot| (slot.id, Arc::clone(slot))).collect();
+        self.kept.store(Arc::new(Kept { by_index, by_id }));
     }
 
     #[cold]
     fn make_slot(&self, index: usize) -> Option<Arc<Slot>> {
-        let Slots { first_map, caches, .. } = self;
-        let (&(first, name), cache) =
-            caches.iter().zip(&first_map.caches).rfind(|it| it.0.0 <= index)?;
+        let known = self.known.load();
+        let &(first, name, ref first_map) = known.caches.iter().rfind(|it| it.0 <= index)?;
+        let cache = first_map.cache(name).ok()?;
         let shard = Some(index - first).filter(|&shard| shard < cache.shards.len())?;
         let slot = Slot::new(index, first_map, (cache, name), shard, &self.name);
         slot.follow(&self.map.load());
@@ -127,7 +166,8 @@ mod tests {
         let [own, ..] = hosts;
         let host = own.start().unwrap();
         let server = Server::start(config, host.client()).unwrap();
-        let kept = || Vec::from_iter(server.shared.slots.kept.load().keys().copied().sorted());
+        let kept =
+            || Vec::from_iter(server.shared.slots.kept.load().by_index.keys().copied().sorted());
         assert_eq!(kept(), [0, 4, 5, 6, 10, 11]);
 
         map.caches[1].moves.insert(1, MoveEntry { rank: 0, to: 0, is_called_off: false });

@@ -28,6 +28,12 @@ const DISK_FULL: &str =
 const SNAPSHOTS_BEHIND: &str = "its snapshots are behind, and its disk takes no writes until they \
     catch up; if that is often so, write less, or give it a faster disk or more CPU";
 
+const QUOTA_FULL: &str =
+    "the shard has used its part of the cache's quota; delete keys, or run `oncue cache quota`";
+
+const AWAITS_RENEWAL: &str = "too few replicas of this volatile shard have its keys; it begins \
+    again, empty, within seconds of most of its servers reaching each other";
+
 /// A problem names no more silent servers than this.
 const NAMES_MAX: usize = 8;
 
@@ -38,7 +44,7 @@ pub(super) fn describe_all(shared: &Shared) -> Vec<ReplicaStatus> {
 }
 
 pub(super) fn nameplate(shared: &Shared, map_seen: Option<MapSeen>) -> Nameplate {
-    let first_shards = shared.caches().iter().map(|&(first, _)| shared.slot(first));
+    let first_shards = shared.caches().into_iter().map(|(first, _)| shared.slot(first));
     let epochs = first_shards.map(|slot| (slot.cache.into(), slot.latest().epoch)).collect();
     Nameplate { cluster: shared.cluster.clone(), server: shared.name.clone(), epochs, map_seen }
 }
@@ -110,6 +116,8 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         snapshot_chunks: status.chunks_received + slot.chunks_written.load(Ordering::Relaxed),
         keys: status.keys,
         memory_bytes: status.memory_bytes,
+        quota_bytes: status.quota_bytes,
+        evictions: status.evictions,
         roster,
         is_member: is_member(slot),
         unheard: status.unheard.iter().map(name).collect(),
@@ -159,7 +167,8 @@ fn explain(
         Problem::Chosen => CHOSEN.into(),
         // No operator's command works without etcd either.
         _ if shared.is_map_in_doubt.load(Ordering::Relaxed)
-            && (problem.needs_operator() || *problem == Problem::WaitingForMap) =>
+            && (problem.needs_operator()
+                || matches!(problem, Problem::WaitingForMap | Problem::AwaitingRenewal)) =>
         {
             NEEDS_ETCD.into()
         }
@@ -205,6 +214,8 @@ fn explain(
              disks or images are old copies; start a replica that has them, put a later disk back, \
              or accept the loss with {trust}"
         ),
+        Problem::QuotaFull => QUOTA_FULL.into(),
+        Problem::AwaitingRenewal => AWAITS_RENEWAL.into(),
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),
         Problem::MemoryFull => {

@@ -339,7 +339,8 @@ fn at_the_memory_limit_only_writes_that_free_memory_run() {
     // A write times out if one of its attempts was slow, even though the next is refused.
     let mut outcomes = (0..4).map(|_| block_on(session.write(Write::set("more", "v"))));
     let outcome = outcomes.find(|outcome| *outcome != Outcome::Timeout);
-    assert_eq!(outcome, Some(Outcome::Busy(oncue::Refusal::Declined)));
+    assert_eq!(outcome, Some(Outcome::Busy(oncue::Refusal::Full)));
+    write(&session, Write::set("large", vec![2; 9_999]));
     assert_eq!((get(&session, "large").is_some(), get(&session, "more")), (true, None));
     assert_eq!(write(&session, Write::delete("large")), Reply::Deleted);
     write(&session, Write::set("more", "v"));

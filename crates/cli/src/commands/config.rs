@@ -9,7 +9,7 @@ use oncue_cache::{ServerEntry, ShardMap};
 
 use super::cluster::{SERVER_SYNTAX, parse_server};
 use super::serve;
-use crate::flags::DEFAULT_CACHE;
+use crate::flags::NewCacheFlags;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -27,24 +27,22 @@ pub(crate) enum Command {
         /// Each server's name, where it takes calls, and its failure domain, such as its rack.
         #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_server)]
         servers: Vec<ServerEntry>,
-        /// How many shards, for good. Give one for each server that the cluster may grow to
-        /// [default: ten for each server].
-        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
-        shards: Option<u16>,
+        #[command(flatten)]
+        cache: NewCacheFlags,
     },
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Check { file } => check(&file),
-        Command::Map { file, servers, shards } => {
+        Command::Map { file, servers, cache } => {
             ensure!(
                 !file.exists(),
                 "{} exists, and data may depend on it; name another",
                 file.display()
             );
-            let shards = shards.map_or(servers.len() * ShardMap::SHARDS_A_SERVER, usize::from);
-            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], shards);
+            let map = cache.map(servers);
+            super::cache::warn_of_small_shards(&map.caches[0]);
             map.save(&file)?;
             describe_weak_domain(&map).inspect(|warning| eprintln!("warning: {warning}"));
             let found = format!("oncue cluster found --map {}", file.display());

@@ -1,12 +1,13 @@
 //! The flags that lead to a cluster of the store: its map, and a cache in it.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
-use oncue_cache::{Cache, Session};
+use oncue_cache::{Cache, CacheEntry, Class, ServerEntry, Session, ShardMap};
 use oncue_fleet::MapSource;
 
 use super::SECRET_FILE;
@@ -76,5 +77,62 @@ impl CacheFlags {
         let follower = cache.clone();
         source.follow(move |map| follower.follow(map))?;
         Ok((calling_host(&map, self.map.secret()?, config)?, cache))
+    }
+}
+
+/// What a new cache is like.
+#[derive(clap::Args)]
+pub(crate) struct NewCacheFlags {
+    /// How many shards, for good. Give one for each server that the cluster may grow to
+    /// [default: ten for each server].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    shards: Option<u16>,
+    // Off by default. A write then waits for no flush, and a full cache takes new keys. It is off
+    // because such a cache loses saved writes. Turn it on for data that can be recomputed. See
+    // journal/volatile-caches.md.
+    /// For data that can be recomputed: it evicts, keeps no keys on disk, and comes back empty
+    /// where a durable cache would stop.
+    #[arg(long)]
+    volatile: bool,
+    /// The memory for one copy of its keys [default: all that its servers' limits allow].
+    #[arg(long, value_name = "MIB")]
+    quota_mib: Option<NonZeroU32>,
+    /// How many copies a volatile cache keeps. With fewer than three, a shard is down while any of
+    /// its servers is, and cannot move [default: 3].
+    #[arg(long, value_name = "N", requires = "volatile")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=3))]
+    replicas: Option<u8>,
+}
+
+impl NewCacheFlags {
+    pub(crate) fn entry(&self, name: &str, servers: &[ServerEntry]) -> CacheEntry {
+        let shards = self.shards.map_or(servers.len() * ShardMap::SHARDS_A_SERVER, usize::from);
+        let mut cache = CacheEntry::spread(name, servers, shards);
+        if let Some(replicas) = self.replicas {
+            cache.shards.iter_mut().for_each(|servers| servers.truncate(replicas.into()));
+        }
+        let class = if self.volatile { Class::Volatile } else { Class::Durable };
+        CacheEntry { class, quota_mib: self.quota_mib, ..cache }
+    }
+
+    /// A new cluster's map, with this as its one cache.
+    pub(crate) fn map(&self, servers: Vec<ServerEntry>) -> ShardMap {
+        let caches = vec![self.entry(DEFAULT_CACHE, &servers)];
+        ShardMap { caches, ..ShardMap::spread(servers, &[], 0) }
+    }
+
+    /// A flag that was given, and that a cache which exists does not match, with what it has.
+    pub(crate) fn mismatch(&self, cache: &CacheEntry) -> Option<(&str, String)> {
+        let (shards, replicas) = (cache.shards.len(), cache.shards[0].len());
+        if self.shards.is_some_and(|it| usize::from(it) != shards) {
+            Some(("--shards", format!("{shards} shards")))
+        } else if self.volatile && !cache.is_volatile() {
+            Some(("--volatile", "a durable cache".into()))
+        } else if self.replicas.is_some_and(|it| usize::from(it) != replicas) {
+            Some(("--replicas", format!("{replicas} replicas")))
+        } else {
+            let differs = self.quota_mib.is_some() && self.quota_mib != cache.quota_mib;
+            differs.then(|| ("--quota-mib", "a cache with another quota".into()))
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The `oncue` command, run as a user runs it.
 
 mod binary;
+mod caches;
 mod clean_start;
 mod config;
 mod damage;

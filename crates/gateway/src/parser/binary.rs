@@ -120,11 +120,7 @@ impl Header {
         let is_sound = extras.contains(&self.extras_bytes)
             && (least_key..=most_key).contains(&self.key_bytes)
             && (takes_value || value_bytes == 0);
-        match value_bytes {
-            _ if !is_sound => Err(Rejection::BadFormat),
-            ..=VALUE_BYTES_MAX => Ok(()),
-            _ => Err(Rejection::TooLarge),
-        }
+        if is_sound { Ok(()) } else { Err(Rejection::BadFormat) }
     }
 
     /// The command, or what waits for its value.
@@ -236,6 +232,10 @@ impl Parser {
         input.advance(HEADER_BYTES + start_bytes);
         Some(match command {
             Ok(command) => Some(framed(command, header.frame)),
+            Err(storage) if value_bytes > VALUE_BYTES_MAX => {
+                *self = Self::Unwanted(value_bytes);
+                Some(framed(storage.into_oversized(), header.frame))
+            }
             Err(storage) => {
                 *self = Self::Value(storage, header.frame);
                 None

@@ -49,6 +49,13 @@ pub(super) enum Verb {
 }
 
 impl Storage {
+    pub(super) fn into_oversized(self) -> Command {
+        match self.verb {
+            Verb::Set => Command::Oversized(self.key),
+            _ => Command::Rejected(Rejection::TooLarge),
+        }
+    }
+
     pub(super) fn into_command(self, bytes: Vec<u8>) -> Command {
         let value = Value { bytes, flags: self.flags, ttl: self.ttl };
         let change = match self.verb {
@@ -92,6 +99,9 @@ pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
         _ => return Line::Whole(request(without_value(name, arguments, unix_time), noreply)),
     };
     match (storage, number(length)) {
+        (Ok(storage), Ok(length)) if storage.length > VALUE_BYTES_MAX => {
+            Line::BeforeUnwantedValue(request(Ok(storage.into_oversized()), noreply), length)
+        }
         (Ok(storage), _) => Line::BeforeValue(storage),
         (Err(why), Ok(length)) => Line::BeforeUnwantedValue(request(Err(why), noreply), length),
         (Err(why), Err(_)) => Line::BeforeUnknownValue(why),
@@ -155,12 +165,7 @@ fn storage(
         _ => Verb::Cas(number(words[4])?),
     };
     let (key, flags, ttl) = (key(words[0])?.to_vec(), number(words[1])?, ttl(words[2], unix_time)?);
-    match number(words[3])? {
-        length @ ..=VALUE_BYTES_MAX => {
-            Ok(Storage { verb, key, flags, ttl, length, noreply, echo: None })
-        }
-        _ => Err(Rejection::TooLarge),
-    }
+    Ok(Storage { verb, key, flags, ttl, length: number(words[3])?, noreply, echo: None })
 }
 
 fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Command, Rejection> {

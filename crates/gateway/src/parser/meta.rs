@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use oncue_cache::{Change, Edit, Ttl, VALUE_BYTES_MAX, Write};
+use oncue_cache::{Change, Edit, Ttl, Write};
 
 use super::line::{Storage, Verb, WORDS_MAX, key, number, ttl};
 use super::{Command, Rejection};
@@ -183,9 +183,6 @@ pub(super) fn set(
         (b'R', None) => Verb::Replace,
         _ => return Err(Rejection::BadSetMode),
     };
-    if length > VALUE_BYTES_MAX {
-        return Err(Rejection::TooLarge);
-    }
     echo.fields.iter_mut().filter(|it| **it == Field::Cas).for_each(|it| *it = Field::StoredCas);
     Ok(Storage {
         verb,

@@ -97,6 +97,8 @@ pub enum Command {
     Verbosity,
     /// `quit`, or input after which nothing may be taken for a command.
     Quit,
+    /// A `set` of this key, whose value is more than the store takes. It only deletes the key.
+    Oversized(Vec<u8>),
     /// Something that will not be run.
     Rejected(Rejection),
 }
@@ -104,7 +106,7 @@ pub enum Command {
 impl Command {
     /// Whether it changes one key, and reads none.
     pub(crate) fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::MetaWrite { .. })
+        matches!(self, Self::Write(_) | Self::MetaWrite { .. } | Self::Oversized(_))
     }
 
     /// The size of the value that it carries, if any.
@@ -120,6 +122,7 @@ impl Command {
         match self {
             Self::Get { keys, .. } => keys.bytes(),
             Self::MetaGet { key, .. } => key.len(),
+            Self::Oversized(key) => key.len(),
             Self::Write(write) | Self::MetaWrite { write, .. } => write.key.len(),
             _ => 0,
         }

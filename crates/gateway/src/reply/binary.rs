@@ -65,6 +65,7 @@ pub(crate) fn put_failure(output: &mut Vec<u8>, frame: &Frame, failure: &Failure
         Failure::Busy => (Status::Busy, "busy"),
         Failure::Timeout => (Status::Timeout, "timeout"),
         Failure::OutOfMemory => return put_rejection(output, frame, Rejection::NoRoomForKeys),
+        Failure::CacheFull => (Status::OutOfMemory, "Out of memory"),
         Failure::Error(message) => (Status::Internal, &**message),
     };
     put_error(output, frame, status, text);

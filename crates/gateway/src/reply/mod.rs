@@ -55,6 +55,9 @@ impl Form {
             Command::Verbosity => (Self::Line("OK"), None),
             Command::NoOp => (Self::Line("MN"), None),
             Command::Rejected(why) => (Self::Rejected(why), None),
+            Command::Oversized(key) => {
+                (Self::Rejected(Rejection::TooLarge), writing(Write::delete(key)))
+            }
             Command::Quit => (Self::Nothing, None),
         }
     }
@@ -85,6 +88,7 @@ pub(crate) fn failure(failure: &Failure) -> String {
         Failure::Busy => "busy",
         Failure::Timeout => "timeout",
         Failure::OutOfMemory => return rejection(Rejection::NoRoomForKeys).into(),
+        Failure::CacheFull => return rejection(Rejection::NoRoomForValue).into(),
         Failure::Error(message) => &message.replace(['\r', '\n'], " "),
     };
     format!("SERVER_ERROR {reason}")

@@ -49,7 +49,7 @@ counters! {
     Busy "failed_busy" "Requests that were refused, and have not run."
     Timeouts "failed_timeout" "Requests that timed out, and may have run."
     UnreportedFailures "failed_noreply" "Requests with noreply that failed."
-    OutOfMemory "failed_out_of_memory" "Requests for which the gateway had no memory."
+    OutOfMemory "failed_out_of_memory" "Requests for which the gateway or the cache had no memory."
 }
 
 /// The kinds of write that memcached counts apart.
@@ -116,7 +116,7 @@ impl Stats {
         match failure {
             Failure::Busy => self.add(Counter::Busy, 1),
             Failure::Timeout => self.add(Counter::Timeouts, 1),
-            Failure::OutOfMemory => self.add(Counter::OutOfMemory, 1),
+            Failure::OutOfMemory | Failure::CacheFull => self.add(Counter::OutOfMemory, 1),
             Failure::Error(_) => {}
         }
     }

@@ -139,7 +139,8 @@ pub enum Refusal {
     CallerOverloaded,
     /// It was never sent, because this host has stopped.
     Stopped,
-    /// Its server holds as much as it may for this machine's calls to its service.
+    /// Its server holds as much as it may for this machine's calls to its service. For a write to
+    /// a cache: that is at its quota, or one of its servers is at its memory limit.
     Full,
 }
 

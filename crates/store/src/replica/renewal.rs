@@ -105,7 +105,8 @@ impl Replica {
     /// that the old ones used.
     fn own_next_epoch(&self) -> Option<Epoch> {
         let next = |epoch: &Epoch| epoch.next(self.life.incarnation.start_id as u32);
-        let is_own = |it: &Epoch| usize::from(it.number) % self.settings.replicas == self.settings.rank;
+        let is_own =
+            |it: &Epoch| usize::from(it.number) % self.settings.replicas == self.settings.rank;
         let mut last = self.latest_epoch();
         if last == self.epoch_in_map {
             let skipped = (self.life.incarnation.start_id >> u32::BITS) % SKIP_MAX;

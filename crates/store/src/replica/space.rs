@@ -113,7 +113,9 @@ impl Replica {
         let is_left_out =
             |peer: &Standing| peer.space.intake == Intake::Needed && !self.may_send_log_to(peer);
         let mut peers = self.peers.iter().filter_map(|peer| peer.present(self.now));
-        self.room.memory && self.memory_bytes() < self.quota_bytes && peers.all(|peer| peer.room.memory || is_left_out(peer))
+        self.room.memory
+            && self.memory_bytes() < self.quota_bytes
+            && peers.all(|peer| peer.room.memory || is_left_out(peer))
     }
 
     /// As leader, whether the shard's disks and memory can take these writes.
@@ -125,7 +127,8 @@ impl Replica {
         }
         // A smaller value frees memory, but takes disk as any other does.
         let may_shrink = !lacks_space && self.has_disk_room();
-        let frees_room = |it: &Write| it.frees_memory() || may_shrink && self.state.fits_in_place(it);
+        let frees_room =
+            |it: &Write| it.frees_memory() || may_shrink && self.state.fits_in_place(it);
         let frees = writes.first().is_none_or(frees_room);
         let alike = writes.iter().take_while(|write| frees_room(write) == frees).count();
         let takes_deletes =
@@ -134,7 +137,7 @@ impl Replica {
             // The writes that free memory must not share the fate of those that take it.
             Err(Refusal::TooHeavy(alike))
         } else if is_full && !frees {
-            Err(Refusal::NoRoom)
+            Err(if lacks_space { Refusal::NoRoom } else { Refusal::NoMemory })
         } else if frees && alike == writes.len() && takes_deletes() && self.is_majority_fed() {
             Ok(())
         } else {

@@ -102,7 +102,11 @@ impl Item {
             .then(|| Self::pack(header, body, &[]))
     }
 
-    fn pack(Header { cas, expires_ms, flags, key_bytes, marks }: Header, a: &[u8], b: &[u8]) -> Self {
+    fn pack(
+        Header { cas, expires_ms, flags, key_bytes, marks }: Header,
+        a: &[u8],
+        b: &[u8],
+    ) -> Self {
         let (has_expiry, has_flags) = (expires_ms != NEVER_MS, flags != 0);
         let word = cas << CAS_SHIFT
             | (u64::from(has_expiry) * HAS_EXPIRY)

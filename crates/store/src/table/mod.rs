@@ -84,7 +84,9 @@ impl Table {
 
     /// The same for a write. One that replaces a value counts as a use of its key.
     pub(crate) fn write(&mut self, item: &Item, age: Age) {
-        let Some(old) = self.trie.set(item.key(), Some(item.clone())) else { return self.keys += 1 };
+        let Some(old) = self.trie.set(item.key(), Some(item.clone())) else {
+            return self.keys += 1;
+        };
         item.note().store(old.note().load(Relaxed), Relaxed);
         item.warm(age);
     }

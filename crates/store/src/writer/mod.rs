@@ -486,8 +486,10 @@ impl<Tag> Writer<Tag> {
                 }
             }
             // An empty request always has room, and settles whether these writes have run.
-            Refusal::NoRoom if flight.is_patient && flight.unknown > 0 => flight.withhold_after(0),
-            Refusal::NoRoom => {
+            Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
+                flight.withhold_after(0)
+            }
+            Refusal::NoRoom | Refusal::NoMemory => {
                 self.give_up();
                 self.waiting.bring_erasing_forward(&mut self.ended);
             }

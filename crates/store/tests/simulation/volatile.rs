@@ -87,7 +87,8 @@ impl Trial {
 
     fn drive(&mut self, index: usize, answers: &[(u64, Answer)]) {
         let end_ns = self.now_ns();
-        let (client, World { now, network, random, .. }) = (&mut self.clients[index], &mut self.world);
+        let (client, World { now, network, random, .. }) =
+            (&mut self.clients[index], &mut self.world);
         if let Some((ticket, deadline)) = client.attempt {
             let answer = answers.iter().find(|it| it.0 == ticket).map(|it| it.1.clone());
             if let Some(answer) = answer.or((deadline <= *now).then_some(Answer::Unknown)) {
@@ -183,7 +184,9 @@ impl Trial {
         let findings = check_volatile(self.records);
         assert!(findings.is_clean(), "{findings}");
         let mut disks = self.world.servers.iter().map(|server| &server.disk);
-        assert!(disks.all(|it| it.entries.is_empty() && it.snapshot.is_none() && it.set_aside == 0));
+        assert!(
+            disks.all(|it| it.entries.is_empty() && it.snapshot.is_none() && it.set_aside == 0)
+        );
         [saved, hits]
     }
 
@@ -194,7 +197,8 @@ impl Trial {
     fn await_ready(&mut self, count: usize) -> Duration {
         let start = self.world.now;
         while self.ready().count() != count {
-            let statuses = || Vec::from_iter((0..self.world.servers.len()).map(|it| self.world.status(it)));
+            let statuses =
+                || Vec::from_iter((0..self.world.servers.len()).map(|it| self.world.status(it)));
             assert!(self.world.now < start + Duration::from_secs(15), "{:?}", statuses());
             self.run_ms(10);
         }

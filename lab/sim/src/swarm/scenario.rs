@@ -28,6 +28,7 @@ const TIGHT_LIMITS: Limits = Limits {
     clients: 64,
     waiting: 16,
     waiting_bytes: 1 << 20,
+    is_volatile: false,
 };
 
 pub(super) struct Scenario {

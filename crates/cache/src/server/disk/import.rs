@@ -25,6 +25,10 @@ pub fn import(
     if data_dirs.len() != map.servers.len() {
         return Err(Error::Invalid("give one data folder for each server of the map".into()));
     }
+    if let Some(cache) = map.caches.iter().find(|cache| cache.is_volatile()) {
+        let advice = "add it once the cluster runs";
+        return Err(Error::Invalid(format!("{} keeps no keys on disk; {advice}", cache.name)));
+    }
     let folders: Vec<_> =
         data_dirs.iter().map(|it| Folder::create(it)).collect::<Result<_, _>>()?;
     let shards =

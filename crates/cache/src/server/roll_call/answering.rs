@@ -26,8 +26,10 @@ impl Question {
     }
 }
 
-/// No map names [`Epoch::FIRST`], which is that of an imported shard.
+/// No map names [`Epoch::FIRST`], which is that of an imported shard, nor those that a volatile
+/// shard begins by itself.
 fn is_ahead_of_map(slot: Arc<Slot>) -> bool {
     let (known, in_map) = (slot.latest(), slot.in_map.load());
-    known.roster != in_map.roster || known.epoch > in_map.epoch.max(Epoch::FIRST)
+    known.roster != in_map.roster
+        || known.epoch > in_map.epoch.max(Epoch::FIRST) && !slot.is_volatile
 }

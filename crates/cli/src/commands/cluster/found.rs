@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use oncue::Config;
-use oncue_fleet::{Founded, Terms};
+use oncue_fleet::{Founded, MapSource, Terms};
 
 use crate::flags::MapFlag;
 use crate::node;
@@ -28,24 +28,33 @@ pub(crate) struct Arguments {
     quiet: bool,
 }
 
-pub(super) fn run(arguments: &Arguments) -> Result<()> {
-    let source = arguments.map.open(None)?;
-    let map = source.refresh()?;
-    let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
+pub(crate) fn found(
+    flag: &MapFlag,
+    source: &MapSource,
+    terms: Terms,
+    shows_progress: bool,
+) -> Result<Founded> {
+    let host = node::calling_host(&*source.refresh()?, flag.secret()?, Config::new)?;
     let shown_at = Cell::new(Instant::now());
     let on_wait = &|what: &str| {
-        if shown_at.get().elapsed() >= PROGRESS_INTERVAL && !arguments.quiet {
+        if shown_at.get().elapsed() >= PROGRESS_INTERVAL && shows_progress {
             eprintln!("waiting for {what}");
             shown_at.set(Instant::now());
         }
     };
+    Ok(oncue_fleet::found(source, &host.client(), Terms { on_wait, ..terms })?)
+}
+
+pub(super) fn run(arguments: &Arguments) -> Result<()> {
+    let source = arguments.map.open(None)?;
     let wait = Duration::from_secs(arguments.wait_seconds.min(u32::MAX.into()));
-    let terms = Terms { force: arguments.force, wait, on_wait };
-    let Founded { shards: founded, given_up } = oncue_fleet::found(&source, &host.client(), terms)?;
+    let terms = Terms { force: arguments.force, wait, ..Terms::default() };
+    let Founded { shards: founded, given_up } =
+        found(&arguments.map, &source, terms, !arguments.quiet)?;
     if !arguments.quiet {
         let shards: usize = source.latest().caches.iter().map(|cache| cache.shards.len()).sum();
         println!("founded {founded} of {shards} shards; {} were founded already", shards - founded);
-        if founded > 0 && map.etcd.is_none() {
+        if founded > 0 && source.latest().etcd.is_none() {
             println!("if the servers read copies of the map, give them the changed file now");
         }
         if let Some(names) = given_up {

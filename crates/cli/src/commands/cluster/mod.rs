@@ -1,7 +1,7 @@
 //! `oncue cluster`: which servers a cluster has, and where its map lives.
 
 mod can_stop;
-mod found;
+pub(super) mod found;
 mod progress;
 mod status;
 mod use_etcd;
@@ -139,7 +139,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
 }
 
 /// Fails if the servers that answer would pass over a change of this file.
-fn open_to_change(flag: &MapFlag) -> Result<MapSource> {
+pub(super) fn open_to_change(flag: &MapFlag) -> Result<MapSource> {
     open_to_change_for(flag, |_| true)
 }
 

@@ -9,7 +9,7 @@ use oncue_cache::{CacheEntry, ServerEntry, ServerState, ShardMap};
 use oncue_fleet::steward::{self, Survey};
 
 use crate::flags::{self, MapFlag};
-use crate::{node, silences};
+use crate::{node, output, silences};
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -86,7 +86,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
     let (counts, stewards) = (map.replica_counts(), steward::stewards(map));
     let header =
         ["SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "READY", "LEADS", "MIB", "LIMIT", ""];
-    let mut rows = vec![header.map(String::from)];
+    let mut rows = Vec::new();
     for (index, server) in map.servers.iter().enumerate() {
         let state = match &server.state {
             ServerState::Active => "active".into(),
@@ -115,11 +115,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             if replicas.is_some() { duty } else { "silent" }.into(),
         ]);
     }
-    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let widths: Vec<_> = (0..header.len()).map(width).collect();
-    let pad = |(cell, &width): (&String, &usize)| format!("{cell:width$}  ");
-    let line = |row: &[String; 10]| row.iter().zip(&widths).map(pad).collect::<String>();
-    rows.iter().map(|row| line(row).trim_end().into()).collect()
+    output::table(header, rows)
 }
 
 /// How many of a shard's replicas are ready, and whatever about it is unusual.

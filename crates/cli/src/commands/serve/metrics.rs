@@ -42,4 +42,7 @@ fn add_replica(page: &mut Page, replica: &ReplicaStatus) {
     add("lag_entries", "Entries known to be committed and not yet applied.", replica.lag);
     add("keys", "Keys held.", replica.keys);
     add("memory_bytes", "Memory that its keys take.", replica.memory_bytes);
+    replica.quota_bytes.into_iter().for_each(|it| add("quota_bytes", "What they may take.", it));
+    let help = "Keys that its shard has evicted.";
+    page.counter("replica_evictions", help, &labels, replica.evictions as f64);
 }

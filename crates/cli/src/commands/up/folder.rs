@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use oncue::Secret;
 use oncue_cache::{EtcdEntry, ServerEntry, ShardMap};
 use oncue_fleet::MapSource;
@@ -11,7 +11,7 @@ use oncue_rig::Node;
 
 use super::member::{server_address, server_name};
 use crate::commands::cluster::REPAIR_AFTER_SECONDS;
-use crate::flags::{DEFAULT_CACHE, SECRET_FILE};
+use crate::flags::{DEFAULT_CACHE, NewCacheFlags, SECRET_FILE};
 
 /// Its `--dir`, locked for as long as this is kept.
 pub(super) struct Folder {
@@ -61,7 +61,7 @@ impl Folder {
     pub(super) fn write_map(
         &self,
         nodes: &[Node],
-        shards: Option<usize>,
+        cache: &NewCacheFlags,
         etcd: Option<EtcdEntry>,
     ) -> Result<ShardMap> {
         let path = self.map_file();
@@ -70,20 +70,17 @@ impl Folder {
         } else {
             let entry = |(index, node)| ServerEntry::new(server_name(index), server_address(node));
             let servers = nodes.iter().enumerate().map(entry).collect();
-            let shards = shards.unwrap_or(nodes.len() * ShardMap::SHARDS_A_SERVER);
-            let map = ShardMap::spread(servers, &[DEFAULT_CACHE], shards);
-            ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..map }
+            ShardMap { repair_after_seconds: Some(REPAIR_AFTER_SECONDS), ..cache.map(servers) }
         };
         let folder = self.path.display();
         ensure!(
             etcd.is_some() || earlier.etcd.is_none(),
             "the map of {folder} is in etcd; add --etcd, or change --dir"
         );
-        let held = earlier.cache(DEFAULT_CACHE).map_or(0, |cache| cache.shards.len());
-        ensure!(
-            shards.is_none_or(|shards| shards == held),
-            "{folder} holds the data of {held} shards; leave out --shards, or change --dir"
-        );
+        let held = earlier.cache(DEFAULT_CACHE).ok();
+        if let Some((flag, held)) = held.and_then(|held| cache.mismatch(held)) {
+            bail!("{folder} holds the data of {held}; leave out {flag}, or change --dir");
+        }
         ShardMap { etcd: etcd.clone(), ..earlier }.save(&path)?;
         let mut source = MapSource::open(&path, None)?;
         source.refresh()?;

@@ -29,9 +29,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=250))]
     servers: u8,
-    /// How many shards a new cluster has. They cannot split later [default: ten for each server].
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
-    shards: Option<u16>,
+    #[command(flatten)]
+    cache: flags::NewCacheFlags,
     /// Holds each server's data, the secret, map.toml and cluster.json. Use it again to get the
     /// data back.
     #[arg(long)]
@@ -75,7 +74,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let (servers, gateways) = network.nodes().split_at(arguments.servers.into());
     let mut etcd = arguments.etcd.then(|| Etcd::start(&folder, &gateways[0])).transpose()?;
     let entry = etcd.as_ref().map(Etcd::entry);
-    let write_map = || folder.write_map(servers, arguments.shards.map(usize::from), entry.clone());
+    let write_map = || folder.write_map(servers, &arguments.cache, entry.clone());
     let map = etcd.as_mut().map_or_else(write_map, |etcd| etcd.when_up(write_map))?;
     folder.write_secret()?;
 

@@ -34,7 +34,7 @@ pub(super) struct Commons<'a> {
 
 impl<'a> Commons<'a> {
     pub(super) fn new(lists: &'a Lists) -> Self {
-        let (journal, token) = Default::default();
+        let (journal, token) = (Journal::new(lists.is_volatile()).into(), Mutex::default());
         Self { journal, lists, next_write: AtomicU32::new(1), token }
     }
 }
@@ -78,8 +78,12 @@ impl<'a> Client<'a> {
     fn append(&self, key: u64, count: usize) {
         let start = |_| {
             let id = self.commons.next_write.fetch_add(1, Relaxed);
-            let write =
-                Write::new(&*self.list(key).1.name, Change::Append(id.to_le_bytes().into()));
+            let name = &*self.list(key).1.name;
+            let write = match self.commons.lists.is_volatile() {
+                false => Write::new(name, Change::Append(id.to_le_bytes().into())),
+                true if rand::random_bool(0.25) => Write::delete(name),
+                true => Write::set(name, id.to_le_bytes()),
+            };
             (id, oncue::now().as_nanos(), self.session.write(write))
         };
         for (id, start_ns, outcome) in (0..count).map(start).collect::<Vec<_>>() {

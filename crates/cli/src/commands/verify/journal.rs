@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use oncue::Outcome;
 use oncue_cache::{Item, Reply};
-use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs};
+use oncue_history::{Ending, Event, Findings, Promise, Record, check, check_runs, check_volatile};
 
 use super::lists::List;
 
@@ -54,6 +54,7 @@ impl fmt::Display for Tally {
 /// Every call so far, and the broken promises that were plain at once.
 #[derive(Default)]
 pub(super) struct Journal {
+    is_volatile: bool,
     records: Vec<Record>,
     findings: Findings,
     /// The longest value that anyone has read of each list. Every other must be a start of it.
@@ -63,6 +64,10 @@ pub(super) struct Journal {
 }
 
 impl Journal {
+    pub(super) fn new(is_volatile: bool) -> Self {
+        Self { is_volatile, ..Self::default() }
+    }
+
     pub(super) fn records(&self) -> &[Record] {
         &self.records
     }
@@ -80,6 +85,9 @@ impl Journal {
             Outcome::Response(Ok(Reply::Stored { cas })) => {
                 (Ending::Saved { version: cas }, |tally| &mut tally.saved)
             }
+            Outcome::Response(Ok(Reply::Deleted | Reply::NotFound)) if self.is_volatile => {
+                (Ending::Saved { version: 0 }, |tally| &mut tally.saved)
+            }
             Outcome::Busy(_) => (Ending::Busy, |tally| &mut tally.refused),
             Outcome::Timeout => (Ending::Timeout, |tally| &mut tally.timed_out),
             Outcome::Response(other) => return self.add_wrong(occasion, other),
@@ -96,6 +104,9 @@ impl Journal {
     ) {
         let Item { value, cas: version, .. } = match outcome {
             Outcome::Response(Ok(Some(item))) => item,
+            Outcome::Response(Ok(None)) if self.is_volatile => {
+                Item { value: Vec::new(), flags: 0, cas: 0 }
+            }
             Outcome::Response(other) => return self.add_wrong(occasion, other),
             _ => return self.count(occasion, |tally| &mut tally.reads_failed),
         };
@@ -103,7 +114,7 @@ impl Journal {
         let shared = value.len().min(longest.len());
         if value[..shared] == longest[..shared] {
             longest.extend(&value[shared..]);
-        } else {
+        } else if !self.is_volatile {
             let evidence = format_args!("{occasion:?} saw another past than earlier reads");
             self.findings.report(Promise::SavedWritesSurvive, evidence);
         }
@@ -151,6 +162,11 @@ impl Journal {
             bail!("shard {shard} saved none of its writes, so nothing was checked; {advice}");
         }
         ensure!(self.total.saved > 0 && self.total.read > 0, "nothing was checked; {advice}");
+        let is_hit = |it: &Record| matches!(it.event, Event::Read { saw: 1.., .. });
+        ensure!(
+            !self.is_volatile || self.records.iter().any(is_hit),
+            "every read missed, so nothing was checked; see `oncue cache list`"
+        );
         let slowest = Duration::from_nanos(self.total.slowest_ns);
         ensure!(
             slowest <= limit,
@@ -176,7 +192,11 @@ impl Journal {
 
     /// Every list must have had a linearizable read since the last write ended.
     pub(super) fn verdict(self) -> Findings {
-        let Self { mut records, mut findings, longest, .. } = self;
+        let Self { mut records, mut findings, longest, is_volatile, .. } = self;
+        if is_volatile {
+            findings.merge(check_volatile(records));
+            return findings;
+        }
         records.sort_by_key(|record| record.key);
         for of_list in records.chunk_by(|one, next| one.key == next.key) {
             let value = longest.get(&of_list[0].key).map_or(&[][..], Vec::as_slice);

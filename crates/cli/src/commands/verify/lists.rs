@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use oncue::Outcome;
-use oncue_cache::{Cache, Change, Session, Write};
+use oncue_cache::{Cache, Change, Class, Session, Write};
 use pollster::block_on;
 
 use super::journal::{Journal, Occasion};
@@ -44,6 +44,10 @@ impl Lists {
             outcome.into_result()?;
         }
         Ok(Self { all, session })
+    }
+
+    pub(super) fn is_volatile(&self) -> bool {
+        self.session.class() == Class::Volatile
     }
 
     /// Records a linearizable read of each, which must show every write that was saved.

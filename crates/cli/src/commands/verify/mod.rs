@@ -2,7 +2,8 @@
 //! breaks it, and then holds the record against the promises.
 //!
 //! Every key is a list that writes append their IDs to. So a value is evidence of which writes ran,
-//! how often and in which order, whatever the store's own versions say.
+//! how often and in which order, whatever the store's own versions say. A volatile cache may lose
+//! a list, so there each write replaces the value with its ID, or deletes it.
 
 mod client;
 mod journal;

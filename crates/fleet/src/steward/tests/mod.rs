@@ -117,6 +117,8 @@ impl Fleet {
                         keys: 0,
                         memory_bytes: self.shard_bytes,
                         roster,
+                        quota_bytes: None,
+                        evictions: 0,
                         is_member: true,
                         unheard: down.iter().copied().map(name).collect(),
                         is_filling,

@@ -1,0 +1,93 @@
+//! `oncue cache`: adding caches to a running cluster, and changing their quotas.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::num::NonZeroU32;
+
+use anyhow::Result;
+use oncue::Config;
+use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
+use oncue_fleet::edits;
+use oncue_fleet::steward::Survey;
+
+use super::cluster::{found, open_to_change};
+use crate::flags::{MapFlag, NewCacheFlags};
+use crate::{node, output};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Adds a cache and founds it, with no restart. If that is interrupted, run it again.
+    Add {
+        /// What clients will call it, as in `oncue gateway --cache NAME`.
+        name: String,
+        #[command(flatten)]
+        cache: NewCacheFlags,
+        #[command(flatten)]
+        map: MapFlag,
+    },
+    /// Changes a cache's quota, with no restart. Over it, a volatile cache evicts, and a durable
+    /// one keeps its keys but takes no more.
+    Quota {
+        /// The cache.
+        name: String,
+        /// The memory for one copy of its keys.
+        #[arg(long, value_name = "MIB", required_unless_present = "none")]
+        quota_mib: Option<NonZeroU32>,
+        /// Leaves it bound only by its servers' limits.
+        #[arg(long, conflicts_with = "quota_mib")]
+        none: bool,
+        #[command(flatten)]
+        map: MapFlag,
+    },
+    /// Shows each cache's class, quota, size and evictions.
+    List(MapFlag),
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    let done = match command {
+        Command::Add { name, cache, map } => {
+            let source = open_to_change(&map)?;
+            let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry(&name, &map.servers));
+            warn_of_small_shards(source.edit(add)?.cache(&name)?);
+            found::found(&map, &source, Default::default(), true)?;
+            format!("{name} is founded; use it with `--cache {name}`")
+        }
+        Command::Quota { name, quota_mib, map, .. } => {
+            let map = open_to_change(&map)?.edit(|map| edits::set_quota(map, &name, quota_mib))?;
+            warn_of_small_shards(map.cache(&name)?);
+            format!("the map is at version {}, and servers heed it once they have it", map.version)
+        }
+        Command::List(flag) => list(&flag)?,
+    };
+    Ok(writeln!(std::io::stdout(), "{done}")?)
+}
+
+pub(super) fn warn_of_small_shards(cache: &CacheEntry) {
+    let part_kib = cache.quota_mib.map(|mib| ((mib.get() as usize) << 10) / cache.shards.len());
+    if let Some(kib) = part_kib.filter(|kib| kib << 10 < 2 * VALUE_BYTES_MAX) {
+        eprintln!("warning: each shard gets {kib} KiB, so it holds few large values");
+    }
+}
+
+fn list(flag: &MapFlag) -> Result<String> {
+    let map = flag.open(None)?.refresh()?;
+    let host = node::calling_host(&map, flag.secret()?, Config::new)?;
+    let survey = Survey::take(&host.client(), &map);
+    let ready = survey.servers.values().flatten().filter(|replica| replica.ready);
+    let shards = BTreeMap::from_iter(ready.map(|it| ((&it.cache, it.shard), it)));
+    let row = |cache: &CacheEntry| {
+        let own = shards.range((&cache.name, 0)..=(&cache.name, usize::MAX));
+        let sum = |of: fn(&ReplicaStatus) -> u64| own.clone().map(|(_, it)| of(it)).sum::<u64>();
+        [
+            cache.name.clone(),
+            cache.class.to_string(),
+            format!("{}/{}", sum(|_| 1), cache.shards.len()),
+            sum(|it| it.keys).to_string(),
+            (sum(|it| it.memory_bytes) >> 20).to_string(),
+            cache.quota_mib.map_or("-".into(), |mib| mib.to_string()),
+            sum(|it| it.evictions).to_string(),
+        ]
+    };
+    let header = ["CACHE", "CLASS", "SHARDS", "KEYS", "MIB", "QUOTA", "EVICTED"];
+    Ok(output::table(header, map.caches.iter().map(row)).join("\n"))
+}

@@ -1,0 +1,135 @@
+//! Quotas, volatile caches, and caches that are added to a running cluster.
+
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use oncue_rig::Process;
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, Memcached, ONCUE, is_gone, oncue, printed, respawn, signal};
+
+const FULL: &str = "SERVER_ERROR out of memory storing object";
+
+fn run(cluster: &Cluster, words: &str) -> std::process::Output {
+    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
+}
+
+/// A cache's keys, mebibytes and evictions.
+fn listed(cluster: &Cluster, cache: &str) -> [u64; 3] {
+    let table = printed(run(cluster, "cache list"));
+    let row = table.lines().find(|line| line.starts_with(cache)).unwrap();
+    [3, 4, 6].map(|column| row.split_whitespace().nth(column).unwrap().parse().unwrap())
+}
+
+fn gateway(cluster: &Cluster, cache: &str) -> (Process, Memcached) {
+    let address: SocketAddr = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let flags = format!("--timeout-ms 5000 --core-wait-max-ms 5000 --listen {address}");
+    let words = format!("{ONCUE} gateway --map {} --cache {cache} {flags}", cluster.map);
+    (respawn(&Vec::from_iter(words.split(' ').map(String::from))), Memcached::connect(address))
+}
+
+/// Stores values of 1,000 bytes, and returns the replies.
+fn load(client: &mut Memcached, keys: std::ops::Range<usize>) -> Vec<String> {
+    let set = |key: &usize| format!("set k{key} 0 0 1000\r\n{key:01000}\r\n");
+    let keys = Vec::from_iter(keys);
+    keys.chunks(100)
+        .flat_map(|it| client.until_no_op(&String::from_iter(it.iter().map(set))))
+        .collect()
+}
+
+fn kill(pid: u32) {
+    signal(pid, SIGKILL);
+    wait_until("it is gone", || is_gone(pid));
+}
+
+#[test]
+fn caches_are_added_with_no_restart_and_each_keeps_to_its_own_quota() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1", "--quota-mib", "1"]);
+    for _ in 0..2 {
+        printed(run(&cluster, "cache add pages --volatile --quota-mib 4 --shards 2"));
+    }
+    assert!(!run(&cluster, "cache add pages --shards 2").status.success());
+
+    let mut durable = cluster.connect(0);
+    let replies = load(&mut durable, 0..1_500);
+    assert!(replies[..900].iter().all(|it| it == "STORED"));
+    assert!(replies[1_200..].iter().all(|it| it == FULL));
+    let huge = format!("set k0 0 0 2000000\r\n{}\r\n", "v".repeat(2_000_000));
+    let too_large = "SERVER_ERROR object too large for cache\r\n";
+    durable.expect(
+        &format!("set k0 0 0 1\r\nv\r\n{huge}mg k0 v\r\n"),
+        &format!("STORED\r\n{too_large}VA 1\r\nv\r\n"),
+    );
+
+    let (_gateway, mut pages) = gateway(&cluster, "pages");
+    for round in 0..12 {
+        assert!(
+            load(&mut pages, round * 1_000..(round + 1) * 1_000).iter().all(|it| it == "STORED")
+        );
+        pages.expect("mg k0\r\n", "HD\r\n");
+    }
+    pages.expect("mg k1\r\nmg k11999\r\n", "EN\r\nHD\r\n");
+    wait_until("it shows", || matches!(listed(&cluster, "pages"), [3_800..4_100, 3, 7_900..8_200]));
+    pages.expect(&format!("{huge}mg k0\r\n"), &format!("{too_large}EN\r\n"));
+    let quiet = huge.replacen("\r\n", " noreply\r\n", 1);
+    pages.expect(&format!("set k0 0 0 1\r\nv\r\n{quiet}mg k0\r\n"), "STORED\r\nEN\r\n");
+
+    printed(run(&cluster, "cache quota pages --quota-mib 1"));
+    wait_until("it shrinks", || (900..1_100).contains(&listed(&cluster, "pages")[0]));
+    printed(run(&cluster, "cache quota default --none"));
+    wait_until("it has room", || load(&mut durable, 2_000..2_001) == ["STORED"]);
+    assert!(!cluster.pids().into_iter().any(is_gone));
+    assert!(cluster.http(0, "/metrics").contains("oncue_replica_evictions_total{cache=\"pages\""));
+}
+
+#[test]
+fn a_volatile_cache_comes_back_empty_for_a_running_gateway_even_on_new_disks() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--volatile", "--shards", "6"]);
+    let (mut client, mut servers) = (cluster.connect(0), Vec::new());
+    let (get, _) = client.fill(100);
+    cluster.nodes.servers.iter().for_each(|server| kill(server.pid));
+    for (count, has_disks) in [(2, true), (3, false), (3, false)] {
+        servers.clear();
+        for server in &cluster.nodes.servers[..count] {
+            if !has_disks {
+                std::fs::remove_dir_all(&server.data_dir).unwrap();
+            }
+            servers.push(cluster.reboot(server));
+        }
+        let probes = String::from_iter((0..100).map(|key| format!("touch k{key} 0\r\n")));
+        wait_until("it is back", || client.until_no_op(&probes) == ["NOT_FOUND"; 100]);
+        client.expect(&get, "END\r\n");
+        let (get, values) = client.fill(100);
+        client.expect(&get, &values);
+    }
+    assert!(printed(run(&cluster, "cluster found")).contains("founded 0 of 6"));
+    let output = run(&cluster, "shard trust default/0 --server s0 --force");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is volatile"));
+}
+
+#[test]
+fn a_volatile_cache_keeps_its_promise_through_losses_that_would_stop_a_durable_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--volatile", "--shards", "6"]);
+    let (servers, sleep) =
+        (&cluster.nodes.servers, |ms| std::thread::sleep(Duration::from_millis(ms)));
+    std::thread::scope(|scope| {
+        let words =
+            ["verify", "--seconds=12", "--timeout-ms=5000", "--clients=3", "--map", &cluster.map];
+        let verify = scope.spawn(move || oncue(&words));
+        sleep(2_000);
+        // It misses writes and deletes, and is then the only one that has any keys.
+        signal(servers[2].pid, SIGSTOP);
+        sleep(1_000);
+        servers[..2].iter().for_each(|server| kill(server.pid));
+        let mut restarted = [0, 1].map(|server| respawn(&servers[server].command));
+        signal(servers[2].pid, SIGCONT);
+        sleep(4_000);
+        kill(servers[2].pid);
+        restarted[0].restart().unwrap();
+        assert!(printed(verify.join().unwrap()).contains("every promise was kept"));
+    });
+}
