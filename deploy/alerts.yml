@@ -21,8 +21,15 @@ groups:
 
       - alert: OncueMemoryIsNearItsLimit
         expr: >
-          sum by (instance) (oncue_replica_memory_bytes)
+          sum by (instance) (oncue_replica_memory_bytes and oncue_replica_volatile == 0)
           > 0.8 * sum by (instance) (oncue_store_memory_limit_bytes)
+        for: 5m
+        annotations: { see: Memory is at its limit }
+
+      - alert: OncueCacheIsNearItsQuota
+        expr: >
+          oncue_replica_memory_bytes > 0.8 * oncue_replica_quota_bytes
+          and oncue_replica_volatile == 0
         for: 5m
         annotations: { see: Memory is at its limit }
 

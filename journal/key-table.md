@@ -46,3 +46,21 @@ In one run of `faults` on 8 servers, at 800 pages a second, a killed server was 
 The one with an empty disk had not caught up when the run ended 3 s later: it now has to be sent a third of a gigabyte.
 
 Reads also carried 8 bytes that told the benchmark's handler how long to work. Now the server draws that itself, from the same distribution.
+
+## Smaller keys, and fewer misses
+
+A look-up was five cache misses in a row: two branches, a leaf's node, its list of items, and the item. A full leaf of 40 became eight of five, so the overhead swung with the table's size.
+
+- An item's count, length and header went from 40 bytes to 16. An expiry and flags take room only if there are any. That needed a hundred lines with `unsafe`, since the libraries' counts and lengths take 16 bytes by themselves.
+- A leaf is one allocation, and a link says what kind of node it points to.
+- A branch has 16 digits, and a child covers a run of them. So a full leaf of 24 becomes two.
+
+The table compares the two tries alone, with mimalloc, 30 shards, keys of 16 bytes and values of 20 to 40. Times are nanoseconds of CPU, in one run each on a crowded machine, so only the bytes are exact. The parts were not timed one by one.
+
+| keys | overhead, bytes | a lone read | a read in a batch of 16 | a lone write | a key that is loaded |
+|---|---|---|---|---|---|
+| 1,500,000 | 67.3 to 37.9 | 586 to 466 | 230 to 192 | 2,920 to 2,935 | 574 to 643 |
+| 3,000,000 | 63.1 to 38.6 | 629 to 594 | 278 to 235 | 4,295 to 3,613 | 582 to 706 |
+| 6,000,000 | 76.0 to 38.6 | 701 to 663 | 255 to 234 | 4,179 to 3,859 | 767 to 850 |
+
+Loading is slower, since leaves split more often. Freeing by epochs, with no counts at all, would make writes cheaper. It was not built, because a snapshot that is being sent would then keep every value that was replaced meanwhile, and not only the first of each key.

@@ -61,6 +61,8 @@ pub struct ReplicaStatus {
     /// What they may take: its part of its cache's quota, or less if it is volatile and its server
     /// is short of memory.
     pub quota_bytes: Option<u64>,
+    /// Its cache is of that [class](crate::Class).
+    pub is_volatile: bool,
     /// How many keys its shard has evicted in this epoch.
     pub evictions: u64,
     /// The latest roster that it knows.

@@ -427,6 +427,7 @@ mod tests {
                 memory_bytes: 0,
                 roster: map.roster(&map.caches[0], 0),
                 quota_bytes: None,
+                is_volatile: false,
                 evictions: 0,
                 is_member: true,
                 unheard: Vec::new(),

@@ -118,6 +118,7 @@ struct Shared {
     threads: usize,
     tls: Option<TlsAcceptor>,
     refuses_flush_all: bool,
+    is_volatile: bool,
     stopping_since: OnceLock<Time>,
 }
 
@@ -129,6 +130,7 @@ impl Shared {
             background: Background::new(&stats, &pool, own_session.shards()),
             stats,
             pool,
+            is_volatile: own_session.is_volatile(),
             silence: Silence::new(own_session, limits.timeout),
             turns: Turns::new(limits.timeout),
             window: Window::new(limits.timeout),

@@ -117,6 +117,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         keys: status.keys,
         memory_bytes: status.memory_bytes,
         quota_bytes: status.quota_bytes,
+        is_volatile: slot.is_volatile,
         evictions: status.evictions,
         roster,
         is_member: is_member(slot),

@@ -45,10 +45,11 @@ impl Topic {
                     ("pointer_size", usize::BITS.into()),
                     ("threads", shared.threads as u64),
                     ("accepting_conns", (!shared.is_stopping()).into()),
-                    ("evictions", 0),
                 ];
+                let facts =
+                    facts.into_iter().chain((!shared.is_volatile).then_some(("evictions", 0)));
                 let figures = levels(shared).into_iter().chain(shared.stats.counts());
-                let numbers = facts.into_iter().chain(figures.map(|(name, _, it)| (name, it)));
+                let numbers = facts.chain(figures.map(|(name, _, it)| (name, it)));
                 let numbers = numbers.map(|(name, value)| (name, value.to_string()));
                 [("version", VERSION.into())].into_iter().chain(numbers).collect()
             }
@@ -56,7 +57,7 @@ impl Topic {
                 ("maxconns", shared.connections_max.to_string()),
                 ("num_threads", shared.threads.to_string()),
                 ("item_size_max", VALUE_BYTES_MAX.to_string()),
-                ("evictions", "off".into()),
+                ("evictions", if shared.is_volatile { "on" } else { "off" }.into()),
                 ("cas_enabled", yes_if(true)),
                 ("binding_protocol", "auto-negotiate".into()),
                 ("auth_enabled_sasl", yes_if(false)),

@@ -40,6 +40,7 @@ fn add_replica(page: &mut Page, replica: &ReplicaStatus) {
     add("term", "The term of its last entry, which rises with elections.", replica.log_end.0);
     add("applied_index", "The last log entry applied.", replica.applied);
     add("lag_entries", "Entries known to be committed and not yet applied.", replica.lag);
+    add("volatile", "1 if its cache evicts.", replica.is_volatile.into());
     add("keys", "Keys held.", replica.keys);
     add("memory_bytes", "Memory that its keys take.", replica.memory_bytes);
     replica.quota_bytes.into_iter().for_each(|it| add("quota_bytes", "What they may take.", it));

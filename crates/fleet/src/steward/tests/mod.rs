@@ -118,6 +118,7 @@ impl Fleet {
                         memory_bytes: self.shard_bytes,
                         roster,
                         quota_bytes: None,
+                        is_volatile: false,
                         evictions: 0,
                         is_member: true,
                         unheard: down.iter().copied().map(name).collect(),
