@@ -70,8 +70,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
-        let (parser, pipeline) =
-            (Parser::for_keys(shared.keys_max()), Pipeline::new(session, shared, &account));
+        let (parser, pipeline) = (
+            Parser::for_keys(shared.keys_max()).deleting_oversized(shared.is_volatile),
+            Pipeline::new(session, shared, &account),
+        );
         shared.stats.connection_opened();
         let (bell, (alarm, starved_since, is_leaving)) = (progress.bell(), Default::default());
         let mut connection = Connection {

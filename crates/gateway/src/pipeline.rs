@@ -290,10 +290,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             Command::FlushAll(_) if self.shared.refuses_flush_all => {
                 Command::Rejected(Rejection::FlushDisabled)
             }
-            // A durable cache loses nothing by a write that it refuses.
-            Command::Oversized(_) if !self.calls.session.is_volatile() => {
-                Command::Rejected(Rejection::TooLarge)
-            }
             command => command,
         };
         self.is_large |= self.requests_read > 1 && self.bytes_read > SHORT_PIPELINE_BYTES_MAX;
@@ -444,7 +440,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     fn steps_in(&self, command: &Command) -> usize {
         match command {
             Command::Get { keys, .. } => keys.count(),
-            Command::Write(_) | Command::MetaGet { .. } | Command::MetaWrite { .. } => 1,
+            Command::Write(_)
+            | Command::Oversized(_)
+            | Command::MetaGet { .. }
+            | Command::MetaWrite { .. } => 1,
             Command::FlushAll(_) => self.calls.session.shards(),
             _ => 0,
         }

@@ -104,7 +104,7 @@ impl Header {
     }
 
     /// Whether the request has the parts that its operation takes, and no others.
-    fn check(&self, value_bytes: usize) -> Result<(), Rejection> {
+    fn check(&self, value_bytes: usize, deletes_oversized: bool) -> Result<(), Rejection> {
         use Operation::*;
         let (extras, least_key, most_key): (&[usize], _, _) = match self.frame.operation {
             Unknown => return Err(Rejection::Unknown),
@@ -120,7 +120,12 @@ impl Header {
         let is_sound = extras.contains(&self.extras_bytes)
             && (least_key..=most_key).contains(&self.key_bytes)
             && (takes_value || value_bytes == 0);
-        if is_sound { Ok(()) } else { Err(Rejection::BadFormat) }
+        match value_bytes {
+            _ if !is_sound => Err(Rejection::BadFormat),
+            ..=VALUE_BYTES_MAX => Ok(()),
+            _ if deletes_oversized => Ok(()),
+            _ => Err(Rejection::TooLarge),
+        }
     }
 
     /// The command, or what waits for its value.
@@ -185,12 +190,17 @@ fn framed(command: Command, frame: Frame) -> Request {
 }
 
 impl Parser {
-    pub(super) fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
+    pub(super) fn next(
+        &mut self,
+        input: &mut BytesMut,
+        unix_time: Duration,
+        deletes_oversized: bool,
+    ) -> Option<Request> {
         loop {
             match self {
                 Self::Header if input.first().is_some_and(|&it| it != MAGIC) => *self = Self::Lost,
                 Self::Header => {
-                    if let Some(request) = self.take_header(input, unix_time)? {
+                    if let Some(request) = self.take_header(input, unix_time, deletes_oversized)? {
                         return Some(request);
                     }
                 }
@@ -213,14 +223,19 @@ impl Parser {
     }
 
     /// Takes all that comes before a value. `Some(None)` when there is one still to come.
-    fn take_header(&mut self, input: &mut BytesMut, now: Duration) -> Option<Option<Request>> {
+    fn take_header(
+        &mut self,
+        input: &mut BytesMut,
+        now: Duration,
+        deletes_oversized: bool,
+    ) -> Option<Option<Request>> {
         let mut header = Header::parse(input.get(..HEADER_BYTES)?);
         let start_bytes = header.extras_bytes + header.key_bytes;
         let Some(value_bytes) = header.body_bytes.checked_sub(start_bytes) else {
             *self = Self::Lost;
             return Some(Some(framed(Command::Rejected(Rejection::BadFormat), header.frame)));
         };
-        if let Err(why) = header.check(value_bytes) {
+        if let Err(why) = header.check(value_bytes, deletes_oversized) {
             *self = Self::Unwanted(HEADER_BYTES + header.body_bytes);
             return Some(Some(framed(Command::Rejected(why), header.frame)));
         }

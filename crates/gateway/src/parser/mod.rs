@@ -212,6 +212,7 @@ pub(crate) enum Begun {
 pub struct Parser {
     protocol: Protocol,
     has_begun: bool,
+    deletes_oversized: bool,
 }
 
 #[derive(Debug)]
@@ -231,7 +232,17 @@ impl Parser {
     pub fn for_keys(keys: usize) -> Self {
         // One more has room for the command's name.
         let bytes = ((keys + 1) * (KEY_BYTES_MAX + 1)).clamp(LINE_BYTES_MAX, GET_LINE_BYTES_MAX);
-        Self { protocol: Protocol::Text(text::Parser::new(bytes)), has_begun: false }
+        Self {
+            protocol: Protocol::Text(text::Parser::new(bytes)),
+            has_begun: false,
+            deletes_oversized: false,
+        }
+    }
+
+    /// Whether a `set` that is too large is [`Command::Oversized`], and not just rejected.
+    #[must_use]
+    pub fn deleting_oversized(self, deletes_oversized: bool) -> Self {
+        Self { deletes_oversized, ..self }
     }
 
     /// Takes the next whole request off `input`, or returns `None` if that needs more bytes.
@@ -242,10 +253,14 @@ impl Parser {
             self.protocol = Protocol::Binary(binary::Parser::default());
         }
         self.has_begun = true;
-        match &mut self.protocol {
-            Protocol::Text(parser) => parser.next(input, unix_time),
-            Protocol::Binary(parser) => parser.next(input, unix_time),
+        let mut request = match &mut self.protocol {
+            Protocol::Text(parser) => parser.next(input, unix_time)?,
+            Protocol::Binary(parser) => parser.next(input, unix_time, self.deletes_oversized)?,
+        };
+        if matches!(request.command, Command::Oversized(_)) && !self.deletes_oversized {
+            request.command = Command::Rejected(Rejection::TooLarge);
         }
+        Some(request)
     }
 
     /// How many more bytes are known to belong to the unfinished request in `input`.
