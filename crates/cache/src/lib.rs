@@ -40,6 +40,7 @@ pub mod admin;
 mod client;
 mod error;
 mod map;
+mod scan;
 mod server;
 mod unique;
 mod wire;
@@ -55,10 +56,11 @@ pub use map::{
     ServerState, ShardMap, ShardTable, SparseShardTable,
 };
 pub use oncue_store::{
-    Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest,
-    Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry, Roster, Table, Ttl, VALUE_BYTES_MAX,
-    Value, Write, shard_of,
+    Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
+    KEY_OVERHEAD_BYTES, Latest, Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry, Roster,
+    Table, Ttl, VALUE_BYTES_MAX, Value, Write, shard_of,
 };
+pub use scan::Scan;
 pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]

@@ -19,6 +19,8 @@ pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 /// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
 pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");
+/// A [`ScanRequest`]; maybe a `ScanPart`.
+pub(crate) const SCAN: RawMethod = Method::raw_read(STORE_SERVICE, "scan");
 pub(crate) const RESERVE: RawMethod = Method::raw_write(STORE_SERVICE, "reserve");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 
@@ -60,6 +62,17 @@ impl Methods {
             barrier: Method::raw_read(service, "barrier"),
         }
     }
+}
+
+/// Asks for the next part of a [`Scan`](crate::Scan).
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ScanRequest {
+    pub(crate) shard_id: u64,
+    /// Random.
+    pub(crate) scan_id: u64,
+    /// The position and the fingerprint that its view must have reached.
+    pub(crate) seen: (u64, u64),
+    pub(crate) cursor: oncue_store::ScanCursor,
 }
 
 /// Where a shard is. Once it has moved, every response that sends the caller elsewhere says so, and

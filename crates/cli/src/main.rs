@@ -13,8 +13,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    cache, call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve, shard,
-    top, up, verify,
+    backup, cache, call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve,
+    shard, top, up, verify,
 };
 
 /// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
@@ -68,6 +68,10 @@ enum Command {
     /// Shows how shards are doing, and restarts one that cannot safely go on.
     #[command(subcommand)]
     Shard(shard::Command),
+    /// Saves a running cluster's keys in a file.
+    Backup(backup::take::Arguments),
+    /// Writes a backup's keys into a cluster of any size.
+    Restore(backup::restore::Arguments),
     /// Shows each service's queue, cores, grants and refusals, live.
     Top(top::Arguments),
     /// Finds what will hurt the tail on this machine, and says how to fix each.
@@ -97,6 +101,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => cluster::run(command),
         Command::Cache(command) => cache::run(command),
         Command::Shard(command) => shard::run(command),
+        Command::Backup(arguments) => backup::take::run(arguments),
+        Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Top(arguments) => top::run(arguments),
         Command::Doctor(arguments) => doctor::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),

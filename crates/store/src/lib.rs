@@ -44,8 +44,8 @@ pub use replica::{
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
-pub use state::{Snapshot, SnapshotReader, View};
-pub use table::{FIRST_CAS, ItemRef, Table};
+pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
+pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES, Table};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };

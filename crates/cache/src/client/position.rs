@@ -16,6 +16,12 @@ pub struct Position {
     pub(super) shards: Vec<(usize, Seen)>,
 }
 
+impl Position {
+    pub(crate) fn of_shard(&self, shard: usize) -> Seen {
+        self.shards.iter().filter(|it| it.0 == shard).map(|it| it.1).max().unwrap_or_default()
+    }
+}
+
 impl fmt::Display for Position {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let show = |(shard, Seen { position, fingerprint }): &_| {

@@ -223,13 +223,14 @@ impl Keeper {
     }
 }
 
-/// The thread that does [`Keeper::revive`], and shares out memory. A server that cannot load a
-/// replica would not have started, so it does not go on either.
+/// The thread that does [`Keeper::revive`], shares out memory and ends old scans. A server that
+/// cannot load a replica would not have started, so it does not go on either.
 pub(super) fn keep(shared: &Shared, keeper: &Mutex<Keeper>) {
     while !shared.is_stopping() {
         if let Err(error) = keeper.lock().revive() {
             exit(&format!("cannot load a replica that has panicked ({error})"));
         }
+        shared.scans.forget_old();
         let next_at = Instant::now() + REVIVAL_INTERVAL;
         while Instant::now() < next_at && !shared.is_stopping() {
             let is_sharing = keeper.lock().share_memory();

@@ -28,6 +28,7 @@
 //! | `fatal` | the failures that end the process |
 //! | `holding`, `holdings` | taking up and letting go of replicas as the map changes |
 //! | `allowances` | how much memory each volatile replica may take |
+//! | `scans` | the views that backups are reading |
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
@@ -59,6 +60,7 @@ mod recorder;
 mod records;
 mod reservation;
 pub(crate) mod roll_call;
+mod scans;
 mod scrub_stats;
 mod scrubber;
 mod services;

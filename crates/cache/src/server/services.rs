@@ -24,7 +24,8 @@ use super::turned_away::Bound;
 use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, join,
+    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS, STORE_SERVICE,
+    ScanRequest, join,
 };
 
 /// More than the end of the largest request.
@@ -74,6 +75,7 @@ pub(super) fn store_service(
     let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
+    let for_scans = Arc::clone(shared);
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -100,6 +102,13 @@ pub(super) fn store_service(
                     Buffer::new()
                 }
             })
+        })
+        .handle(SCAN, move |_, request| {
+            let asked: ScanRequest = decode(&request).map_err(malformed)?;
+            let answer = |slot: &Slot| for_scans.scans.answer(slot, asked);
+            let part =
+                for_scans.slots.with_shard(asked.shard_id, answer).ok_or_else(not_here)??;
+            Ok(encode(&part).into())
         })
         .handle_async(REACH, move |_, request| {
             reach(Arc::clone(&for_peers), client.clone(), request)

@@ -17,6 +17,7 @@ use super::inbox::{Heard, Inbox, Input, LinksInbox, Order};
 use super::records::Records;
 use super::reservation::Reservation;
 use super::roll_call::{Clearance, RollCall};
+use super::scans::Scans;
 use super::scrub_stats::ScrubStats;
 use super::slot::{Directory, Slot, directory};
 use super::slots::Slots;
@@ -41,6 +42,7 @@ pub(super) struct Shared {
     pub(super) is_map_in_doubt: AtomicBool,
     /// The map gives it replicas for which it has no slots.
     pub(super) needs_restart: AtomicBool,
+    pub(super) scans: Scans,
     pub(super) roll_call: RollCall,
     pub(super) disk_verdict: ArcSwap<Verdict>,
     /// From when the log counts as blocked, unless the write that is under way ends first.
@@ -74,6 +76,7 @@ impl Shared {
             reservation: Mutex::default(),
             is_map_in_doubt: AtomicBool::new(map.etcd.is_some()),
             needs_restart: AtomicBool::new(false),
+            scans: Scans::default(),
             roll_call: RollCall::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+pub(crate) mod backup;
 pub(crate) mod cache;
 pub(crate) mod call;
 pub(crate) mod cluster;

@@ -1,5 +1,6 @@
 //! The `oncue` command, run as a user runs it.
 
+mod backup;
 mod binary;
 mod caches;
 mod clean_start;

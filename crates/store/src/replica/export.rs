@@ -83,10 +83,7 @@ impl Recovery {
         let dated = self.promises.date.and_then(|date| date.log_time_at(now));
         let time_ms = time_ms.max(dated.unwrap_or_default().as_millis() as u64);
         let end_ms = move |item: &Item| flush_doubt.end_ms(flush_ms, &item.header());
-        let items = self.state.table.items().filter(|item| {
-            let (marks, flags) = (item.header().marks, item.header().flags);
-            !(marks.is_stale || marks.is_claimed && flags == 0 && item.as_ref().value.is_empty())
-        });
+        let items = self.state.table.items().filter(Item::is_settled);
         items.filter(move |item| end_ms(item) > time_ms).map(move |item| {
             let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
             let ends_ms = end_ms(&item);

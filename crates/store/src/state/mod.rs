@@ -6,6 +6,7 @@ mod flush;
 mod offers;
 mod operations;
 mod results;
+mod scan;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use flush::FlushDoubt;
 pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
 use results::{Record, Results};
+pub use scan::{ScanCursor, ScanPart};
 use serde::{Deserialize, Serialize};
 pub(crate) use snapshot::Chunks;
 pub use snapshot::{Snapshot, SnapshotReader};

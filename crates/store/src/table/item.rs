@@ -10,9 +10,9 @@ use crate::{KEY_BYTES_MAX, Marks, VALUE_BYTES_MAX};
 /// The expiry of an item that has none.
 pub(crate) const NEVER_MS: u64 = u64::MAX;
 
-/// What an item costs beyond its block's bytes: the block's start, a share of the trie, and what an
-/// allocator adds to a small allocation.
-const OVERHEAD_BYTES: u64 = 32;
+/// What a key with no flags or expiry counts for, besides its own bytes and its value's: 16 bytes of
+/// header, a share of the trie, and what an allocator adds to a small allocation.
+pub const KEY_OVERHEAD_BYTES: u64 = 40;
 
 // The first word has the key's length in its low byte, then the marks, then these.
 const HAS_FLAGS: u64 = 1 << 10;
@@ -162,6 +162,12 @@ impl Item {
         ItemRef { value: &body[usize::from(key_bytes)..], flags, cas }
     }
 
+    /// Whether it is neither stale nor a lease, and so means the same without its marks.
+    pub(crate) fn is_settled(&self) -> bool {
+        let (Header { marks, flags, .. }, value) = (self.header(), self.as_ref().value);
+        !(marks.is_stale || marks.is_claimed && flags == 0 && value.is_empty())
+    }
+
     /// Its length is behind the pointer too, so the caller guesses.
     #[inline]
     pub(super) fn prefetch(&self, lines: usize) {
@@ -175,7 +181,7 @@ impl Item {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.0.bytes().len() as u64 + OVERHEAD_BYTES
+        (self.0.bytes().len() - size_of::<u64>()) as u64 + KEY_OVERHEAD_BYTES
     }
 }
 

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use fingerprint::Fingerprint;
-pub use item::ItemRef;
 pub(crate) use item::{Header, Item, NEVER_MS};
+pub use item::{ItemRef, KEY_OVERHEAD_BYTES};
 pub(crate) use trie::Items;
 use trie::Trie;
 pub(crate) use usage::{Age, Hand, Hits};
@@ -121,6 +121,11 @@ impl Table {
 
     pub(crate) fn items(&self) -> Items {
         self.trie.items()
+    }
+
+    /// The few items whose hashes are near this one, and the last hash that they stand for.
+    pub(crate) fn leaf_at(&self, hash: u64) -> (impl Iterator<Item = &Item>, u64) {
+        self.trie.leaf_at(hash)
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {

@@ -1,0 +1,54 @@
+//! Reading a whole shard of a running cluster, as of one moment.
+
+use std::net::SocketAddr;
+
+use oncue::{Client, Outcome};
+use oncue_store::{ScanCursor, ScanPart, decode, encode};
+
+use crate::unique::unique;
+use crate::wire::{SCAN, ScanRequest, undecodable};
+use crate::{CacheEntry, Position, ShardMap, Value, admin};
+
+/// One reading of one replica's keys. Its server forgets it after half a minute without a call.
+pub struct Scan {
+    server: SocketAddr,
+    /// `None` once it is done.
+    request: Option<ScanRequest>,
+    position: Option<u64>,
+    rest: Vec<u8>,
+}
+
+impl Scan {
+    /// It will show all that `position` covers. That of a session which has just made a linearizable
+    /// read of the shard covers every write that was saved before.
+    pub fn new(
+        map: &ShardMap,
+        (cache, shard): (&CacheEntry, usize),
+        server: SocketAddr,
+        position: &Position,
+    ) -> Self {
+        let (shard_id, seen) = (map.shard_id(cache, shard), position.of_shard(shard));
+        let (seen, cursor) = ((seen.position, seen.fingerprint), ScanCursor::default());
+        let request = Some(ScanRequest { shard_id, scan_id: unique(), seen, cursor });
+        Self { server, request, position: None, rest: Vec::new() }
+    }
+
+    /// Whether it has given every key.
+    pub fn is_done(&self) -> bool {
+        self.request.is_none()
+    }
+
+    /// Reads up to 32 KiB more. Stale values and leases are left out. After `Busy` or `Timeout` it
+    /// may be called again. `None` means that this replica cannot finish the scan, so begin another.
+    pub async fn next(&mut self, client: &Client) -> Outcome<Option<Vec<(Vec<u8>, Value)>>> {
+        let Some(request) = self.request else { return Outcome::Response(Ok(Some(Vec::new()))) };
+        admin::call(client, self.server, SCAN, &encode(&request)).await.and_then(|response| {
+            let part: Option<ScanPart> = decode(&response).map_err(|_| undecodable())?;
+            let part = part.filter(|it| *self.position.get_or_insert(it.position) == it.position);
+            Ok(part.map(|part| {
+                self.request = part.next.map(|cursor| ScanRequest { cursor, ..request });
+                part.into_values(&mut self.rest)
+            }))
+        })
+    }
+}

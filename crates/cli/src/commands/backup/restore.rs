@@ -1,0 +1,215 @@
+//! `oncue restore`: checks a whole backup, and then writes its keys as any client would.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::io::{BufReader, Seek};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use oncue::{Client, Config, Outcome};
+use oncue_cache::{
+    Cache, Change, KEY_OVERHEAD_BYTES, Reply, Retry, Session, ShardMap, Value, Write,
+};
+use oncue_fleet::steward::Survey;
+use pollster::block_on;
+
+use super::archive::{self, Frame, Saved};
+use super::progress::{Amount, Pace, Progress, unix_ms};
+use crate::flags::MapFlag;
+use crate::node;
+
+const WRITE_TIME: Duration = Duration::from_secs(2);
+const OPEN_WRITES_MAX: usize = 4096;
+const OPEN_BYTES_MAX: u64 = 8 << 20;
+/// Writing a key costs the servers about as much as saving this many bytes.
+const KEY_COST_BYTES: u64 = 512;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// What `oncue backup` wrote.
+    file: PathBuf,
+    #[command(flatten)]
+    map: MapFlag,
+    /// Only this cache of the backup [default: all].
+    #[arg(long, value_name = "NAME")]
+    cache: Option<String>,
+    /// Puts that into a cache of another name.
+    #[arg(long, value_name = "NAME", requires = "cache")]
+    into: Option<String>,
+    /// First deletes every key of the caches that are restored. Without it they must be empty.
+    #[arg(long)]
+    replace: bool,
+    /// Makes every check, and changes nothing.
+    #[arg(long)]
+    check: bool,
+    /// How much it writes a second. Each key counts as 512 bytes more than it has.
+    #[arg(long, value_name = "MIB", default_value_t = 25)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    rate_mib: u32,
+}
+
+/// What a sound backup holds.
+#[derive(Default)]
+struct Contents {
+    /// By name, without the keys that have expired.
+    caches: BTreeMap<String, Amount>,
+    /// The cache of each scan that was finished.
+    scans: BTreeMap<u64, String>,
+}
+
+pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    let shown = arguments.file.display();
+    let mut file = File::open(&arguments.file).with_context(|| format!("cannot open {shown}"))?;
+    let Contents { mut caches, scans } = examine(&file)
+        .and_then(|contents| Ok(file.rewind().map(|()| contents)?))
+        .with_context(|| format!("nothing was changed, since {shown} cannot be used"))?;
+    if let Some(name) = &arguments.cache {
+        let names = Vec::from_iter(caches.keys());
+        ensure!(names.contains(&name), "the backup has no cache {name}; use one of {names:?}");
+        caches.retain(|other, _| other == name);
+    }
+    let source = arguments.map.open(None)?;
+    let map = source.latest();
+    let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
+    let (mut sessions, mut total) = (BTreeMap::new(), Amount::default());
+    for (name, amount) in caches {
+        let target = arguments.into.as_ref().unwrap_or(&name);
+        check_target(&map, &host.client(), (target, amount), arguments.replace)
+            .context("nothing was changed")?;
+        let cache = Cache::new(&map, target)?.with_timeouts(WRITE_TIME, WRITE_TIME);
+        sessions.insert(name, cache.session(host.client()).shared_sibling());
+        source.follow(move |map| cache.follow(map))?;
+        total.add(amount);
+    }
+    if arguments.check {
+        println!("{shown} is sound, and its {total} can be restored");
+        return Ok(());
+    }
+    let restore = || {
+        sessions.values().filter(|_| arguments.replace).try_for_each(empty)?;
+        let pace = Pace::new(arguments.rate_mib, KEY_COST_BYTES);
+        write_all(&file, |scan| sessions.get(scans.get(&scan)?), pace, total)
+    };
+    let done = restore().context("the restore is not complete; run it again with --replace")?;
+    println!("restored {done}");
+    Ok(())
+}
+
+fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {
+    let now_ms = unix_ms();
+    keys.retain(|saved| saved.expires_unix_ms.is_none_or(|at_ms| at_ms > now_ms));
+    keys
+}
+
+fn examine(file: &File) -> Result<Contents> {
+    let (mut contents, mut caches) = (Contents::default(), Vec::new());
+    let (mut amounts, mut shards) = (BTreeMap::<_, Amount>::new(), BTreeSet::new());
+    let mut progress = Progress::new();
+    archive::read(BufReader::new(file), |frame| {
+        match frame {
+            Frame::Caches(list) if caches.is_empty() => caches = list,
+            Frame::Keys(scan, keys) => {
+                progress.add(Amount::of(&keys), " checked");
+                amounts.entry(scan).or_default().add(Amount::of(&unexpired(keys)));
+            }
+            Frame::Finished { scan, cache, shard } if shards.insert((cache, shard)) => {
+                let (name, _) =
+                    caches.get(cache).filter(|it| shard < it.1).context("it is damaged")?;
+                let amount = amounts.remove(&scan).unwrap_or_default();
+                contents.caches.entry(name.clone()).or_default().add(amount);
+                contents.scans.insert(scan, name.clone());
+            }
+            _ => bail!("it is damaged"),
+        }
+        Ok(())
+    })?;
+    ensure!(shards.len() == caches.iter().map(|it| it.1).sum::<usize>(), "it lacks a shard");
+    Ok(contents)
+}
+
+fn check_target(
+    map: &ShardMap,
+    client: &Client,
+    (name, amount): (&str, Amount),
+    replaces: bool,
+) -> Result<()> {
+    let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
+    let survey = Survey::take_within(client, map, WRITE_TIME);
+    let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
+    let serving = BTreeSet::from_iter(ready.clone().map(|it| it.shard)).len();
+    ensure!(serving == cache.shards.len(), "a shard of {name} is down; see `oncue shard status`");
+    ensure!(
+        replaces || ready.clone().all(|it| it.keys == 0),
+        "{name} has keys; add --replace to delete them all, or use --into"
+    );
+    let needed_bytes = amount.bytes + amount.keys * KEY_OVERHEAD_BYTES;
+    let needed_mib = needed_bytes.div_ceil(1 << 20);
+    if cache.is_volatile() {
+        return Ok(());
+    }
+    ensure!(
+        cache.quota_mib.is_none_or(|mib| needed_mib <= mib.get().into()),
+        "{name} needs at least {needed_mib} MiB; raise its quota with `oncue cache quota`"
+    );
+    for (server, capacity) in &survey.capacities {
+        let is_durable = |name: &str| map.cache(name).is_ok_and(|it| !it.is_volatile());
+        let held = survey.servers[server].iter().filter(|it| is_durable(&it.cache));
+        let part_bytes = needed_bytes / cache.shards.len() as u64;
+        let bytes: u64 =
+            held.map(|it| if it.cache == name { part_bytes } else { it.memory_bytes }).sum();
+        ensure!(
+            bytes <= capacity.memory_limit_bytes,
+            "{server} would need at least {} MiB; raise its memory limit, or add servers",
+            bytes.div_ceil(1 << 20)
+        );
+    }
+    Ok(())
+}
+
+fn empty(session: &Session) -> Result<()> {
+    let flush = |shard| {
+        let write = Write::new("*", Change::FlushAll(Duration::ZERO));
+        session.write_retrying(shard, write, Retry::Patiently)
+    };
+    let flushes = Vec::from_iter((0..session.shard_count()).map(flush));
+    flushes.into_iter().try_for_each(|flush| settle(block_on(flush)))
+}
+
+fn settle(outcome: Outcome<Reply>) -> Result<()> {
+    outcome.into_result().map(drop).context("a write has failed for a minute")
+}
+
+fn write_all<'a>(
+    file: &File,
+    session_of: impl Fn(u64) -> Option<&'a Session>,
+    mut pace: Pace,
+    total: Amount,
+) -> Result<Amount> {
+    let (mut open, mut open_bytes, mut progress) = (VecDeque::new(), 0, Progress::new());
+    archive::read(BufReader::new(file), |frame| {
+        let Frame::Keys(scan, keys) = frame else { return Ok(()) };
+        let Some(session) = session_of(scan) else { return Ok(()) };
+        let (keys, now_ms) = (unexpired(keys), unix_ms());
+        let amount = Amount::of(&keys);
+        for Saved { key, value, flags, expires_unix_ms } in keys {
+            let ttl =
+                expires_unix_ms.map(|at_ms| Duration::from_millis(at_ms.saturating_sub(now_ms)));
+            let (shard, bytes) = (oncue_cache::shard_of(&key, session.shard_count()), value.len());
+            let write = Write::new(key, Change::Set(Value { bytes: value, flags, ttl }));
+            open.push_back((session.write_retrying(shard, write, Retry::Patiently), bytes as u64));
+            open_bytes += bytes as u64;
+            while (open.len() > OPEN_WRITES_MAX || open_bytes > OPEN_BYTES_MAX)
+                && let Some((write, bytes)) = open.pop_front()
+            {
+                open_bytes -= bytes;
+                settle(block_on(write))?;
+            }
+        }
+        progress.add(amount, format_args!(" written, of {total}"));
+        pace.wait_after(amount);
+        Ok(())
+    })?;
+    open.into_iter().try_for_each(|(write, _)| settle(block_on(write)))?;
+    Ok(progress.done)
+}

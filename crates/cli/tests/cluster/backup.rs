@@ -1,0 +1,110 @@
+//! Backups of a running cluster, restored into another.
+
+use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use nix::sys::signal::Signal::SIGKILL;
+use oncue_testing::wait_until;
+
+use crate::support::{Cluster, oncue, printed, signal};
+
+fn run(cluster: &Cluster, words: &str) -> std::process::Output {
+    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
+}
+
+#[track_caller]
+fn expect_refusal(output: std::process::Output, words: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(words), "{said}");
+}
+
+#[test]
+fn a_backup_restores_every_kind_of_key_into_a_cluster_of_another_size() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, cut) = (folder.path().join("backup"), folder.path().join("cut"));
+    let from = Cluster::start(&folder.path().join("from"), &["--shards", "5"]);
+    let (mut client, largest) = (from.connect(0), "v".repeat(1 << 20));
+    let (get, values) = client.fill(2_000);
+    client.expect(
+        &format!(
+            "ms AAEgAg== 1 b F7 T5000\r\nb\r\nms large 1048576\r\n{largest}\r\n\
+             ms brief 1 T2\r\nb\r\nms empty 0\r\n\r\n"
+        ),
+        &"HD\r\n".repeat(4),
+    );
+    printed(run(&from, "cache add more --shards 1"));
+    printed(run(&from, "set other value --cache more --timeout-ms 5000"));
+    printed(run(&from, &format!("backup {}", path.display())));
+    drop(from);
+
+    let to = Cluster::start(&folder.path().join("to"), &["--servers", "1", "--shards", "3"]);
+    let (restore, mut client) = (format!("restore {}", path.display()), to.connect(0));
+    expect_refusal(run(&to, &restore), "oncue cache add");
+    printed(run(&to, "cache add more --quota-mib 1 --shards 1"));
+    expect_refusal(run(&to, &format!("{restore} --cache default --into more")), "raise its quota");
+    let whole = fs::read(&path).unwrap();
+    fs::write(&cut, &whole[..whole.len() - 1]).unwrap();
+    expect_refusal(run(&to, &format!("restore {} --replace", cut.display())), "cut short");
+    printed(run(&to, &format!("{restore} --check")));
+    client.expect(&format!("{get}set newer 0 0 1\r\nn\r\n"), "END\r\nSTORED\r\n");
+    std::thread::sleep(Duration::from_secs(2));
+    expect_refusal(run(&to, &restore), "add --replace");
+
+    assert!(printed(run(&to, &format!("{restore} --replace"))).starts_with("restored 2004 keys"));
+    wait_until("it shows", || client.until_no_op("mg newer\r\nmg large\r\n") == ["EN", "HD"]);
+    std::thread::sleep(Duration::from_secs(1));
+    client.expect(&get, &values);
+    client.expect(
+        "mg large v\r\nmg brief\r\nmg empty s t\r\n",
+        &format!("VA 1048576\r\n{largest}\r\nEN\r\nHD s0 t-1\r\n"),
+    );
+    let line = client.first_line("mg AAEgAg== b f t\r\n");
+    let ttl: u32 = line.trim().strip_prefix("HD f7 t").unwrap().parse().unwrap();
+    assert!((4_700..4_998).contains(&ttl), "{line}");
+    assert!(printed(run(&to, "get other --cache more --timeout-ms 5000")).contains("value"));
+}
+
+#[test]
+fn a_backup_is_of_one_moment_although_its_replica_dies_under_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("from"), &["--shards", "1"]);
+    let (saved, is_done, keys) = (AtomicU64::new(0), AtomicBool::new(false), 3_000);
+    // At any moment, the first keys have one number and the rest have the number before.
+    let write = || {
+        let mut client = cluster.connect(0);
+        for count in (0..).take_while(|_| !is_done.load(Relaxed)) {
+            let set = format!("set k{} 0 0 1000\r\n{:01000}\r\n", count % keys, count / keys);
+            wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
+            saved.store(count + 1, Relaxed);
+        }
+    };
+    let (saved_before, output) = std::thread::scope(|scope| {
+        scope.spawn(write);
+        while saved.load(Relaxed) < keys {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let saved_before = saved.load(Relaxed);
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_millis(1_500));
+            signal(cluster.nodes.servers[2].pid, SIGKILL);
+        });
+        let output = run(&cluster, &format!("backup {path} --rate-mib 1"));
+        is_done.store(true, Relaxed);
+        (saved_before, output)
+    });
+    assert!(String::from_utf8_lossy(&output.stderr).contains("1 shards to go"));
+    assert!(printed(output).starts_with("saved 3000 keys"));
+
+    let to = Cluster::start(&folder.path().join("to"), &["--servers", "1", "--shards", "2"]);
+    printed(run(&to, &format!("restore {path}")));
+    let lines = to
+        .connect(0)
+        .until_no_op(&String::from_iter((0..keys).map(|it| format!("mg k{it} v\r\n"))));
+    let rounds = Vec::from_iter(lines.iter().filter_map(|line| line.parse::<u64>().ok()));
+    assert!(rounds.len() as u64 == keys && rounds.is_sorted_by(|one, next| one >= next));
+    assert!(rounds[0] - rounds[rounds.len() - 1] <= 1);
+    assert!(rounds.iter().map(|round| round + 1).sum::<u64>() >= saved_before);
+}
