@@ -1,11 +1,12 @@
 //! `oncue cache`: adding caches to a running cluster, and changing their quotas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use oncue::Config;
+use oncue::{Client, Config};
 use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
 use oncue_fleet::steward::Survey;
@@ -13,6 +14,9 @@ use oncue_fleet::steward::Survey;
 use super::cluster::{found, open_to_change};
 use crate::flags::{MapFlag, NewCacheFlags};
 use crate::{node, output};
+
+const SERVING_WAIT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -50,7 +54,12 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry(&name, &map.servers));
             warn_of_small_shards(source.edit(add)?.cache(&name)?);
             found::found(&map, &source, Default::default(), true)?;
-            format!("{name} is founded; use it with `--cache {name}`")
+            let latest = source.latest();
+            let host = node::calling_host(&latest, map.secret()?, Config::new)?;
+            match survey_once_serving(&latest, &host.client(), latest.cache(&name)?) {
+                Some(_) => format!("{name} is ready; use it with `--cache {name}`"),
+                None => format!("{name} is founded, and serves once its servers have this map"),
+            }
         }
         Command::Quota { name, quota_mib, map, .. } => {
             let map = open_to_change(&map)?.edit(|map| edits::set_quota(map, &name, quota_mib))?;
@@ -60,6 +69,25 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::List(flag) => list(&flag)?,
     };
     Ok(writeln!(std::io::stdout(), "{done}")?)
+}
+
+/// Waits a little for each shard to have a ready replica, since a map takes a moment to spread.
+pub(super) fn survey_once_serving(
+    map: &ShardMap,
+    client: &Client,
+    cache: &CacheEntry,
+) -> Option<Survey> {
+    let started = Instant::now();
+    while started.elapsed() < SERVING_WAIT {
+        let survey = Survey::take(client, map);
+        let ready =
+            survey.servers.values().flatten().filter(|it| it.ready && it.cache == cache.name);
+        if BTreeSet::from_iter(ready.map(|it| it.shard)).len() == cache.shards.len() {
+            return Some(survey);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    None
 }
 
 pub(super) fn warn_of_small_shards(cache: &CacheEntry) {

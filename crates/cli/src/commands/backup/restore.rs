@@ -11,7 +11,6 @@ use oncue::{Client, Config, Outcome};
 use oncue_cache::{
     Cache, Change, KEY_OVERHEAD_BYTES, Reply, Retry, Session, ShardMap, Value, Write,
 };
-use oncue_fleet::steward::Survey;
 use pollster::block_on;
 
 use super::archive::{self, Frame, Saved};
@@ -135,10 +134,9 @@ fn check_target(
     replaces: bool,
 ) -> Result<()> {
     let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
-    let survey = Survey::take_within(client, map, WRITE_TIME);
+    let survey = crate::commands::cache::survey_once_serving(map, client, cache)
+        .with_context(|| format!("a shard of {name} is down; see `oncue shard status`"))?;
     let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
-    let serving = BTreeSet::from_iter(ready.clone().map(|it| it.shard)).len();
-    ensure!(serving == cache.shards.len(), "a shard of {name} is down; see `oncue shard status`");
     ensure!(
         replaces || ready.clone().all(|it| it.keys == 0),
         "{name} has keys; add --replace to delete them all, or use --into"
