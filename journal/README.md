@@ -50,6 +50,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): grants in place of the gates, and why the gates stay.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
+- [backups](backups.md): reading a running shard as of one moment.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [log-time](log-time.md): expiry that counts an outage, and trusts no single wall clock.
 - [restart-rule](restart-rule.md): Raft on disks that may be old.

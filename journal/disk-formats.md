@@ -31,6 +31,13 @@ The price is that old entries must keep their meaning for ever. If a new release
 Later additions fit in the same way. A cache's class is a field of the summary, and a rule for the log's filler is a new pair in the log.
 `decode_record` also ignores fields that it does not know, so a release can write a harmless addition before an operator raises the format.
 
+## Later formats
+
+A server that converted its folder as it started could never be taken back, and would send entries that its peers cannot read. So from format 12 on, the map names the format to write, and `oncue cluster upgrade` raises it once every server reports that it reads the new one.
+Raising it automatically, as soon as the last server is upgraded, would end the way back just when an operator begins to watch the new release.
+
+No format 13 exists, so nothing is held back by the number yet. The rolling test runs this release with a hidden flag, which only claims one more version of the wire and of the format. It shows that the numbers are agreed and enforced, and not that a future addition will heed them.
+
 ## The tests
 
 `crates/cache/tests/released/make.py` had `67ca83f` write four clusters: stopped, killed, about to flush, and in the middle of a move. Each has snapshots, a log after them, a past `trust`, and damaged copies. Each takes about 120 KB packed and 113 MB unpacked, since a snapshot needs 16 MiB of log.

@@ -83,3 +83,8 @@ With a map of 10,000 servers the same changes took 684 to 2,417 bytes, and every
 
 Bootstrapping is the one large change: every shard gets a random nonce, so each follower fetches a snapshot of about 350 KB, once.
 The command itself searched every server's replicas for every shard, which at this size is billions of comparisons for each look. It now indexes them.
+
+## Host names
+
+A map that held only names could not be used while DNS is down, so it holds the last address too. If the stewards alone followed the names, a map that is a copy, or is mounted read-only, would never change.
+If every process did, 1,000 servers would make half a million look-ups a second. So readers of a file do it for themselves, and the stewards do it for etcd. Neither cost was measured.

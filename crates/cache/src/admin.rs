@@ -130,6 +130,8 @@ pub struct Capacity {
     pub is_reserved: bool,
     /// The [digest](ShardMap::digest) of the copy of the map in its data folder.
     pub saved_map_digest: Option<u64>,
+    /// The newest [format](ShardMap::format()) that its release reads.
+    pub newest_format: u32,
 }
 
 /// The map that a server has last read, whether or not it could use it.

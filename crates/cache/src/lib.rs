@@ -39,6 +39,7 @@
 pub mod admin;
 mod client;
 mod error;
+mod format;
 mod map;
 mod scan;
 mod server;
@@ -51,6 +52,7 @@ pub use client::{
     Session,
 };
 pub use error::Error;
+pub use format::{act_as_next_release, newest_format};
 pub use map::{
     CacheEntry, Class, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry,
     ServerState, ShardMap, ShardTable, SparseShardTable,

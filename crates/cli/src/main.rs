@@ -28,6 +28,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
+    // Off by default. It lets tests rehearse an upgrade, and gains nothing else. It is off because
+    // a real later release would mean other things by those numbers. See journal/disk-formats.md.
+    /// Claims one more version of the wire and of the store's format.
+    #[cfg_attr(feature = "lab", arg(long, global = true, hide = true))]
+    #[cfg_attr(not(feature = "lab"), arg(skip))]
+    as_next_release: bool,
 }
 
 #[derive(Subcommand)]
@@ -80,7 +86,10 @@ enum Command {
     Verify(verify::Arguments),
 }
 
-fn run(command: Command) -> anyhow::Result<()> {
+fn run(CommandLine { command, as_next_release }: CommandLine) -> anyhow::Result<()> {
+    if as_next_release {
+        oncue_cache::act_as_next_release();
+    }
     if matches!(command, Command::Gateway(_) | Command::GrpcGateway(_) | Command::Host(_)) {
         node::stop_taking_huge_pages();
     }
@@ -88,7 +97,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         #[cfg(feature = "lab")]
         Command::Lab(command) => commands::lab::run(command),
         Command::Up(arguments) => up::run(arguments),
-        Command::Serve(arguments) => serve::run(arguments),
+        Command::Serve(arguments) => serve::run(arguments, as_next_release),
         Command::Host(arguments) => host::run(arguments),
         Command::Call(arguments) => call::call(arguments),
         Command::Services(target) => call::services(target),
@@ -111,7 +120,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let command_line = serve::file::expand(std::env::args_os().collect());
-    match command_line.and_then(|words| run(CommandLine::parse_from(words).command)) {
+    match command_line.and_then(|words| run(CommandLine::parse_from(words))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -87,12 +87,14 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
     };
     let known = &mut map.servers[index];
     // More likely a name that was reused by mistake than a machine that has a new address.
-    if known.address != server.address && known.state.takes_shards() {
+    let is_same_host = known.host.is_some() && known.host == server.host;
+    if known.address != server.address && !is_same_host && known.state.takes_shards() {
         let ServerEntry { name, address, .. } = known;
         return Err(invalid(format!("the map has {name} at {address}; choose another name")));
     }
+    let host = server.host.or(known.host.take().filter(|_| known.address == server.address));
     let (domain, relocations) = (server.domain.or(known.domain.take()), known.relocations);
-    *known = ServerEntry { domain, relocations, ..server };
+    *known = ServerEntry { domain, relocations, host, ..server };
     Ok(())
 }
 

@@ -19,6 +19,7 @@
 pub mod edits;
 pub mod epochs;
 mod founding;
+mod hosts;
 mod source;
 pub mod steward;
 

@@ -25,6 +25,7 @@ pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
 pub use self::tables::{ShardTable, SparseShardTable};
 use crate::Error;
+use crate::format::{FIRST_IN_MAPS, newest_format};
 use crate::unique::unique;
 pub use oncue_etcd::EtcdEntry;
 
@@ -41,6 +42,9 @@ pub struct ShardMap {
     pub cluster: String,
     /// Raise it with every change. A server refuses a map older than one that it has used.
     pub version: u64,
+    /// See [`Self::format()`]. Only `oncue cluster upgrade` should change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format: Option<u32>,
     // Off in a new map. It brings a shard back to three replicas with no operator; that gain has no
     // figure. It is off because a repair changes the map, which reaches all servers only in etcd or
     // in a file that they share. Turn it on once they do, as `use-etcd` and `oncue up` do. See
@@ -75,19 +79,28 @@ impl ShardMap {
         let cache = |name: &&str| CacheEntry::spread(name, &servers, shards_per_cache);
         let caches = caches.iter().map(cache).collect();
         let cluster = format!("{:032x}", unique::<u128>());
-        Self { cluster, version: 1, repair_after_seconds: None, etcd: None, servers, caches }
+        let format = Some(newest_format());
+        Self {
+            cluster,
+            version: 1,
+            format,
+            repair_after_seconds: None,
+            etcd: None,
+            servers,
+            caches,
+        }
     }
 
     /// Reads and checks TOML. `origin` names it in an error.
     pub fn parse(text: &str, origin: impl std::fmt::Display) -> Result<Self, Error> {
         let not_a_map = |error| Error::Invalid(format!("{origin} is not a shard map: {error}"));
         // The types pass over fields that a later release has stored in etcd. People write files,
-        // so there such a field is more likely a slip.
+        // so there such a field is more likely a slip, unless the format is a later one.
         let mut unknown = None;
         let read = |input| serde_ignored::deserialize(input, |it| unknown = Some(it.to_string()));
         let map = toml::Deserializer::parse(text).and_then(read);
         let map: Self = map.map_err(|error| not_a_map(error.to_string()))?;
-        if let Some(field) = unknown {
+        if let Some(field) = unknown.filter(|_| map.format() <= newest_format()) {
             return Err(not_a_map(format!("unknown field `{field}`; correct it or remove it")));
         }
         map.check().map(|()| map)
@@ -115,6 +128,23 @@ impl ShardMap {
     #[doc(hidden)]
     pub fn rest_after_saving(time: Duration) -> Duration {
         (time * 20).min(Duration::from_secs(1))
+    }
+
+    /// The format that the store writes.
+    pub fn format(&self) -> u32 {
+        self.format.unwrap_or(0).max(FIRST_IN_MAPS)
+    }
+
+    /// Fails if its format is too new for this release to serve it or change it. A client may still
+    /// use it.
+    pub fn check_format(&self) -> Result<(), Error> {
+        let (format, newest) = (self.format(), newest_format());
+        if format <= newest {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "the map has format {format}, and this release knows only up to {newest}; upgrade it"
+        )))
     }
 
     /// The cache of this name.

@@ -12,6 +12,9 @@ pub struct ServerEntry {
     pub name: String,
     /// Where its host listens.
     pub address: SocketAddr,
+    /// Its name in DNS, if its IP address may change. `address` then has the last that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
     /// What it may fail together with, such as a rack. Without one it is a domain by itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub domain: Option<String>,
@@ -62,6 +65,7 @@ impl ServerEntry {
         Self {
             name: name.into(),
             address,
+            host: None,
             domain: None,
             state: ServerState::Active,
             relocations: 0,

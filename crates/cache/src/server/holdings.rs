@@ -112,6 +112,7 @@ impl Keeper {
     pub(super) fn follow(&mut self, map: &ShardMap) -> Result<(), Error> {
         let (shared, before) = (Arc::clone(&self.shared), self.shared.map.load_full());
         map.check_since(Some(&before))?;
+        map.check_format()?;
         let map = &Arc::new(map.clone());
         if map.cluster == before.cluster && map.version >= before.version {
             shared.slots.learn_caches(map);

@@ -127,6 +127,7 @@ impl Server {
     pub fn start(config: ServerConfig, client: Client) -> Result<Self, Error> {
         let client = client.with_top_rank();
         config.map.check()?;
+        config.map.check_format()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
         let engines = config.engines_for(links::messenger_of(&client)?.lanes())?;
         let shared = Shared::new(&config.map, &config.name, engines);

@@ -55,6 +55,7 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
         has_disk_room: shared.disk_verdict.load().has_room && !shared.is_log_blocked(),
         is_stopping: shared.is_handing_over.load(Ordering::Relaxed),
         is_reserved: shared.reservation.lock().holds(oncue::now()),
+        newest_format: crate::newest_format(),
         saved_map_digest: shared.roll_call.saved_digest(),
     }
 }

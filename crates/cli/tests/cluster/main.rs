@@ -23,6 +23,7 @@ mod production;
 mod readiness;
 mod restart;
 mod restore;
+mod rolling;
 mod secret;
 mod secure_etcd;
 mod services;

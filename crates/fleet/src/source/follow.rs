@@ -13,6 +13,7 @@ use super::{MapSource, file};
 use crate::Error;
 
 const FILE_POLL: Duration = Duration::from_millis(250);
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 const FILE_RETRY: Duration = Duration::from_secs(1);
 
 struct Follower<Take> {
@@ -88,6 +89,7 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
     fn follow_file(&mut self) -> Result<std::convert::Infallible, Error> {
         let path = self.source.0.file.path.clone();
         let stamp = || (fs::metadata(&path).ok().map(|it| it.len()), file::mark(&path));
+        let mut looked_up_at = Instant::now();
         loop {
             let (seen, version) = (stamp(), self.source.version());
             *self.source.0.file_mark.lock() = seen.1;
@@ -98,6 +100,11 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             }
             while stamp() == seen {
                 sleep(FILE_POLL);
+                if looked_up_at.elapsed() >= LOOKUP_INTERVAL {
+                    self.taken_version.take_if(|_| self.source.look_up_hosts());
+                    self.hand_over()?;
+                    looked_up_at = Instant::now();
+                }
             }
         }
     }

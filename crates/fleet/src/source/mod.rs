@@ -8,6 +8,7 @@ mod lineage;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use self::etcd::{Etcd, Stored};
 use self::file::MapFile;
 use self::lineage::{check_follows, check_kin, check_unedited, count_relocations, describe_lag};
+use crate::hosts::Hosts;
 use crate::{Error, invalid};
 
 /// Beyond this many lost races, somebody is writing the map without pause.
@@ -38,6 +40,8 @@ struct Inner {
     lag: Mutex<Option<String>>,
     /// As of the follower's last look.
     file_mark: Mutex<Option<file::Mark>>,
+    /// Empty if the map lives in etcd.
+    hosts: Mutex<Hosts>,
 }
 
 impl MapSource {
@@ -55,7 +59,32 @@ impl MapSource {
                 tracing::warn!("going on with version {} of the map: {error}", source.version());
             }
         }
+        source.look_up_hosts();
         Ok(source)
+    }
+
+    /// Says whether any address has changed.
+    fn look_up_hosts(&self) -> bool {
+        let found = Hosts::look_up(self.latest().servers.iter().filter(|_| self.0.etcd.is_none()));
+        let (mut latest, mut hosts) = (self.0.latest.lock(), self.0.hosts.lock());
+        hosts.update(found);
+        let mut map = ShardMap::clone(&latest);
+        hosts.apply_to(&mut map).then(|| *latest = Arc::new(map)).is_some()
+    }
+
+    /// Whether a map as it is stored is the one that was `seen`, whose addresses may be newer.
+    pub(crate) fn is_same(&self, stored: &ShardMap, seen: &ShardMap) -> bool {
+        let is_named = self.0.etcd.is_none() && seen.servers.iter().any(|it| it.host.is_some());
+        stored == seen || is_named && stored.version == seen.version && stored.caches == seen.caches
+    }
+
+    /// Where this server should listen. That is where its host name now points, if it has one, even
+    /// if the stewards have yet to notice.
+    pub fn own_address(&self, server: &str) -> Result<SocketAddr, Error> {
+        let mut map = ShardMap::clone(&self.latest());
+        let index = map.server_index(server)?;
+        Hosts::look_up([&map.servers[index]]).apply_to(&mut map);
+        Ok(map.servers[index].address)
     }
 
     fn of(map: ShardMap, file: MapFile) -> Result<Self, Error> {
@@ -69,6 +98,7 @@ impl MapSource {
             is_confirmed,
             lag: Mutex::default(),
             file_mark,
+            hosts: Mutex::default(),
         })))
     }
 
@@ -154,6 +184,9 @@ impl MapSource {
         check_kin(map, &latest)?;
         if map.version > latest.version {
             *latest = Arc::clone(map);
+            if self.0.etcd.is_none() {
+                self.0.hosts.lock().apply_to(Arc::make_mut(&mut latest));
+            }
         }
         Ok(())
     }
@@ -245,6 +278,8 @@ fn changed(
     before: &ShardMap,
     change: &mut impl FnMut(&mut ShardMap) -> Result<(), Error>,
 ) -> Result<ShardMap, Error> {
+    // It would drop the fields that this release does not know.
+    before.check_format()?;
     let mut after = before.clone();
     change(&mut after)?;
     after.version += u64::from(after != *before);

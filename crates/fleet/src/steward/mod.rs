@@ -147,7 +147,11 @@ impl Steward {
             return;
         }
         let mut planned = map.clone();
-        let deeds = plan::step(&mut planned, survey, &self.ages);
+        let mut deeds = plan::step(&mut planned, survey, &self.ages);
+        let silent = map.servers.iter().filter(|it| map.etcd.is_some() && !survey.hears(&it.name));
+        if crate::hosts::Hosts::look_up(silent).apply_to(&mut planned) {
+            deeds.push(plan::Deed::Routine("a server's host name has a new address".into()));
+        }
         if planned == *map && now - self.checked_at < CHECK_INTERVAL {
             return;
         }
@@ -155,7 +159,7 @@ impl Steward {
         let mut is_made = false;
         let result = self.source.edit(|latest| {
             // Otherwise another steward has just taken this step, or the wishes have changed.
-            is_made = latest == map;
+            is_made = self.source.is_same(latest, map);
             if is_made {
                 latest.clone_from(&planned);
             }

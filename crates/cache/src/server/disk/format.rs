@@ -18,18 +18,19 @@ use oncue_store::{decode, encode};
 
 use crate::Error;
 
-/// What this release writes. Raise it whenever the last release would misread that.
-pub(super) const FORMAT: u32 = 12;
+/// What a start raises a folder to. Beyond that, the identity in the log follows the map's format.
+pub(super) const FORMAT: u32 = crate::format::FIRST_IN_MAPS;
 /// The first format that was released. Every later release reads it, so this never rises.
 const OLDEST: u32 = 11;
 
 /// Fails unless this release reads `format`. `what` is the folder or file that has it.
 pub(super) fn check(what: &Path, format: u32) -> Result<(), Error> {
-    if (OLDEST..=FORMAT).contains(&format) {
+    let newest = crate::newest_format();
+    if (OLDEST..=newest).contains(&format) {
         return Ok(());
     }
     Err(Error::Invalid(format!(
-        "{} is in disk format {format}, and this release reads only formats {OLDEST} to {FORMAT}; \
+        "{} is in disk format {format}, and this release reads only formats {OLDEST} to {newest}; \
          run the release that wrote it, or give this server an empty folder to fill from the other \
          replicas",
         what.display()

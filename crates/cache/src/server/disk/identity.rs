@@ -80,7 +80,7 @@ impl Identity {
         };
         let replicas = holdings.iter().map(identify).collect();
         let (cluster, server) = (map.cluster.clone(), server.into());
-        Self { format: FORMAT, cluster, server, map_version: map.version, replicas }
+        Self { format: map.format(), cluster, server, map_version: map.version, replicas }
     }
 
     /// Only what no map changes.
@@ -131,6 +131,9 @@ impl Identity {
         let Self { cluster, map_version, .. } = saved;
         if *cluster != self.cluster {
             return Err(format!("belongs to the cluster {cluster}; use that cluster's map"));
+        }
+        if saved.format > self.format {
+            return Err(format!("is in format {}; use a map that has that format", saved.format));
         }
         if *map_version > self.map_version {
             return Err(format!(

@@ -4,10 +4,11 @@ mod can_stop;
 pub(super) mod found;
 mod progress;
 mod status;
+mod upgrade;
 mod use_etcd;
 
 use std::io::Write;
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result};
 use oncue::Config;
@@ -77,6 +78,9 @@ pub(crate) enum Command {
         #[command(flatten)]
         map: MapFlag,
     },
+    /// Has the store write this release's format, once every server runs it. After that, no server
+    /// can go back to an earlier release.
+    Upgrade(MapFlag),
     /// Puts the map in etcd and turns repairs on. Give every node the changed file, and restart it.
     UseEtcd(use_etcd::Arguments),
 }
@@ -94,8 +98,10 @@ pub(crate) struct Change {
 pub(crate) fn parse_server(text: &str) -> Result<ServerEntry> {
     let (name, place) = text.split_once('=').context("write one such as s0=10.0.0.1:7400@rack1")?;
     let (address, domain) = place.split_once('@').map_or((place, None), |(it, at)| (it, Some(at)));
+    let host = address.rsplit_once(':').filter(|_| address.parse::<SocketAddr>().is_err());
+    let host = host.map(|(host, _)| host.into());
     let address = address.to_socket_addrs()?.next().context("the host has no address")?;
-    Ok(ServerEntry { domain: domain.map(String::from), ..ServerEntry::new(name, address) })
+    Ok(ServerEntry { host, domain: domain.map(String::from), ..ServerEntry::new(name, address) })
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
@@ -133,6 +139,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             })?;
             status::describe_repair(&map)
         }
+        Command::Upgrade(map) => upgrade::run(&map)?,
         Command::UseEtcd(arguments) => use_etcd::run(arguments)?,
     };
     Ok(writeln!(std::io::stdout(), "{done}")?)

@@ -80,7 +80,7 @@ impl Arguments {
             let advice = format!("give --name one of {names}, or use `oncue cluster add`");
             format!("the map has no server {name}; {advice}")
         })?;
-        let mut config = self.daemon.host.config(entry.address);
+        let mut config = self.daemon.host.config(source.own_address(&entry.name)?);
         (config.secret, config.aliases) = (self.map.secret()?, self.alias.clone());
         config.check()?;
         Ok((source, config))
@@ -98,7 +98,7 @@ struct Running {
 }
 
 /// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
-pub(crate) fn run(arguments: Arguments) -> Result<()> {
+pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
     arguments.daemon.log.start();
     crate::program::raise_file_limit()?;
     crate::program::keep_files_private();
@@ -107,7 +107,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let listener = runtime.block_on(node::listen(arguments.http, "--http"))?;
     let running = http::Shared::default();
     runtime.spawn(http::serve(listener, running.clone()));
-    let started = start(arguments, running.clone())?;
+    let started = start(arguments, running.clone(), as_next_release)?;
     let started = running.get_or_init(|| started);
     runtime.spawn(events::log_changes(running.clone()));
     let mut signals = drain::catch_signals()?;
@@ -140,8 +140,9 @@ fn start_again() -> Result<()> {
 }
 
 #[cfg_attr(not(feature = "lab"), expect(unused_mut, unused_variables))]
-fn start(arguments: Arguments, running: http::Shared) -> Result<Running> {
-    let ((source, config), name) = (arguments.resolve()?, &arguments.name);
+fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> Result<Running> {
+    let ((source, mut config), name) = (arguments.resolve()?, &arguments.name);
+    config.wire_versions.newest += u8::from(as_next_release);
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
     let background_cpus = spare_cpus(&config.cores);

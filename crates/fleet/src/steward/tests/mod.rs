@@ -23,6 +23,7 @@ const CAPACITY: Capacity = Capacity {
     is_stopping: false,
     is_reserved: false,
     saved_map_digest: None,
+    newest_format: 12,
 };
 
 struct Fleet {
