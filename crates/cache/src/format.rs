@@ -1,8 +1,9 @@
 //! The number of the store's format: of its log's entries, its snapshots and its data folders.
 //!
-//! A release reads every format up to its own, and writes the one that the map names. So servers can
-//! be upgraded one at a time, and taken back, until an operator raises that. A release that adds to
-//! the format, or to the map, must keep each addition back until [`ShardMap::format`] allows it.
+//! A release reads every format up to its own, and writes the one that the map names. So servers
+//! can be upgraded one at a time, and taken back, until an operator raises that. A release that
+//! adds to the format, or to the map, must keep each addition back until [`ShardMap::format`]
+//! allows it.
 //!
 //! [`ShardMap::format`]: crate::ShardMap::format
 

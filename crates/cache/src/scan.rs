@@ -19,8 +19,8 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// It will show all that `position` covers. That of a session which has just made a linearizable
-    /// read of the shard covers every write that was saved before.
+    /// It will show all that `position` covers. That of a session which has just made a
+    /// linearizable read of the shard covers every write that was saved before.
     pub fn new(
         map: &ShardMap,
         (cache, shard): (&CacheEntry, usize),
@@ -39,7 +39,8 @@ impl Scan {
     }
 
     /// Reads up to 32 KiB more. Stale values and leases are left out. After `Busy` or `Timeout` it
-    /// may be called again. `None` means that this replica cannot finish the scan, so begin another.
+    /// may be called again. `None` means that this replica cannot finish the scan, so begin
+    /// another.
     pub async fn next(&mut self, client: &Client) -> Outcome<Option<Vec<(Vec<u8>, Value)>>> {
         let Some(request) = self.request else { return Outcome::Response(Ok(Some(Vec::new()))) };
         admin::call(client, self.server, SCAN, &encode(&request)).await.and_then(|response| {

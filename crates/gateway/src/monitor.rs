@@ -69,6 +69,7 @@ impl Monitor {
             {
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
+            let started = tokio::time::Instant::now();
             let mut read = session.read_by(oncue::now() + self.shared.timeout, vec![key]);
             let why = match read.next().await.expect("each key has an outcome").outcome {
                 Outcome::Response(Ok(_))
@@ -90,7 +91,8 @@ impl Monitor {
                 }
                 Some(_) => {}
             }
-            tokio::time::sleep(if failures == 0 { PROBE_INTERVAL } else { RETRY_INTERVAL }).await;
+            let interval = if failures == 0 { PROBE_INTERVAL } else { RETRY_INTERVAL };
+            tokio::time::sleep_until(started + interval).await;
         }
     }
 }

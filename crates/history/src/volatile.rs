@@ -1,8 +1,8 @@
 //! The promise of a volatile cache: a read may miss, but never gives a value that a write which its
 //! client is owed has replaced or deleted.
 //!
-//! Versions begin anew when a shard does, so only time and each client's own order tell which of two
-//! writes ran first.
+//! Versions begin anew when a shard does, so only time and each client's own order tell which of
+//! two writes ran first.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

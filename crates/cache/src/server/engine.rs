@@ -200,6 +200,7 @@ impl Engine {
                 match self.read_request(&payload) {
                     Ok(request) => {
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
+                            replica.hear_writer(header.known);
                             if !replica.turns_away(
                                 ticket,
                                 header.known,

@@ -95,19 +95,29 @@ pub(super) fn load_all(disk: &Disk, held: &[Holding], shared: &Shared) -> Result
 
 /// Takes a running server from one map to the next.
 pub(super) struct Keeper {
-    pub(super) shared: Arc<Shared>,
-    pub(super) disk: Arc<Disk>,
-    pub(super) saver: Arc<MapSaver>,
+    shared: Arc<Shared>,
+    disk: Arc<Disk>,
+    saver: Arc<MapSaver>,
     /// What [`Shared::map`] gives to this server.
-    pub(super) wanted: Vec<Holding>,
+    wanted: Vec<Holding>,
     /// What the engines run. After an error that may be less.
-    pub(super) held: Vec<Holding>,
-    pub(super) memory_limit_bytes: u64,
+    held: Vec<Holding>,
+    memory_limit_bytes: u64,
     /// The most that any volatile replica was last allowed.
-    pub(super) ceiling_bytes: u64,
+    ceiling_bytes: u64,
 }
 
 impl Keeper {
+    pub(super) fn new(
+        (shared, disk, saver): (&Arc<Shared>, &Arc<Disk>, &Arc<MapSaver>),
+        held: Vec<Holding>,
+        memory_limit_bytes: u64,
+    ) -> Self {
+        let (shared, disk, saver) = (Arc::clone(shared), Arc::clone(disk), Arc::clone(saver));
+        let (wanted, ceiling_bytes) = (held.clone(), u64::MAX);
+        Self { shared, disk, saver, wanted, held, memory_limit_bytes, ceiling_bytes }
+    }
+
     /// After an error it may be called again, with this map or a later one.
     pub(super) fn follow(&mut self, map: &ShardMap) -> Result<(), Error> {
         let (shared, before) = (Arc::clone(&self.shared), self.shared.map.load_full());

@@ -164,15 +164,7 @@ impl Server {
             client: client.clone(),
         };
         let scrub_interval = config.scrub_interval;
-        let keeper = Keeper {
-            shared: Arc::clone(&shared),
-            disk: Arc::clone(&disk),
-            saver: Arc::clone(&saver),
-            wanted: held.clone(),
-            held,
-            memory_limit_bytes: config.memory_limit_bytes,
-            ceiling_bytes: u64::MAX,
-        };
+        let keeper = Keeper::new((&shared, &disk, &saver), held, config.memory_limit_bytes);
         let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
 

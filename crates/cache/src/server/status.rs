@@ -28,6 +28,12 @@ const DISK_FULL: &str =
 const SNAPSHOTS_BEHIND: &str = "its snapshots are behind, and its disk takes no writes until they \
     catch up; if that is often so, write less, or give it a faster disk or more CPU";
 
+const MEMORY_FULL: &str =
+    "a server of the shard is at its memory limit; delete keys, or raise the limit";
+
+const RULED_OUT: &str =
+    "it has moved away, and is set aside once this server gets a map that says so";
+
 const QUOTA_FULL: &str =
     "the shard has used its part of the cache's quota; delete keys, or run `oncue cache quota`";
 
@@ -161,9 +167,7 @@ fn explain(
     );
     match problem {
         Problem::Joining => "it is moving here, and is filled before it takes over".into(),
-        Problem::RuledOut => {
-            "it has moved away, and is set aside once this server gets a map that says so".into()
-        }
+        Problem::RuledOut => RULED_OUT.into(),
         Problem::ForeignMap => OTHER_FOUNDING.into(),
         Problem::CatchingUp => "it is catching up".into(),
         Problem::Chosen => CHOSEN.into(),
@@ -220,8 +224,6 @@ fn explain(
         Problem::AwaitingRenewal => AWAITS_RENEWAL.into(),
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),
-        Problem::MemoryFull => {
-            "a server of the shard is at its memory limit; delete keys, or raise the limit".into()
-        }
+        Problem::MemoryFull => MEMORY_FULL.into(),
     }
 }

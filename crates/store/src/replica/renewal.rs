@@ -1,8 +1,8 @@
 //! How a volatile shard begins again, empty, where a durable one would wait for an operator.
 //!
-//! A lone survivor may lack a delete, so nothing is kept. A replica makes up the next epoch, and any
-//! that hears of it drops its keys and joins. An epoch serves only while a majority have been in it
-//! since they last started. So at most one does, and one that has stopped never serves again.
+//! A lone survivor may lack a delete, so nothing is kept. A replica makes up the next epoch, and
+//! any that hears of it drops its keys and joins. An epoch serves only while a majority have been
+//! in it since they last started. So at most one does, and one that has stopped never serves again.
 
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ const WAIT_FOR_WITNESSES: Duration = Duration::from_secs(5);
 const STAGGER: Duration = Duration::from_millis(200);
 /// The wait doubles so often if renewals come to nothing, since epochs are few.
 const DOUBLINGS_MAX: u32 = 3;
-/// A client's word raises the epoch's number by no more than this.
-const RAISE_MAX: u16 = 1 << 14;
+/// A client's word raises the epoch's number no further, so that a wrong one cannot use them up.
+const CLAIMED_MAX: u16 = 1 << 15;
 /// The first renewal after the map's epoch skips up to so many numbers.
 const SKIP_MAX: u64 = 1 << 13;
 
@@ -115,11 +115,12 @@ impl Replica {
         std::iter::successors(next(&last), next).find(is_own)
     }
 
-    /// Takes the epoch that servers have named to a client. If it is later, all who knew of it may
-    /// have lost their disks, and that client could never be served without a later one still.
-    pub(super) fn hear_client(&mut self, known: Known) {
+    /// Takes the epoch that servers have named to a client that writes. If it is later, all who
+    /// knew of it may have lost their disks, and that client could never be served without a later
+    /// one still.
+    pub fn hear_writer(&mut self, known: Known) {
         let (number, latest) = (known.epoch.get(), self.latest_epoch());
-        let is_later = (1..=RAISE_MAX).contains(&number.saturating_sub(latest.number));
+        let is_later = latest.number < number && number <= CLAIMED_MAX;
         if is_later && self.is_renewable() && known.founding == latest.founding {
             self.hear_of_epoch(Epoch { number, nonce: 0, ..latest });
         }

@@ -59,10 +59,9 @@ impl Replica {
 
     /// Comes before [`Replica::handle_write`] and [`Replica::handle_barrier`]. If the caller means
     /// another shard than this replica has, or a later one, or has `seen` what its log lacks, it
-    /// answers `ticket` and returns true. In a durable shard at most a new span comes of that,
-    /// since a client may be wrong.
+    /// answers `ticket` and returns true. At most a new span comes of that, since a client may be
+    /// wrong.
     pub fn turns_away(&mut self, ticket: u64, known: Known, seen: [Seen; 2]) -> bool {
-        self.hear_client(known);
         let (epoch, roster_version) = self.lineage();
         let end = self.progress().position;
         let holds = seen.map(|seen| self.state.summary.history.holds_seen(end, seen));

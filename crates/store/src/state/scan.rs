@@ -82,8 +82,8 @@ impl View {
 }
 
 impl ScanPart {
-    /// The keys that it completes, with the times that they have left. `rest` carries the start of a
-    /// record from each part to the next.
+    /// The keys that it completes, with the times that they have left. `rest` carries the start of
+    /// a record from each part to the next.
     pub fn into_values(self, rest: &mut Vec<u8>) -> Vec<(Vec<u8>, Value)> {
         rest.extend(self.bytes);
         let (mut values, mut unread) = (Vec::new(), &rest[..]);

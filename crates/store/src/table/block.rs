@@ -1,5 +1,5 @@
-//! Shared, immutable bytes behind a thin pointer. A library's `Arc` spends 16 bytes on its count and
-//! its length. This spends 7, which is a fifth of what a key costs.
+//! Shared, immutable bytes behind a thin pointer. A library's `Arc` spends 16 bytes on its count
+//! and its length. This spends 7, which is a fifth of what a key costs.
 #![allow(unsafe_code)]
 
 use std::alloc::{Layout, alloc, dealloc, handle_alloc_error};

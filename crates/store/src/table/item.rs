@@ -10,8 +10,8 @@ use crate::{KEY_BYTES_MAX, Marks, VALUE_BYTES_MAX};
 /// The expiry of an item that has none.
 pub(crate) const NEVER_MS: u64 = u64::MAX;
 
-/// What a key with no flags or expiry counts for, besides its own bytes and its value's: 16 bytes of
-/// header, a share of the trie, and what an allocator adds to a small allocation.
+/// What a key with no flags or expiry counts for, besides its own bytes and its value's: 16 bytes
+/// of header, a share of the trie, and what an allocator adds to a small allocation.
 pub const KEY_OVERHEAD_BYTES: u64 = 40;
 
 // The first word has the key's length in its low byte, then the marks, then these.

@@ -4,10 +4,10 @@
 //! only the nodes on its path that a clone still shares. The trie grows a leaf at a time, so there
 //! is never a pause to rehash.
 //!
-//! A branch takes one digit of the hash. A child covers a run of digits, and a full leaf is split in
-//! two, so leaves are at least about half full at any size. Each node is one allocation, and a link
-//! says what it points to. So a look-up waits for memory three times: for the last branch, the leaf
-//! and the item.
+//! A branch takes one digit of the hash. A child covers a run of digits, and a full leaf is split
+//! in two, so leaves are at least about half full at any size. Each node is one allocation, and a
+//! link says what it points to. So a look-up waits for memory three times: for the last branch, the
+//! leaf and the item.
 
 use std::iter::once;
 

@@ -3,9 +3,9 @@
 //! A use keeps a key *warm* for one more period, up to [`WARMTH_MAX`]. Periods pass only while
 //! eviction finds too few cold keys. So a scan, whose keys are all cold, cools nothing else.
 //!
-//! An item's note holds the period in which it turns cold. A read writes to it only if it is not yet
-//! as warm as it can be, so the busiest keys are written to once a period. Replicas need not agree
-//! on any of this, since only the leader's choice enters the log.
+//! An item's note holds the period in which it turns cold. A read writes to it only if it is not
+//! yet as warm as it can be, so the busiest keys are written to once a period. Replicas need not
+//! agree on any of this, since only the leader's choice enters the log.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -78,7 +78,8 @@ impl Hits {
 #[derive(Default)]
 pub(crate) struct Hand {
     hash: u64,
-    /// How far it has come while cold keys were scarce, and has not yet counted. A turn is a period.
+    /// How far it has come while cold keys were scarce, and has not yet counted. A turn is a
+    /// period.
     cooling: u128,
 }
 

@@ -43,7 +43,7 @@ fn log_role(replica: &ReplicaStatus, is_starting: bool) {
     match problem {
         Some(news) if !replica.is_member => tracing::info!(cache, shard, news, "a replica moves"),
         // Neither it nor its map knows of an epoch, so its cluster has yet to be founded.
-        Some(news) if is_starting || replica.latest_epoch == Epoch::default() => {
+        Some(news) if is_starting && !replica.ready || replica.latest_epoch == Epoch::default() => {
             tracing::info!(cache, shard, news, "a replica is starting");
         }
         Some(problem) => tracing::warn!(cache, shard, problem, "a replica has a problem"),

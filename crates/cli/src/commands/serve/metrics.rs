@@ -24,11 +24,14 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
     }
     let help = "The memory that its replicas' keys may take together.";
     page.gauge("store_memory_limit_bytes", help, &[], snapshot.memory_limit_bytes as f64);
-    snapshot.replicas.iter().for_each(|replica| add_replica(&mut page, replica));
+    snapshot
+        .replicas
+        .iter()
+        .for_each(|replica| add_replica(&mut page, replica, snapshot.memory_limit_bytes));
     page.to_string()
 }
 
-fn add_replica(page: &mut Page, replica: &ReplicaStatus) {
+fn add_replica(page: &mut Page, replica: &ReplicaStatus, limit_bytes: u64) {
     let shard = replica.shard.to_string();
     let labels = [("cache", &*replica.cache), ("shard", &shard)];
     let mut add = |name: &str, help, value: u64| {
@@ -43,7 +46,8 @@ fn add_replica(page: &mut Page, replica: &ReplicaStatus) {
     add("volatile", "1 if its cache evicts.", replica.is_volatile.into());
     add("keys", "Keys held.", replica.keys);
     add("memory_bytes", "Memory that its keys take.", replica.memory_bytes);
-    replica.quota_bytes.into_iter().for_each(|it| add("quota_bytes", "What they may take.", it));
+    let quota_bytes = replica.quota_bytes.unwrap_or(u64::MAX).min(limit_bytes);
+    add("quota_bytes", "The most that they may take.", quota_bytes);
     let help = "Keys that its shard has evicted.";
     page.counter("replica_evictions", help, &labels, replica.evictions as f64);
 }
