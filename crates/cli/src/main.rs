@@ -13,8 +13,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve, shard, top,
-    up, verify,
+    backup, cache, call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve,
+    shard, top, up, verify,
 };
 
 /// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
@@ -28,6 +28,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
+    // Off by default. It lets tests rehearse an upgrade, and gains nothing else. It is off because
+    // a real later release would mean other things by those numbers. See journal/disk-formats.md.
+    /// Claims one more version of the wire and of the store's format.
+    #[cfg_attr(feature = "lab", arg(long, global = true, hide = true))]
+    #[cfg_attr(not(feature = "lab"), arg(skip))]
+    as_next_release: bool,
 }
 
 #[derive(Subcommand)]
@@ -62,9 +68,16 @@ enum Command {
     /// Shows, adds, drains and replaces servers, while shards move under load.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Adds and lists caches, and changes their quotas.
+    #[command(subcommand)]
+    Cache(cache::Command),
     /// Shows how shards are doing, and restarts one that cannot safely go on.
     #[command(subcommand)]
     Shard(shard::Command),
+    /// Saves a running cluster's keys in a file.
+    Backup(backup::take::Arguments),
+    /// Writes a backup's keys into a cluster of any size.
+    Restore(backup::restore::Arguments),
     /// Shows each service's queue, cores, grants and refusals, live.
     Top(top::Arguments),
     /// Finds what will hurt the tail on this machine, and says how to fix each.
@@ -73,7 +86,10 @@ enum Command {
     Verify(verify::Arguments),
 }
 
-fn run(command: Command) -> anyhow::Result<()> {
+fn run(CommandLine { command, as_next_release }: CommandLine) -> anyhow::Result<()> {
+    if as_next_release {
+        oncue_cache::act_as_next_release();
+    }
     if matches!(command, Command::Gateway(_) | Command::GrpcGateway(_) | Command::Host(_)) {
         node::stop_taking_huge_pages();
     }
@@ -81,7 +97,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         #[cfg(feature = "lab")]
         Command::Lab(command) => commands::lab::run(command),
         Command::Up(arguments) => up::run(arguments),
-        Command::Serve(arguments) => serve::run(arguments),
+        Command::Serve(arguments) => serve::run(arguments, as_next_release),
         Command::Host(arguments) => host::run(arguments),
         Command::Call(arguments) => call::call(arguments),
         Command::Services(target) => call::services(target),
@@ -92,7 +108,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Get(arguments) => keys::get(arguments),
         Command::Set(arguments) => keys::set(arguments),
         Command::Cluster(command) => cluster::run(command),
+        Command::Cache(command) => cache::run(command),
         Command::Shard(command) => shard::run(command),
+        Command::Backup(arguments) => backup::take::run(arguments),
+        Command::Restore(arguments) => backup::restore::run(arguments),
         Command::Top(arguments) => top::run(arguments),
         Command::Doctor(arguments) => doctor::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
@@ -101,7 +120,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let command_line = serve::file::expand(std::env::args_os().collect());
-    match command_line.and_then(|words| run(CommandLine::parse_from(words).command)) {
+    match command_line.and_then(|words| run(CommandLine::parse_from(words))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

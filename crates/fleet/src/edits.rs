@@ -1,7 +1,9 @@
 //! An operator's changes to the map. Each only states a wish, which the stewards carry out. Each
 //! may be repeated, so a command that was interrupted can simply be run again.
 
-use oncue_cache::{REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
+use std::num::NonZeroU32;
+
+use oncue_cache::{CacheEntry, REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
 
 use crate::{Error, invalid};
 
@@ -37,6 +39,36 @@ pub fn remove(map: &mut ShardMap, name: &str) -> Result<(), Error> {
     take_out(map, index).map(drop).ok_or_else(held)
 }
 
+/// Adds a cache that running servers can take up, since the map's first cache serves it. It has yet
+/// to be [founded](crate::found).
+pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
+    let describe = |it: &CacheEntry| {
+        let quota = it.quota_mib.map_or("no quota".into(), |mib| format!("a quota of {mib} MiB"));
+        let (shards, replicas) = (it.shards.len(), it.shards.get(0).map_or(0, |it| it.len()));
+        format!("{}, with {shards} shards, {replicas} replicas and {quota}", it.class)
+    };
+    match map.cache(&cache.name).map(describe) {
+        Ok(known) if known == describe(&cache) => Ok(()),
+        Ok(known) => Err(invalid(format!(
+            "the map has {} already, which is {known}; choose another name, or use `oncue cache \
+             quota`",
+            cache.name
+        ))),
+        Err(_) => {
+            let served_by = map.caches.first().map(|first| first.service().into());
+            map.caches.push(CacheEntry { served_by, ..cache });
+            Ok(())
+        }
+    }
+}
+
+/// Changes a cache's [quota](CacheEntry::quota_mib).
+pub fn set_quota(map: &mut ShardMap, name: &str, mib: Option<NonZeroU32>) -> Result<(), Error> {
+    map.cache(name)?;
+    map.caches.iter_mut().filter(|it| it.name == name).for_each(|it| it.quota_mib = mib);
+    Ok(())
+}
+
 /// Removes a server unless it holds something. Its heir is then filled, since a repair may have
 /// taken some or all of what that was to get.
 pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> {
@@ -55,12 +87,14 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
     };
     let known = &mut map.servers[index];
     // More likely a name that was reused by mistake than a machine that has a new address.
-    if known.address != server.address && known.state.takes_shards() {
+    let is_same_host = known.host.is_some() && known.host == server.host;
+    if known.address != server.address && !is_same_host && known.state.takes_shards() {
         let ServerEntry { name, address, .. } = known;
         return Err(invalid(format!("the map has {name} at {address}; choose another name")));
     }
+    let host = server.host.or(known.host.take().filter(|_| known.address == server.address));
     let (domain, relocations) = (server.domain.or(known.domain.take()), known.relocations);
-    *known = ServerEntry { domain, relocations, ..server };
+    *known = ServerEntry { domain, relocations, host, ..server };
     Ok(())
 }
 

@@ -23,6 +23,7 @@ const CAPACITY: Capacity = Capacity {
     is_stopping: false,
     is_reserved: false,
     saved_map_digest: None,
+    newest_format: 12,
 };
 
 struct Fleet {
@@ -117,6 +118,9 @@ impl Fleet {
                         keys: 0,
                         memory_bytes: self.shard_bytes,
                         roster,
+                        quota_bytes: None,
+                        is_volatile: false,
+                        evictions: 0,
                         is_member: true,
                         unheard: down.iter().copied().map(name).collect(),
                         is_filling,
