@@ -58,6 +58,13 @@ pub struct ReplicaStatus {
     pub keys: u64,
     /// What its keys and values take, overhead included.
     pub memory_bytes: u64,
+    /// What they may take: its part of its cache's quota, or less if it is volatile and its server
+    /// is short of memory.
+    pub quota_bytes: Option<u64>,
+    /// Its cache is of that [class](crate::Class).
+    pub is_volatile: bool,
+    /// How many keys its shard has evicted in this epoch.
+    pub evictions: u64,
     /// The latest roster that it knows.
     pub roster: Roster,
     /// That roster lists it. One that is moving in or out has no say, and answers nothing.
@@ -123,6 +130,8 @@ pub struct Capacity {
     pub is_reserved: bool,
     /// The [digest](ShardMap::digest) of the copy of the map in its data folder.
     pub saved_map_digest: Option<u64>,
+    /// The newest [format](ShardMap::format()) that its release reads.
+    pub newest_format: u32,
 }
 
 /// The map that a server has last read, whether or not it could use it.

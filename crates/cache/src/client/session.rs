@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use super::barrier::Barrier;
 use super::page::{PageReader, add_write};
 use super::routes::Routes;
-use super::write::{Done, ShardWriter};
-use super::writers::Writers;
+use super::write::{Done, ShardWriters};
 use super::{Batch, Found, Item, Position, Quota, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Retry, Write};
@@ -26,7 +25,7 @@ use crate::{Change, Error, ItemRef, Reply, Retry, Write};
 pub struct Session {
     routes: Arc<Routes>,
     page_reader: Arc<PageReader>,
-    writers: Arc<Writers>,
+    writers: ShardWriters,
     deadline: Time,
     quota: Option<Arc<dyn Quota>>,
 }
@@ -34,7 +33,13 @@ pub struct Session {
 impl Session {
     pub(super) fn new(routes: Arc<Routes>) -> Self {
         let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes) });
-        Self { routes, page_reader, writers: Writers::new(), deadline: Time::NEVER, quota: None }
+        Self {
+            routes,
+            page_reader,
+            writers: ShardWriters::own(),
+            deadline: Time::NEVER,
+            quota: None,
+        }
     }
 
     /// The same session, but calls through the result end by `deadline`. It takes the place of the
@@ -63,12 +68,14 @@ impl Session {
         Self::new(Arc::clone(&self.routes))
     }
 
-    /// A sibling for a proxy, through which the writes of all its clients keep one order. It takes
-    /// far more waiting writes, so the proxy must bound their memory. Shards remember its last
-    /// result for [`RETRY_TIME`](crate::RETRY_TIME) longer, so make only one in a process.
+    /// A sibling for a proxy, through which all its clients' writes to a key keep one order, and
+    /// those to different keys keep none.
+    ///
+    /// It takes far more waiting writes, so the proxy must bound their memory. Shards remember its
+    /// last results for [`RETRY_TIME`](crate::RETRY_TIME) longer, so make only one in a process.
     #[must_use]
     pub fn shared_sibling(&self) -> Self {
-        Self { writers: Writers::shared(), ..self.sibling() }
+        Self { writers: ShardWriters::shared(self.shard_count()), ..self.sibling() }
     }
 
     /// Reads a key from any replica that has everything that this session has seen.
@@ -135,6 +142,11 @@ impl Session {
         self.routes.cache.shards.len()
     }
 
+    /// As [`Cache::class`](super::Cache::class).
+    pub fn class(&self) -> crate::Class {
+        self.routes.cache.class
+    }
+
     fn shard_of(&self, key: &[u8]) -> usize {
         self.routes.cache.shard_of(key)
     }
@@ -147,7 +159,8 @@ impl Session {
     /// Writes, after this session's earlier writes to the shard, whether or not those have ended.
     ///
     /// A reply means that it is saved. `Busy` means that it never runs. `Timeout` means that it
-    /// runs at most once, and if so before the session's later writes to the key.
+    /// runs at most once, and if so before the session's later writes to the key. In a volatile
+    /// cache, a `Set` that fails for its size deletes the key.
     pub fn write(&self, write: Write) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
         self.write_to(self.shard_of(&write.key), write)
     }
@@ -205,10 +218,14 @@ impl Session {
 
     fn enqueue(&self, shard: usize, write: Write, retry: Retry, done: Done) {
         if let Err(error) = write.check() {
-            return done(Outcome::Response(Err(call_error(ErrorKind::Service, error))));
+            let error = Err(call_error(ErrorKind::Service, error));
+            if self.class() == crate::Class::Volatile && matches!(write.change, Change::Set(_)) {
+                let then = move |deleted: Outcome<Reply>| done(deleted.and_then(|_| error));
+                return self.enqueue(shard, Write::delete(write.key), retry, Box::new(then));
+            }
+            return done(Outcome::Response(error));
         }
-        let writer = ShardWriter::of(&self.writers, &self.routes, shard);
-        writer.write(write, self.deadline, retry, done);
+        self.writers.of(&self.routes, shard).write(write, self.deadline, retry, done);
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs
@@ -235,7 +252,7 @@ impl Session {
     /// Everything that this session has read or saved so far.
     pub fn position(&self) -> Position {
         let all = |shard| self.routes.seen(shard).all().into_iter().map(move |seen| (shard, seen));
-        let cache = self.routes.cache.methods.service.into();
+        let cache = self.routes.cache.name.into();
         Position { cache, shards: (0..self.shard_count()).flat_map(all).collect() }
     }
 
@@ -244,7 +261,7 @@ impl Session {
     /// If a shard has lost that, then calls to it fail for this session and its siblings, until
     /// the shard has a new epoch. No other session is affected.
     pub fn observe(&self, position: &Position) -> Result<(), Error> {
-        let (cache, shards) = (self.routes.cache.methods.service, self.shard_count());
+        let (cache, shards) = (self.routes.cache.name, self.shard_count());
         if position.cache != cache || position.shards.iter().any(|&(shard, _)| shard >= shards) {
             let advice = format!("take it from a session of {cache}, with the same shard map");
             return Err(Error::Invalid(format!("{position} is from another cache; {advice}")));
