@@ -109,6 +109,10 @@ impl Order {
                 thread::park();
             } else if pinned_to.replace(cpu) != Some(cpu) {
                 os::pin_to([cpu])?;
+            } else {
+                // Even this priority earns a turn beside a running thread now and then, and the
+                // turn would last until the next tick.
+                thread::yield_now();
             }
         }
         Ok(())
