@@ -18,7 +18,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use oncue_proto::{Time, Transmit};
-use oncue_sched::Planner;
+use oncue_sched::{Planner, SENDS_A_VISIT};
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
@@ -43,7 +43,7 @@ struct Core<'a> {
     port: Port<'a>,
     /// Asked at each turn, and before each batch is taken in, each handler and each send.
     restore: RestoreWatch,
-    transmit: Transmit,
+    transmits: [Transmit; SENDS_A_VISIT],
     planner: Planner,
     /// The guests that this core was taken back from in the middle of a handler.
     owed_guests: Vec<(usize, Unfinished)>,
@@ -87,7 +87,7 @@ impl<'a> Core<'a> {
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
             restore: RestoreWatch::get(),
-            transmit: Transmit::default(),
+            transmits: Default::default(),
             planner: Planner::new(&shared.scheduler, index, shared.lanes.len()),
             owed_guests: Vec::new(),
             urgent_lanes: 0,

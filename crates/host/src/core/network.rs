@@ -1,6 +1,7 @@
 //! A core's turn at the lanes: read, run the protocol, send.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
@@ -219,25 +220,22 @@ impl Core<'_> {
     /// Says whether there was work, unless the lock was busy from the start.
     fn drive_station<M: Half>(
         &mut self,
-        (mut now, lane, sends_max): (Time, usize, usize),
+        (mut now, lane, mut sends_left): (Time, usize, usize),
         station: &Station<M>,
         (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> Option<bool> {
         let mut had_work = None;
-        for _ in 0..sends_max {
+        while sends_left > 0 {
             self.keep_home(now);
-            let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
-            else {
-                break;
-            };
-            had_work = had_work.max(Some(is_sending || !outputs.is_empty()));
+            let transmits = &mut self.transmits[..sends_left.min(M::SENDS_A_STEP)];
+            let Some(sends) = station.step_with(now, inputs, outputs, transmits) else { break };
+            sends_left -= sends.max(1);
+            had_work = had_work.max(Some(sends > 0 || !outputs.is_empty()));
             if !outputs.is_empty() {
                 take(self, outputs);
             }
-            if is_sending {
-                self.send(now, lane);
-            }
+            (0..sends).for_each(|index| self.send(now, lane, index));
             if station.due_at() > now {
                 break;
             }
@@ -247,16 +245,16 @@ impl Core<'_> {
     }
 
     /// A send that fails is a loss, which the protocol recovers from.
-    fn send(&mut self, now: Time, lane: usize) {
+    fn send(&mut self, now: Time, lane: usize, index: usize) {
         self.figures.sends.add(1);
-        self.cipher.seal(&mut self.transmit);
+        self.cipher.seal(&mut self.transmits[index]);
         self.restore.exit_if_restored();
-        if let Err(error) = self.port.send(now, lane, &self.transmit) {
-            self.note_send_error(now, &error);
+        let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmits[index];
+        if let Err(error) = self.port.send(now, lane, &self.transmits[index]) {
+            self.note_send_error(now, to, &error);
         }
-        if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
-            let to = self.transmit.remote;
-            let mtu = self.transmit.datagram_bytes + packet_header_bytes(to);
+        if is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
+            let mtu = datagram_bytes + packet_header_bytes(to);
             tracing::warn!(
                 %to, mtu,
                 "a path drops large packets, so it now gets smaller ones; check its links' MTUs"
@@ -264,14 +262,13 @@ impl Core<'_> {
         }
     }
 
-    fn note_send_error(&mut self, now: Time, error: &io::Error) {
+    fn note_send_error(&mut self, now: Time, to: SocketAddr, error: &io::Error) {
         if os::is_too_large(error) {
             // The protocol finds the size that fits, and its probes for a larger one end here.
             return self.figures.sends_over_mtu.add(1);
         }
         self.figures.send_errors.add(1);
         if is_due(&mut self.network.warn_at, now) {
-            let to = self.transmit.remote;
             let advice = match os::is_queue_full(error) {
                 true => "the link is overloaded, or slower than link_gbit says",
                 false => "check the route, the firewall and the listen address",
