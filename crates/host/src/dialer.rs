@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use oncue_proto::{Call, Caller, Downlink, Ending, Origin, Refusal, Settings, Time};
 use oncue_sync::atomic::AtomicBool;
+use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
 use crate::Sink;
 use crate::awake::Awake;
 use crate::call_stats::ThreadTallies;
-use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
+use crate::lane::{Command, Duties, HostCaller, MakeRequest, Piece, Station, finish_at_once};
 use crate::notes::Notes;
 use crate::os::RouteMtus;
 use crate::sleep::Sleep;
@@ -27,6 +28,9 @@ const PIECE_CALLS_MAX: usize = 256;
 const TIMEOUT_A_WAITING_CALL: Duration = Duration::from_micros(4);
 
 const IDS_A_BLOCK: u64 = 1 << 20;
+
+/// The requests that a page leaves for the host's cores to make, by their calls' tokens.
+pub type Unmade = FxHashMap<u64, MakeRequest>;
 
 /// Names a call, a timer, or a page's calls on one lane, for [`Dialer::cancel`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -156,7 +160,7 @@ impl Dialer {
     /// a ticket for each piece to `tickets`, and leaves `calls` empty.
     pub fn start_page(
         &self,
-        calls: &mut Vec<(Call, u64)>,
+        (calls, unmade): (&mut Vec<(Call, u64)>, &mut Unmade),
         sink: &Arc<dyn Sink>,
         tickets: &mut Vec<Ticket>,
     ) {
@@ -188,6 +192,7 @@ impl Dialer {
                     Piece::new(Arc::clone(sink), Some(cancel_id), capacity)
                 });
                 piece.push(call, token);
+                unmade.remove(&token).into_iter().for_each(|make| piece.leave_request(make));
             }
             calls_left[lane] -= 1;
             let is_ready = |it: &mut Piece| calls_left[lane] == 0 || it.len() == PIECE_CALLS_MAX;

@@ -89,7 +89,7 @@ pub enum ErrorKind {
     Service,
     /// The host has no such service or method, or the two sides disagree on whether it writes.
     UnknownMethod,
-    /// The handler panicked.
+    /// The handler panicked, or the code that was to make the request did.
     Panicked,
     /// The request or the response was over [`MESSAGE_BYTES_MAX`](oncue_proto::MESSAGE_BYTES_MAX).
     TooLarge,

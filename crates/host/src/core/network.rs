@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, BriefRead, Buffer, Direction, Note, RequestHandle, Time, packet_header_bytes,
+    Arrival, BriefRead, Buffer, Direction, Note, RequestHandle, Time, Transmit, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -210,7 +210,12 @@ impl Core<'_> {
             shared.dialer.duties[lane].deliver(ended, &mut core.network.outcomes);
         };
         let (station, turn) = (&shared.dialer.callers[lane], (os::now(), lane, sends_max));
-        let had_work = self.drive_station(turn, station, (&mut Vec::new(), &mut endings), end);
+        let mut prepared = Vec::new();
+        let had_work = self.drive_station(turn, station, (&mut prepared, &mut endings), end);
+        for command in prepared {
+            station.insist(self.index, command);
+            self.urgent_lanes |= 1 << lane;
+        }
         self.network.endings = endings;
         shared.dialer.note_stuck(lane, had_work.is_none() && station.is_stuck());
         had_work == Some(true)
@@ -231,12 +236,13 @@ impl Core<'_> {
             let transmits = &mut self.transmits[..sends_left.min(M::SENDS_A_STEP)];
             let Some(sends) = station.step_with(now, inputs, outputs, transmits) else { break };
             sends_left -= sends.max(1);
-            had_work = had_work.max(Some(sends > 0 || !outputs.is_empty()));
+            had_work = had_work.max(Some(sends + outputs.len() + inputs.len() > 0));
             if !outputs.is_empty() {
                 take(self, outputs);
             }
             (0..sends).for_each(|index| self.send(now, lane, index));
-            if station.due_at() > now {
+            inputs.iter_mut().for_each(M::prepare);
+            if inputs.is_empty() && station.due_at() > now {
                 break;
             }
             now = os::now();

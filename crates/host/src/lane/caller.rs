@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::{Duties, Duty, Ended, Half};
+use super::{Duties, Duty, Ended, Half, LazyRequests};
 use crate::call_stats::{Row, Tallies};
 
 /// With more than this, the earliest ends before its time.
@@ -20,6 +20,7 @@ pub(crate) enum Command {
     /// Starts a [piece](super::Piece).
     Start {
         calls: SmallVec<[Call; 1]>,
+        lazy: Option<Box<LazyRequests>>,
         duty: Duty,
         cancel_id: Option<u64>,
     },
@@ -66,6 +67,8 @@ pub(crate) struct HostCaller {
     duties: Arc<Duties>,
     pieces: Slab<OpenPiece>,
     piece_of_cancel_id: FxHashMap<u64, usize>,
+    /// The pieces whose requests are being made, by `cancel_id`, and whether each is given up.
+    set_aside: FxHashMap<u64, bool>,
     /// By their time, and then by the order in which they were set. Each has its `cancel_id`.
     timers: BTreeMap<(Time, u64), (Duty, u64)>,
     timer_of_cancel_id: FxHashMap<u64, (Time, u64)>,
@@ -86,6 +89,7 @@ impl HostCaller {
             duties,
             pieces,
             piece_of_cancel_id,
+            set_aside: FxHashMap::default(),
             timers,
             timer_of_cancel_id,
             called_off,
@@ -99,20 +103,28 @@ impl HostCaller {
         self.timers.first_key_value().map_or(Time::NEVER, |(&(at, _), _)| at)
     }
 
-    fn start(&mut self, now: Time, calls: SmallVec<[Call; 1]>, duty: Duty, cancel_id: Option<u64>) {
+    fn start(
+        &mut self,
+        now: Time,
+        (calls, failed): (SmallVec<[Call; 1]>, Vec<(usize, Ending)>),
+        duty: Duty,
+        cancel_id: Option<u64>,
+    ) {
+        let mut failed = failed.into_iter().peekable();
         // `now` may be from before a stall, so it does not show what has been refused since.
         let (refused_until, piece) = (self.duties.start(duty), self.pieces.vacant_key());
         self.calls.prefetch(&calls);
         let started_at = calls.first().map_or(now, |call| call.started_at);
         let start = |(position, call): (usize, Call)| {
             let (row, place) = (self.tallies.row(call.method), Place { piece, position, duty });
-            if call.deadline > refused_until {
-                return Some((self.calls.start_cancellable(now, call, place), row));
-            }
-            let ending = Ending::Busy(Refusal::CallerOverloaded);
+            let ending = match failed.next_if(|&(at, _)| at == position) {
+                Some((_, ending)) => ending,
+                None if call.deadline <= refused_until => Ending::Busy(Refusal::CallerOverloaded),
+                None => return Some((self.calls.start_cancellable(now, call, place), row)),
+            };
+            self.shed += u64::from(matches!(ending, Ending::Busy(_)));
             self.tallies.count(row, &ending, now - started_at, false);
             self.called_off.push(Ended::new(duty, position, ending));
-            self.shed += 1;
             None
         };
         let keys: SmallVec<_> = calls.into_iter().enumerate().map(start).collect();
@@ -130,6 +142,7 @@ impl HostCaller {
             let refuse = |(duty, _)| Ended::new(duty, 0, Ending::Busy(Refusal::Declined));
             self.called_off.extend(self.timers.remove(&key).map(refuse));
         }
+        self.set_aside.entry(cancel_id).and_modify(|is_given_up| *is_given_up = true);
         let Some(&piece) = self.piece_of_cancel_id.get(&cancel_id) else { return };
         let duty = self.pieces[piece].duty;
         self.pieces[piece].is_given_up = true;
@@ -171,7 +184,15 @@ impl Half for HostCaller {
 
     fn apply(&mut self, now: Time, command: Command) {
         match command {
-            Command::Start { calls, duty, cancel_id } => self.start(now, calls, duty, cancel_id),
+            Command::Start { calls, lazy: None, duty, cancel_id } => {
+                self.start(now, (calls, Vec::new()), duty, cancel_id);
+            }
+            Command::Start { calls, lazy: Some(lazy), duty, cancel_id } => {
+                self.start(now, (calls, lazy.failed), duty, cancel_id);
+                if let Some(id) = cancel_id.filter(|id| self.set_aside.remove(id) == Some(true)) {
+                    self.cancel(id);
+                }
+            }
             Command::Cancel(cancel_id) => self.cancel(cancel_id),
             Command::Timer { at, duty, cancel_id } => {
                 self.timers_set += 1;
@@ -184,6 +205,22 @@ impl Half for HostCaller {
 
     fn weight(command: &Command) -> usize {
         if let Command::Start { calls, .. } = command { calls.len() } else { 1 }
+    }
+
+    fn sets_aside(&mut self, command: &Command) -> bool {
+        match command {
+            Command::Start { lazy: Some(lazy), cancel_id, .. } if !lazy.unmade.is_empty() => {
+                self.set_aside.extend(cancel_id.map(|id| (id, false)));
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn prepare(command: &mut Command) {
+        if let Command::Start { calls, lazy: Some(lazy), .. } = command {
+            lazy.make(calls);
+        }
     }
 
     fn poll_output(&mut self) -> Option<Ended> {

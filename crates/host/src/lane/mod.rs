@@ -3,6 +3,7 @@
 mod caller;
 mod duties;
 mod finish;
+mod lazy;
 mod piece;
 mod queue;
 mod server;
@@ -20,6 +21,8 @@ use socket2::Socket;
 pub(crate) use self::caller::{Command, HostCaller};
 pub(crate) use self::duties::{Duties, Duty, Ended, Untold};
 pub use self::finish::finish_at_once;
+use self::lazy::LazyRequests;
+pub use self::lazy::{MakeRequest, make_request};
 pub(crate) use self::piece::Piece;
 pub(crate) use self::queue::{Queue, Work};
 pub(crate) use self::server::{JobEnd, JobNews};

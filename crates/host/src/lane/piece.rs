@@ -5,13 +5,14 @@ use std::sync::Arc;
 use oncue_proto::{Call, Ending};
 use smallvec::SmallVec;
 
-use super::{Command, Duties, Duty, Untold, finish_at_once};
+use super::{Command, Duties, Duty, LazyRequests, MakeRequest, Untold, finish_at_once};
 use crate::{Dialer, Sink};
 
 /// Calls that reach a lane together, have one sink, and are given up together.
 pub(crate) struct Piece {
     calls: SmallVec<[Call; 1]>,
     untold: Untold,
+    lazy: Option<Box<LazyRequests>>,
     sink: Arc<dyn Sink>,
     cancel_id: Option<u64>,
 }
@@ -19,7 +20,7 @@ pub(crate) struct Piece {
 impl Piece {
     pub(crate) fn new(sink: Arc<dyn Sink>, cancel_id: Option<u64>, capacity: usize) -> Self {
         let (calls, untold) = (SmallVec::with_capacity(capacity), Untold::with_capacity(capacity));
-        Self { calls, untold, sink, cancel_id }
+        Self { calls, untold, lazy: None, sink, cancel_id }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -29,6 +30,11 @@ impl Piece {
     pub(crate) fn push(&mut self, call: Call, token: u64) {
         self.untold.push(Some((token, call.deadline)));
         self.calls.push(call);
+    }
+
+    /// Leaves the request of the last call for its lane to make.
+    pub(crate) fn leave_request(&mut self, make: MakeRequest) {
+        self.lazy.get_or_insert_default().unmade.push((self.calls.len() - 1, make));
     }
 
     /// Ends calls that never reached their lane.
@@ -41,6 +47,6 @@ impl Piece {
     /// Leaves its sink with `duties`, and gives what its lane needs.
     pub(crate) fn into_command(self, duties: &Duties, duty: Duty) -> Command {
         duties.fill(duty, self.sink, self.untold, false);
-        Command::Start { calls: self.calls, duty, cancel_id: self.cancel_id }
+        Command::Start { calls: self.calls, lazy: self.lazy, duty, cancel_id: self.cancel_id }
     }
 }

@@ -40,6 +40,14 @@ pub(crate) trait Half: Machine {
         1
     }
 
+    /// Whether mail has to be [prepared](Self::prepare) before it is applied.
+    fn sets_aside(&mut self, _: &Self::Input) -> bool {
+        false
+    }
+
+    /// Does the part of an input's work that may not be done under the lock.
+    fn prepare(_: &mut Self::Input) {}
+
     fn poll_output(&mut self) -> Option<Self::Output>;
 
     /// When it needs a step, having just been given a datagram.
@@ -147,6 +155,19 @@ impl<M: Half> Station<M> {
             .inspect_err(|_| _ = self.mail_weight.fetch_sub(weight, Relaxed))
     }
 
+    /// Leaves an input that may not be lost. If there is no room, then for once we wait.
+    pub(crate) fn insist(&self, stripe: usize, mut input: M::Input) {
+        while let Err(back) = self.post(stripe, input) {
+            if let Some(mut machine) = self.lock_briefly() {
+                machine.apply(crate::now(), back);
+                break;
+            }
+            oncue_sync::thread::yield_now();
+            input = back;
+        }
+        self.kick();
+    }
+
     /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any
     /// other. Returns whether the machine has had it.
     pub(crate) fn deliver(&self, now: Time, arrival: Arrival, datagram: &[u8]) -> bool {
@@ -178,7 +199,8 @@ impl<M: Half> Station<M> {
     }
 
     /// Gives the machine `inputs`, does what is due, and says how many `transmits` it has filled.
-    /// If the lock is busy it does nothing.
+    /// Mail that is [set aside](Half::sets_aside) is left in `inputs`. If the lock is busy it does
+    /// nothing.
     pub(crate) fn step_with(
         &self,
         now: Time,
@@ -192,7 +214,7 @@ impl<M: Half> Station<M> {
             self.due.is_kicked.swap(false, SeqCst);
         }
         self.take_datagrams(now, &mut machine);
-        self.take_mail(now, &mut machine);
+        inputs.extend(self.take_mail(now, &mut machine));
         machine.handle_timers(now);
         outputs.extend(std::iter::from_fn(|| machine.poll_output()));
         let (mut sends, mut bytes) = (0, 0);
@@ -209,17 +231,23 @@ impl<M: Half> Station<M> {
         Some(sends)
     }
 
-    fn take_mail(&self, now: Time, machine: &mut M) {
-        let mut weight = 0;
+    /// It stops at any that is set aside, and returns that.
+    fn take_mail(&self, now: Time, machine: &mut M) -> Option<M::Input> {
+        let (mut weight, mut aside) = (0, None);
         while weight < MAIL_A_STEP
             && let Some(input) = self.mail.pop_in_turn()
         {
             weight += M::weight(&input);
+            if machine.sets_aside(&input) {
+                aside = Some(input);
+                break;
+            }
             machine.apply(now, input);
         }
         if weight > 0 {
             self.mail_weight.fetch_sub(weight, Relaxed);
         }
+        aside
     }
 
     fn take_datagrams(&self, now: Time, machine: &mut M) {

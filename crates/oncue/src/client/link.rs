@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use oncue_attach::Uplink;
-use oncue_host::{Dialer, Ticket};
+use oncue_host::{Dialer, Ticket, Unmade, finish_at_once, make_request};
 use oncue_proto::{Call, Downlink, Ending, MethodId, Origin, Settings};
 
 use crate::{Sink, Time};
@@ -74,15 +74,19 @@ impl Link {
     /// An attached service's calls reach its host one by one, which chooses their replicas anew.
     pub(super) fn start_page(
         &self,
-        calls: &mut Vec<(Call, u64)>,
+        (calls, unmade): (&mut Vec<(Call, u64)>, &mut Unmade),
         sink: &Arc<dyn Sink>,
         tickets: &mut Vec<Ticket>,
     ) {
         if let Self::Own(dialer) = self {
-            return dialer.start_page(calls, sink, tickets);
+            return dialer.start_page((calls, unmade), sink, tickets);
         }
-        let start = |(call, token)| self.start(call, (Arc::clone(sink), token), None);
-        tickets.extend(calls.drain(..).map(start));
+        for (mut call, token) in calls.drain(..) {
+            match unmade.remove(&token).map_or(Ok(()), |make| make_request(&mut call, make)) {
+                Ok(()) => tickets.push(self.start(call, (Arc::clone(sink), token), None)),
+                Err(ending) => finish_at_once(Arc::clone(sink), vec![(token, ending.into())]),
+            }
+        }
     }
 
     /// `None` if there is no host, or it has no room.

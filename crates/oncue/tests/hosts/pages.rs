@@ -60,6 +60,57 @@ async fn calls_of_any_methods_get_their_own_outcomes_round_after_round() {
     assert!(matches!(outcome, Outcome::Response(Err(it)) if it.kind == ErrorKind::TooLarge));
 }
 
+async fn assert_makes_lazy_requests(client: &Client, shard: &Shard) {
+    let mut page = client.with_trace(oncue::Trace::new(1, 2, 0)).page();
+    let before = page.call(shard, DOUBLE, 1);
+    let panics = page.call_lazily(shard, DOUBLE, || panic!("as the test wants"));
+    let too_large = page.call_lazily(shard, ECHO, || pattern(MESSAGE_BYTES_MAX + 1));
+    let sizes = [0, 90_000, 100, 9_000];
+    let echoes = sizes.map(|size| page.call_lazily(shard, ECHO, move || pattern(size)));
+    let doubles = Vec::from_iter((0..600).map(|it| page.call_lazily(shard, DOUBLE, move || it)));
+    page.all().await;
+    assert_eq!(page.take(before).outcome.into_result(), Ok(2));
+    let outcome = page.take(panics).outcome;
+    assert!(matches!(outcome, Outcome::Response(Err(it)) if it.kind == ErrorKind::Panicked));
+    let outcome = page.take(too_large).outcome;
+    assert!(matches!(outcome, Outcome::Response(Err(it)) if it.kind == ErrorKind::TooLarge));
+    for (size, echo) in sizes.into_iter().zip(echoes) {
+        assert_eq!(page.take(echo).outcome.into_result(), Ok(pattern(size)));
+    }
+    for (number, double) in (0..).zip(doubles) {
+        assert_eq!(page.take(double).outcome.into_result(), Ok(2 * number));
+    }
+}
+
+#[tokio::test]
+async fn a_lazy_request_that_fails_costs_only_its_own_call() {
+    let (pair, _) = pair();
+    assert_makes_lazy_requests(&pair.client, &pair.shard).await;
+}
+
+#[test]
+fn a_lane_goes_on_while_a_request_is_being_made_and_its_page_can_be_given_up() {
+    let (pair, _permits) = pair();
+    let pair = Pair::calling(pair.server, Config { cores: Cores::Floating(2), ..config() });
+    let (steps, ended) = (Arc::new(std::sync::Barrier::new(2)), Arc::new(Count::default()));
+    let (theirs, mut page) =
+        (Arc::clone(&steps), pair.client.with_timeout(oncue::TIMEOUT_MAX).page());
+    page.call_lazily(&pair.shard, HELD, move || {
+        theirs.wait();
+        theirs.wait();
+        1
+    });
+    page.call_reviewed(&pair.shard, (Method::raw_read("test", "held"), Buffer::new()), &ended, Ok);
+    page.send();
+    steps.wait();
+    drop(page);
+    // These reach both lanes, behind the word that the page is given up.
+    let others = pair.client.fan_out(DOUBLE, (0..1000).map(|it| (&pair.shard, it)));
+    assert!(pollster::block_on(others).into_iter().all(|it| it.into_result().is_ok()));
+    steps.wait();
+    wait_until("the page's calls have ended", || ended.0.load(SeqCst) == 1);
+}
+
 #[tokio::test]
 async fn outcomes_are_given_as_they_come() {
     let (Pair { client, shard, .. }, permits) = &pair();
@@ -103,8 +154,9 @@ pub(crate) fn building_service(method: Method<(), ()>) -> (Service, Host) {
         let permits = Arc::clone(&permits);
         async move {
             let client = context.client();
-            assert_stands_at_its_deadline(&client, &client.shard(&[address]).unwrap(), &permits)
-                .await;
+            let shard = client.shard(&[address]).unwrap();
+            assert_stands_at_its_deadline(&client, &shard, &permits).await;
+            assert_makes_lazy_requests(&client, &shard).await;
             Ok(())
         }
     });

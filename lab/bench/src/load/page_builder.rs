@@ -1,6 +1,6 @@
 //! Whole pages, built as a user builds them: each is a tokio task with an [`oncue::Page`].
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use oncue::{Buffer, Handle, Page, Timed};
 use oncue_cache::Found;
@@ -30,7 +30,8 @@ struct View {
 
 /// A call of a page, with what is needed to check its answer.
 enum Asked<'a> {
-    Answer(Handle<Buffer>, Pattern),
+    /// The right answer is known once the request has been made.
+    Answer(Handle<Buffer>, Arc<OnceLock<Pattern>>),
     Value(Handle<Option<Found>>, Key, &'a Witness),
     Saved(Handle<Buffer>),
 }
@@ -61,11 +62,9 @@ impl Caller {
             return ledger.close_page(view.origin.page(), endings.collect(), start_ns);
         }
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
-        let mut asked = Vec::with_capacity(view.calls.len());
-        for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
-            asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
-            page.send();
-        }
+        let ask = |call| self.ask(&mut page, call, view.intended_ns);
+        let asked = Vec::from_iter(view.calls.iter().map(ask));
+        page.send();
         ledger.offer_all(view.offers(), Some(clock.now_ns()));
         drop(unoffered);
         page.all().await;
@@ -80,10 +79,18 @@ impl Caller {
     fn ask(&self, page: &mut Page, call: &Call, intended_ns: u64) -> Asked<'_> {
         match (&self.services[call.service], call.operation) {
             (Route::Compute(method, shards), Operation::Compute(request)) => {
-                let mut payload = Buffer::new();
-                payload.resize(request.body.bytes, 0);
-                let answer = request.write(&mut payload);
-                Asked::Answer(page.call(&shards[call.shard], *method, payload), answer)
+                let (shard, answer) = (&shards[call.shard], Arc::new(OnceLock::new()));
+                let right = Arc::clone(&answer);
+                let make = move || {
+                    let mut payload = Buffer::new();
+                    payload.resize(request.body.bytes, 0);
+                    right.get_or_init(|| request.write(&mut payload));
+                    payload
+                };
+                match call.is_large() {
+                    true => Asked::Answer(page.call_lazily(shard, *method, make), answer),
+                    false => Asked::Answer(page.call(shard, *method, make()), answer),
+                }
             }
             (Route::Cache(session), Operation::Read(key, _)) => {
                 Asked::Value(session.read_in(page, key), key, &session.witness)
@@ -99,6 +106,8 @@ impl Caller {
     fn check(&self, page: &mut Page, asked: Asked, start_ns: u64) -> (Ending, u64) {
         match asked {
             Asked::Answer(handle, answer) => {
+                // No response is right for a request that was never made.
+                let answer = *answer.get().unwrap_or(&Pattern { seed: 0, bytes: usize::MAX });
                 self.judge(page.take(handle), (Expected::Answer(answer), start_ns), check_answer)
             }
             Asked::Value(handle, key, witness) => {

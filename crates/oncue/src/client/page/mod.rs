@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use oncue_host::Ticket;
-use oncue_proto::{Ending, PageCutoffs};
+use oncue_proto::{Call, Ending, PageCutoffs};
 
 use self::compound::Round;
 pub use self::compound::{Drafter, Resolver, Reviewer, Step};
@@ -20,7 +20,7 @@ use self::unsent::Unsent;
 pub use self::waiting::FanOut;
 use super::{Client, Shard};
 use crate::spans::PageSpan;
-use crate::{Buffer, Method, Outcome, Refusal, Sink, Time};
+use crate::{Buffer, Method, Outcome, Refusal, Sink, Time, trailer};
 
 /// The calls of one page view, of any methods. Make it with [`Client::page`].
 ///
@@ -33,8 +33,8 @@ use crate::{Buffer, Method, Outcome, Refusal, Sink, Time};
 /// that it touches few servers, its largest requests leave first, and its task is woken once. All
 /// rounds have the same rank, so an overload costs a few pages whole instead of a part of each.
 ///
-/// Nothing leaves while a round is being made. Requests of several kilobytes take longest, since
-/// they wait for a grant, so add those first and [send](Self::send) them before making the rest.
+/// Nothing leaves while a round is being made, so leave requests of several kilobytes for the
+/// host's cores to make, with [`call_lazily`](Self::call_lazily). Add those first.
 ///
 /// Dropping it gives up the calls that have not ended. A write may still run, once.
 ///
@@ -113,6 +113,30 @@ impl Page {
         handle
     }
 
+    /// Adds a call whose request is made and encoded by the core that sends it. It is for large
+    /// requests: the rest of the round need not wait for them, and several are made at once.
+    ///
+    /// `make` runs at most once, after the round is sent. Like a handler it must not block, and it
+    /// should take well under 100 µs. If it panics, the call ends with an error.
+    pub fn call_lazily<Request: 'static, Response>(
+        &mut self,
+        shard: &Shard,
+        method: Method<Request, Response>,
+        make: impl FnOnce() -> Request + Send + Sync + 'static,
+    ) -> Handle<Response> {
+        let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
+        let (token, encode) = (Round::token(handle.number(), None), method.request.encode);
+        self.unsent.push_call(self.client.describe(shard, &method, Buffer::new(), deadline), token);
+        let make = move |call: &mut Call| {
+            let trailer = call.is_traced.then(|| trailer::split(&mut call.payload));
+            let (trace, part) = trailer.flatten().unwrap_or_default();
+            call.payload = encode(make());
+            call.is_traced = trailer::append(&mut call.payload, trace.as_ref(), part);
+        };
+        self.unsent.unmade.insert(token, Box::new(make));
+        handle
+    }
+
     /// Adds a call that has the page's rank, and `client`'s timeout and other settings. It gives
     /// the request back if `client` is not a clone of the page's own.
     pub fn call_as<Request, Response>(
@@ -156,7 +180,7 @@ impl Page {
         let now = crate::now();
         self.stages.resize_with(self.stages.len() + unsent.len(), || Stage::Open { sent_at: now });
         let reviewers = unsent.complete_drafts(&self.client);
-        let Unsent { calls, steps, .. } = &mut unsent;
+        let Unsent { calls, unmade, steps, .. } = &mut unsent;
         // Each call has a deadline of its own, and a step, which a reviewer may start, has none.
         let last = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
         self.ends_by = if steps.is_empty() && reviewers.is_empty() { last } else { Time::NEVER };
@@ -180,7 +204,7 @@ impl Page {
         }
         if !calls.is_empty() {
             oncue_proto::plan_page(now, calls, &mut rand::rng());
-            self.client.identity.link.start_page(calls, &round, &mut self.tickets);
+            self.client.identity.link.start_page((calls, unmade), &round, &mut self.tickets);
         }
         steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
     }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::{mem, ptr};
 
+use oncue_host::Unmade;
 use oncue_proto::Call;
 
 use super::compound::Round;
@@ -25,6 +26,7 @@ type Spare<T> = std::thread::LocalKey<Cell<Vec<T>>>;
 pub(super) struct Unsent {
     /// Each with its [token](Round::token).
     pub(super) calls: Vec<(Call, u64)>,
+    pub(super) unmade: Unmade,
     /// Each with its call's number.
     pub(super) steps: Vec<(Step, usize)>,
     pub(super) deadline: Option<Time>,
@@ -73,7 +75,7 @@ impl Unsent {
 
     /// Turns each draft into a call or a step, and gives up the round's reviewers.
     pub(super) fn complete_drafts(&mut self, client: &Client) -> Vec<Arc<dyn Reviewer>> {
-        let Self { calls, steps, drafts, drafters, reviewers, deadline } = self;
+        let Self { calls, steps, drafts, drafters, reviewers, deadline, .. } = self;
         let Some(deadline) = deadline.filter(|_| !drafts.is_empty()) else {
             return mem::take(reviewers);
         };
