@@ -170,7 +170,11 @@ impl Dialer {
         let mut calls_left = vec![0; self.lanes()];
         lanes.iter().for_each(|&lane| calls_left[lane] += 1);
         let started_at = latest.started_at;
-        if (0..self.lanes()).any(|lane| calls_left[lane] > 0 && self.is_flooded(lane, latest)) {
+        let used_lanes = || (0..self.lanes()).filter(|&lane| calls_left[lane] > 0);
+        // Each lane's part is ten cache misses, which its locked instructions would take in a row.
+        used_lanes().for_each(|lane| self.callers[lane].prefetch_mail(thread_stripe()));
+        used_lanes().for_each(|lane| self.duties[lane].prefetch());
+        if used_lanes().any(|lane| self.is_flooded(lane, latest)) {
             self.note_shed(calls.len());
             let ending = || Ending::Busy(Refusal::CallerOverloaded);
             self.count_unsent(calls.iter().map(|(call, _)| call.method), &ending());
@@ -212,6 +216,9 @@ impl Dialer {
 
     fn lane_of(&self, call: &Call) -> usize {
         let (usual, stuck) = (call.lane() % self.lanes(), self.stuck_lanes.load(Relaxed));
+        if stuck == 0 {
+            return usual;
+        }
         let mut lanes = (usual..self.lanes()).chain(0..usual);
         lanes.find(|lane| stuck >> lane & 1 == 0).unwrap_or(usual)
     }

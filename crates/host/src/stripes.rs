@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crossbeam_utils::CachePadded;
 use oncue_sync::atomic::AtomicU64;
-use oncue_sync::{Mutex, MutexGuard};
+use oncue_sync::{Mutex, MutexGuard, prefetch_to_change};
 
 /// Long enough to outlast a holder that is running, which needs some tens of nanoseconds.
 pub(crate) const QUEUE_SPINS: usize = 32;
@@ -31,7 +31,7 @@ pub(crate) struct Stripes<T> {
     occupied: CachePadded<AtomicU64>,
     stripe_len_max: usize,
     turned_away: AtomicU64,
-    turns: AtomicU64,
+    turns: CachePadded<AtomicU64>,
 }
 
 impl<T> Stripes<T> {
@@ -42,12 +42,18 @@ impl<T> Stripes<T> {
             occupied: CachePadded::default(),
             stripe_len_max: len_max.div_ceil(count),
             turned_away: AtomicU64::new(0),
-            turns: AtomicU64::new(0),
+            turns: CachePadded::default(),
         }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.occupied.load(SeqCst) == 0
+    }
+
+    /// Starts to fetch what a [push](Self::push) to stripe `first` will change.
+    pub(crate) fn prefetch(&self, first: usize) {
+        prefetch_to_change(&*self.stripes[first % self.stripes.len()]);
+        prefetch_to_change(&*self.occupied);
     }
 
     /// Adds to stripe `first` or a later one. Gives `item` back if all are full or stuck.

@@ -11,7 +11,7 @@
 pub mod explore;
 mod prefetch;
 
-pub use prefetch::{prefetch, prefetch_lines, prefetch_to_write};
+pub use prefetch::{prefetch, prefetch_lines, prefetch_to_change, prefetch_to_write};
 
 #[cfg(not(shuttle))]
 pub use {

@@ -13,6 +13,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     lines_of(value).for_each(fetch::<false>);
 }
 
+/// Starts to take every cache line of `value` from any other core that has it.
+#[inline]
+pub fn prefetch_to_change<T: ?Sized>(value: &T) {
+    lines_of(value).for_each(fetch::<true>);
+}
+
 /// Starts to fetch this many cache lines from `address` on, which need not be valid.
 #[inline]
 pub fn prefetch_lines(address: *const u8, lines: usize) {

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use oncue_proto::{Buffer, Ending, Refusal, Route, Time};
-use oncue_sync::Mutex;
 use oncue_sync::atomic::{AtomicU64, AtomicUsize};
+use oncue_sync::{Mutex, prefetch_to_change};
 use smallvec::SmallVec;
 
 use super::finish::{Unfinished, finish, finish_at_once};
@@ -76,6 +76,16 @@ impl Duties {
     pub(crate) fn new() -> Self {
         let shelves = (0..SHELVES_MAX).map(|_| OnceLock::new()).collect();
         Self { shelves, shelves_made: AtomicUsize::new(0), first_to_try: AtomicUsize::new(0) }
+    }
+
+    /// Starts to fetch the slot that will most likely be reserved next.
+    pub(crate) fn prefetch(&self) {
+        let Some(shelf) = self.shelves[self.first_to_try.load(Relaxed)].get() else { return };
+        prefetch_to_change(&shelf.taken);
+        let at = shelf.taken.load(Relaxed).trailing_ones() as usize % SLOTS_A_SHELF;
+        prefetch_to_change(&shelf.slots[at]);
+        prefetch_to_change(&shelf.due_ns[at]);
+        prefetch_to_change(&shelf.refused_until_ns[at]);
     }
 
     /// A free slot, if there is one. It must be [filled](Self::fill).

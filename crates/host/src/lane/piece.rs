@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use oncue_proto::{Call, Ending};
+use oncue_sync::prefetch_to_write;
 use smallvec::SmallVec;
 
 use super::{Command, Duties, Duty, LazyRequests, MakeRequest, Untold, finish_at_once};
@@ -30,6 +31,14 @@ impl Piece {
     pub(crate) fn push(&mut self, call: Call, token: u64) {
         self.untold.push(Some((token, call.deadline)));
         self.calls.push(call);
+        // Another core last used this memory, and other pieces are pushed to before it is needed.
+        if self.calls.len() < self.calls.capacity() {
+            let next = self.calls.as_ptr_range().end.cast::<u8>();
+            [64, size_of::<Call>()]
+                .map(|at| next.wrapping_add(at - 1))
+                .into_iter()
+                .for_each(prefetch_to_write);
+        }
     }
 
     /// Leaves the request of the last call for its lane to make.

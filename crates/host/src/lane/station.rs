@@ -146,6 +146,12 @@ impl<M: Half> Station<M> {
         self.mail_weight.load(Relaxed)
     }
 
+    /// Starts to fetch what a [post](Self::post) will change, but for the line that its core polls.
+    pub(crate) fn prefetch_mail(&self, stripe: usize) {
+        oncue_sync::prefetch_to_change(&*self.mail_weight);
+        self.mail.prefetch(stripe);
+    }
+
     /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
     pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
         let weight = M::weight(&input);

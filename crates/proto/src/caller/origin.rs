@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
+
 use super::Call;
 use super::cutoffs::LaterRounds;
 use super::lessons::Lesson;
@@ -33,7 +35,7 @@ pub(super) struct Estimate {
     /// The mean response. Zero until one has come.
     response_bytes: Gauge,
     /// The responses that may come at any moment without a grant of their own, by that mean.
-    reserved_bytes: AtomicU32,
+    reserved_bytes: CachePadded<AtomicU32>,
     /// The mean wait for a core, in seconds.
     wait: Gauge,
     /// How long a healthy server can stay quiet about a call, beyond the round trip, in seconds.
@@ -61,7 +63,7 @@ pub struct Origin {
     /// Until when some cutoff may hold, its own or a server's.
     pub(super) cutoffs_until_ns: AtomicU64,
     /// When the link would have carried the responses to all calls so far.
-    expected_until_ns: AtomicU64,
+    expected_until_ns: CachePadded<AtomicU64>,
     estimates: Table<Estimate, 32>,
     /// By the methods that a page's first round calls.
     pub(super) later_rounds: Table<LaterRounds, 16>,
@@ -76,7 +78,7 @@ impl Origin {
             link,
             settings: *settings,
             cutoffs_until_ns: 0.into(),
-            expected_until_ns: 0.into(),
+            expected_until_ns: CachePadded::default(),
             later_rounds: Table::default(),
             estimates: Table::default(),
         }

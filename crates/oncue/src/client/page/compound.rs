@@ -109,6 +109,8 @@ impl Drop for Resolver {
 }
 
 /// The one sink of all the calls that a page sent together.
+// Every lane changes the count in its `Arc`, which this keeps off the line that they all read.
+#[repr(align(64))]
 pub(super) struct Round {
     record: Arc<Record>,
     reviewers: Vec<Arc<dyn Reviewer>>,

@@ -173,12 +173,16 @@ impl Page {
 
     /// Starts the calls that have been added, without waiting for any.
     pub fn send(&mut self) {
-        let mut unsent = std::mem::take(&mut self.unsent);
-        if unsent.is_empty() {
-            return;
+        if self.unsent.is_empty() {
+            return self.unsent.deadline = None;
         }
-        let now = crate::now();
-        self.stages.resize_with(self.stages.len() + unsent.len(), || Stage::Open { sent_at: now });
+        let (sent_at, calls) = (crate::now(), self.stages.len() + self.unsent.len());
+        self.start_round(sent_at);
+        self.stages.resize_with(calls, || Stage::Open { sent_at });
+    }
+
+    fn start_round(&mut self, now: Time) {
+        let mut unsent = std::mem::take(&mut self.unsent);
         let reviewers = unsent.complete_drafts(&self.client);
         let Unsent { calls, unmade, steps, .. } = &mut unsent;
         // Each call has a deadline of its own, and a step, which a reviewer may start, has none.

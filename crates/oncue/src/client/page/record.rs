@@ -11,6 +11,9 @@ use crate::{Buffer, Outcome, Sink, Time};
 
 const NOBODY_WAITS: usize = usize::MAX;
 
+/// A core's usual part of a page, so that its inbox seldom has to grow.
+const ARRIVALS_EXPECTED: usize = 32;
+
 /// A call's number, its outcome, and when that came.
 type Arrival = (usize, Outcome<Buffer>, Time);
 
@@ -19,7 +22,7 @@ pub(in crate::client) struct Record {
     /// One for each core, so that none waits for another, and the last for all other threads.
     inboxes: Box<[CachePadded<Mutex<Vec<Arrival>>>]>,
     /// It is raised after the outcomes are in an inbox.
-    ended_calls: AtomicUsize,
+    ended_calls: CachePadded<AtomicUsize>,
     /// The number of ended calls at which the task is to be woken.
     wake_at_calls: AtomicUsize,
     /// The latest time for which the page's timer has rung.
@@ -31,7 +34,7 @@ impl Record {
     pub(in crate::client) fn new(cores: usize) -> Self {
         Self {
             inboxes: (0..=cores).map(|_| CachePadded::default()).collect(),
-            ended_calls: AtomicUsize::new(0),
+            ended_calls: AtomicUsize::new(0).into(),
             wake_at_calls: AtomicUsize::new(NOBODY_WAITS),
             rung_for_ns: AtomicU64::new(0),
             waker: Mutex::new(None),
@@ -45,7 +48,12 @@ impl Record {
     ) {
         let (now, count, last) = (crate::now(), outcomes.len(), self.inboxes.len() - 1);
         let inbox = &self.inboxes[oncue_host::this_core().unwrap_or(last).min(last)];
-        inbox.lock().extend(outcomes.map(|(number, outcome)| (number, outcome, now)));
+        let mut arrivals = inbox.lock();
+        if arrivals.capacity() == 0 {
+            arrivals.reserve(count.max(ARRIVALS_EXPECTED));
+        }
+        arrivals.extend(outcomes.map(|(number, outcome)| (number, outcome, now)));
+        drop(arrivals);
         let ended_calls = self.ended_calls.fetch_add(count, SeqCst) + count;
         let claim = |wanted| (wanted <= ended_calls).then_some(NOBODY_WAITS);
         if self.wake_at_calls.fetch_update(SeqCst, SeqCst, claim).is_ok() {
