@@ -118,6 +118,9 @@ pub(super) struct Again {
     hot_key: Option<Box<[u8]>>,
 }
 
+// The header once outgrew this unnoticed, and every read then took memory from the pool.
+const _: () = assert!(size_of::<GetRequest>() + 48 <= Buffer::INLINE_BYTES);
+
 /// A read's first request, with room for its header.
 pub(super) fn draft_read(key: &[u8]) -> Result<Buffer, CallError> {
     check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;

@@ -8,9 +8,7 @@ use std::{fmt, io, mem};
 use oncue_sync::prefetch_to_write;
 use smallvec::SmallVec;
 
-/// A message this short, such as a read of a key, is kept in the buffer itself, which is then one
-/// cache line. Memory from the pool was last used by another core, and costs each side a miss.
-const INLINE_BYTES: usize = 56;
+const INLINE_BYTES: usize = 104;
 
 /// Capacities are powers of two, from `1 << SMALLEST_LOG2` to 1 MiB. Few messages are larger.
 const SMALLEST_LOG2: usize = 8;
@@ -38,6 +36,10 @@ static SHARED: [Mutex<Shelf>; CLASSES] = [const { Mutex::new(Vec::new()) }; CLAS
 pub struct Buffer(SmallVec<[u8; INLINE_BYTES]>);
 
 impl Buffer {
+    /// A message this short, such as a read of a key, is kept in the buffer itself. Memory from the
+    /// pool was last used by another core, and costs each side a miss.
+    pub const INLINE_BYTES: usize = INLINE_BYTES;
+
     /// An empty buffer, which holds no memory.
     pub const fn new() -> Self {
         Self(SmallVec::new_const())
