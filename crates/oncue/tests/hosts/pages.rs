@@ -88,8 +88,8 @@ async fn a_lazy_request_that_fails_costs_only_its_own_call() {
     assert_makes_lazy_requests(&pair.client, &pair.shard).await;
 }
 
-#[test]
-fn a_lane_goes_on_while_a_request_is_being_made_and_its_page_can_be_given_up() {
+#[tokio::test]
+async fn a_lane_goes_on_while_a_request_is_being_made_and_its_page_can_be_given_up() {
     let (pair, _permits) = pair();
     let pair = Pair::calling(pair.server, Config { cores: Cores::Floating(2), ..config() });
     let (steps, ended) = (Arc::new(std::sync::Barrier::new(2)), Arc::new(Count::default()));
@@ -106,7 +106,7 @@ fn a_lane_goes_on_while_a_request_is_being_made_and_its_page_can_be_given_up() {
     drop(page);
     // These reach both lanes, behind the word that the page is given up.
     let others = pair.client.fan_out(DOUBLE, (0..1000).map(|it| (&pair.shard, it)));
-    assert!(pollster::block_on(others).into_iter().all(|it| it.into_result().is_ok()));
+    assert!(others.await.into_iter().all(|it| it.into_result().is_ok()));
     steps.wait();
     wait_until("the page's calls have ended", || ended.0.load(SeqCst) == 1);
 }
