@@ -206,11 +206,12 @@ impl Page {
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
             return steps.drain(..).for_each(refuse);
         }
+        // These are writes and other work of several trips, which would otherwise end last.
+        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
         if !calls.is_empty() {
             oncue_proto::plan_page(now, calls, &mut rand::rng());
             self.client.identity.link.start_page((calls, unmade), &round, &mut self.tickets);
         }
-        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
     }
 
     /// The outcome of a call. One that has not ended is a timeout, whatever comes for it later.
