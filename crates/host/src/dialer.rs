@@ -15,6 +15,7 @@ use smallvec::smallvec;
 use crate::Sink;
 use crate::awake::Awake;
 use crate::call_stats::ThreadTallies;
+use crate::executor::Tasks;
 use crate::lane::{Command, Duties, HostCaller, MakeRequest, Piece, Station, finish_at_once};
 use crate::notes::Notes;
 use crate::os::RouteMtus;
@@ -57,6 +58,7 @@ pub struct Dialer {
     pub(crate) sleep: Sleep,
     pub(crate) awake: Awake,
     pub(crate) notes: Notes,
+    pub(crate) tasks: Tasks,
     settings: Settings,
     address: SocketAddr,
     route_mtus: RouteMtus,
@@ -85,6 +87,7 @@ impl Dialer {
             sleep,
             awake: Awake::default(),
             notes: Notes::default(),
+            tasks: Tasks::new(),
             settings,
             address,
             route_mtus,

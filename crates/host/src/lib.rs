@@ -18,6 +18,7 @@ mod core;
 mod dialer;
 mod direct;
 mod error;
+mod executor;
 mod guest;
 mod handler;
 #[cfg(all(test, shuttle))]
@@ -46,6 +47,7 @@ pub use cancellation::Cancellation;
 pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Ticket, Unmade, new_cancel_id};
 pub use error::Error;
+pub use executor::{Executor, Task};
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};
 pub use lane::{MakeRequest, finish_at_once, make_request};

@@ -99,6 +99,16 @@ impl<T> Stripes<T> {
         self.pop(turn as usize)
     }
 
+    /// Drops everything. It waits for locks, so it is for a host that is stopping.
+    pub(crate) fn clear(&self) {
+        while !self.is_empty() {
+            if self.pop(0).is_none() {
+                // It is in a stripe whose holder needs a CPU.
+                oncue_sync::thread::yield_now();
+            }
+        }
+    }
+
     fn from(&self, first: usize) -> impl Iterator<Item = usize> {
         let first = first % self.stripes.len();
         (first..self.stripes.len()).chain(0..first)

@@ -47,9 +47,9 @@ pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable, STORE_SERVICE};
 pub use oncue_host::{
-    CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller,
-    Rotation, Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation,
-    now,
+    CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, Executor, MethodStats,
+    Outcome, Poller, Rotation, Secret, ServiceStats, Silence, Sink, Stats, Task, Times, Unanswered,
+    machine_generation, now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,

@@ -11,6 +11,7 @@ mod overdue;
 mod port;
 mod review;
 mod shared;
+mod spawned;
 mod task;
 mod work;
 
@@ -50,6 +51,8 @@ struct Core<'a> {
     /// Lanes to look at on the next turn, whoever's they are.
     urgent_lanes: u64,
     pollers_due_at: Time,
+    /// Since when it has seen one of the application's tasks waiting, if it has.
+    saw_task_at: Time,
 }
 
 /// Runs core `index` until the host stops.
@@ -92,6 +95,7 @@ impl<'a> Core<'a> {
             owed_guests: Vec::new(),
             urgent_lanes: 0,
             pollers_due_at: Time::NEVER,
+            saw_task_at: Time::NEVER,
         }
     }
 
@@ -104,7 +108,8 @@ impl<'a> Core<'a> {
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
         self.end_overdue_calls();
-        let is_idle = !moved_datagrams && !ran_handler;
+        let is_busy = moved_datagrams || ran_handler;
+        let is_idle = !self.run_spawned(is_busy) && !is_busy;
         self.shared.presences[self.index].time.note_idle(began_at, is_idle);
         self.review();
         if is_idle {

@@ -56,6 +56,7 @@ impl Core<'_> {
         for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
             had_work |= self.attend(lane);
         }
+        had_work |= self.cover_for_others(had_work);
         self.stand_in(now, had_work) || had_work
     }
 

@@ -2,8 +2,8 @@
 
 use std::iter::zip;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use async_task::Runnable;
@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
     pub(super) overdue: Overdue,
+    /// One bit for each lane whose core is running one of the application's tasks.
+    pub(super) away_lanes: CachePadded<AtomicU64>,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
     /// By core, then by service.
@@ -69,6 +71,7 @@ impl Shared {
             pollers: pollers.into(),
             review: Review::new(&scheduler),
             overdue: Overdue::default(),
+            away_lanes: CachePadded::default(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,
@@ -94,7 +97,7 @@ impl Shared {
     }
 
     pub(super) fn has_queued_work(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.queue.is_empty())
+        self.lanes.iter().any(|lane| !lane.queue.is_empty()) || !self.dialer.tasks.ready.is_empty()
     }
 
     /// When some core should next attend to a long queue.

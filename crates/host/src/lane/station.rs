@@ -282,11 +282,6 @@ impl<M: Half> Station<M> {
     }
 
     pub(crate) fn drop_mail(&self) {
-        while !self.mail.is_empty() {
-            if self.mail.pop(0).is_none() {
-                // It is in a stripe whose holder needs a CPU.
-                oncue_sync::thread::yield_now();
-            }
-        }
+        self.mail.clear();
     }
 }

@@ -15,7 +15,7 @@ use super::caller::{Caller, Calls, Origin, Reach};
 use super::ledger::{Ledger, Pulse};
 use super::next_pages::{Drawn, NextPages};
 use super::page_builder::PageBuilder;
-use super::tasks::Tasks;
+use super::tasks::{Spawner, Tasks};
 use crate::clock::RunClock;
 use crate::measure::Tally;
 use crate::node::{BuilderSpec, NodeSpec};
@@ -44,7 +44,8 @@ pub(crate) struct Generator {
     /// One for each core.
     streams: Vec<Stream>,
     incasts: Vec<Incast>,
-    /// Where whole pages are built.
+    /// Where whole pages are built, and tokio if that is there.
+    spawner: Option<Spawner>,
     tasks: Option<Tasks>,
     /// Those of the builders, if they are oncue's.
     caches: Vec<Cache>,
@@ -79,8 +80,10 @@ impl Generator {
     ) -> Result<Self> {
         let workers = tasks.as_ref().map(Tasks::workers);
         let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec, workers));
-        let callers = |clients: &[Client], reach: &Reach, tasks: Option<&Tasks>| {
-            let boxed = |caller: Caller| match tasks.map(Tasks::spawner) {
+        let on_host = || plan.size.whole_pages.then(|| Spawner::on_host(binding.executor()));
+        let spawner = tasks.as_ref().map(Tasks::spawner).or_else(on_host);
+        let callers = |clients: &[Client], reach: &Reach, spawner: Option<&Spawner>| {
+            let boxed = |caller: Caller| match spawner.cloned() {
                 Some(spawner) => Box::new(PageBuilder { caller: caller.into(), spawner }),
                 None => Box::new(caller) as Box<dyn Calls>,
             };
@@ -94,13 +97,13 @@ impl Generator {
             clients.push(binding.client());
         }
         let reach = Reach::new(&plan, node, (!plan.size.whole_pages).then_some(0))?;
-        let builders = callers(&clients, &reach, tasks.as_ref())?;
+        let builders = callers(&clients, &reach, spawner.as_ref())?;
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let generator =
             Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
                 callers(&extra[..senders], &Reach::new(&plan, node, Some(shard))?, None)
             })?;
-        Ok(Self { caches: reach.caches().collect(), ..generator.with_tasks(tasks) })
+        Ok(Self { caches: reach.caches().collect(), spawner, ..generator.with_tasks(tasks) })
     }
 
     /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
@@ -136,7 +139,7 @@ impl Generator {
             let senders = incast_callers(incast.senders, shard)?;
             incasts.push(Incast { event, senders, next: <_>::default() });
         }
-        let (tasks, caches, answered_at_caller_in_warm_up) = Default::default();
+        let (spawner, tasks, caches, answered_at_caller_in_warm_up) = Default::default();
         Ok(Self {
             plan,
             clock,
@@ -144,6 +147,7 @@ impl Generator {
             builders,
             streams,
             incasts,
+            spawner,
             tasks,
             caches,
             answered_at_caller_in_warm_up,
@@ -151,7 +155,7 @@ impl Generator {
     }
 
     pub(super) fn with_tasks(self, tasks: Option<Tasks>) -> Self {
-        Self { tasks, ..self }
+        Self { spawner: tasks.as_ref().map(Tasks::spawner), tasks, ..self }
     }
 
     /// Adds to the host's `stats` the work that it does on other threads.
@@ -172,7 +176,7 @@ impl Generator {
         for incast in &self.incasts {
             while self.run_incast(incast, now_ns) <= now_ns {}
         }
-        self.tasks.iter().for_each(Tasks::wait_until_offered);
+        self.spawner.iter().for_each(Spawner::wait_until_offered);
         let mut tally = self.ledger.tally();
         let in_warm_up = self.answered_at_caller_in_warm_up.get().unwrap_or(&0);
         tally.add_answered_at_caller(self.answered_at_caller() - in_warm_up);

@@ -1,11 +1,12 @@
-//! The executor on which a builder's pages are built, as an application's would be.
+//! Where a builder's pages are built, as an application's would be: on its host's executor, or on
+//! tokio.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use oncue::Stats;
+use oncue::{Executor, Stats};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::lanes::thread_number;
@@ -27,8 +28,14 @@ pub(crate) struct Tasks {
 /// Starts tasks, and counts those that have not yet offered their calls.
 #[derive(Clone)]
 pub(super) struct Spawner {
-    handle: Handle,
+    threads: Threads,
     unoffered: Arc<AtomicUsize>,
+}
+
+#[derive(Clone)]
+enum Threads {
+    Host(Executor),
+    Tokio(Handle),
 }
 
 impl Tasks {
@@ -54,7 +61,8 @@ impl Tasks {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(workers).on_thread_start(settle).build();
         let runtime = runtime.context("cannot start the builder's threads")?;
-        let spawner = Spawner { handle: runtime.handle().clone(), unoffered: Arc::default() };
+        let threads = Threads::Tokio(runtime.handle().clone());
+        let spawner = Spawner { threads, unoffered: Arc::default() };
         Ok(Some(Self { runtime, own_cores, spawner }))
     }
 
@@ -64,13 +72,6 @@ impl Tasks {
 
     pub(super) fn spawner(&self) -> Spawner {
         self.spawner.clone()
-    }
-
-    /// Waits until every page that is due has been counted, however far behind the workers are.
-    pub(super) fn wait_until_offered(&self) {
-        while self.spawner.unoffered.load(Relaxed) > 0 {
-            std::thread::sleep(Duration::from_millis(1));
-        }
     }
 
     /// Counts the workers in with the host. All their time awake is work on calls.
@@ -86,12 +87,30 @@ impl Tasks {
 pub(super) struct Unoffered(Arc<AtomicUsize>);
 
 impl Spawner {
+    pub(super) fn on_host(executor: Executor) -> Self {
+        Self { threads: Threads::Host(executor), unoffered: Arc::default() }
+    }
+
+    /// Waits until every page that is due has been counted, however far behind the threads are.
+    pub(super) fn wait_until_offered(&self) {
+        while self.unoffered.load(Relaxed) > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     pub(super) fn spawn<Task>(&self, task: impl FnOnce(Unoffered) -> Task)
     where
         Task: Future<Output = ()> + Send + 'static,
     {
         self.unoffered.fetch_add(1, Relaxed);
-        self.handle.spawn(task(Unoffered(Arc::clone(&self.unoffered))));
+        let task = task(Unoffered(Arc::clone(&self.unoffered)));
+        match &self.threads {
+            // Every page must be counted, so a refusal may not pass in silence.
+            Threads::Host(executor) => {
+                executor.spawn(task).expect("late pages end at once").detach()
+            }
+            Threads::Tokio(handle) => _ = handle.spawn(task),
+        }
     }
 }
 

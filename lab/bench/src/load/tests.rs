@@ -65,7 +65,7 @@ impl Builder {
     fn generator(&self) -> (oncue::Binding, Arc<Generator>) {
         let binding = Host::bind(Config::new(any_port())).unwrap();
         let mut node = NodeSpec { builder: Some(self.spec.clone()), ..self.node.clone() };
-        let tasks = Tasks::start(&mut node).unwrap();
+        let tasks = if node.policies.tokio_pages { Tasks::start(&mut node).unwrap() } else { None };
         let generator = Generator::new(
             self.plan.clone(),
             self.clock.clone(),

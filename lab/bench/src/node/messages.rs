@@ -63,6 +63,7 @@ pub(crate) struct Policies {
     pub(crate) attached: bool,
     pub(crate) datapath: String,
     pub(crate) hedging: bool,
+    pub(crate) tokio_pages: bool,
     /// Where the node has a link of its own.
     pub(crate) interface: Option<String>,
 }

@@ -98,7 +98,7 @@ struct Node {
 impl Node {
     fn start(spec: &NodeSpec) -> Result<Self> {
         let spec = &mut spec.clone();
-        let tasks = Tasks::start(spec)?;
+        let tasks = if spec.policies.tokio_pages { Tasks::start(spec)? } else { None };
         let (plan, clock) =
             (Arc::new(Plan::new(spec.workload.clone(), spec.size)), RunClock::default());
         let mut binding = Host::bind(config(spec)?)?;

@@ -116,6 +116,7 @@ fn policies(options: &Options, network: &Network) -> Policies {
         attached: options.attached,
         datapath: options.datapath.to_string(),
         hedging: options.hedging,
+        tokio_pages: options.tokio_pages,
         interface: network.is_shaped().then(|| "eth0".into()),
     }
 }

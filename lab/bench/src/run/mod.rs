@@ -74,6 +74,8 @@ pub struct Options {
     pub datapath: Datapath,
     /// Whether a slow read is started again.
     pub hedging: bool,
+    /// Whether pages are built on tokio, and not on their host's executor.
+    pub tokio_pages: bool,
     /// A command that runs [`crate::node::main`].
     pub node_command: Launch,
     /// The name of a system to measure in oncue's place. The command must then run
@@ -132,6 +134,7 @@ impl Options {
             attached: false,
             datapath,
             hedging: true,
+            tokio_pages: false,
             node_command,
             peer: None,
         }

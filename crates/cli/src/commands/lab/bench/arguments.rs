@@ -108,6 +108,11 @@ pub(crate) struct Arguments {
     /// Never start a slow read again beside its first attempt.
     #[arg(long)]
     no_hedging: bool,
+    // Off by default. It gains nothing: a builder has more late calls with it. Turn it on to measure
+    // an application that stays on tokio. See journal/whole-pages.md.
+    /// Builds pages on tokio, which gets a quarter of each builder's cores, and not on the host's.
+    #[arg(long)]
+    tokio_pages: bool,
     /// How callers choose a replica: credit, or in the simulator least-loaded.
     #[arg(long, default_value_t)]
     balance: Balance,
@@ -194,6 +199,7 @@ impl Arguments {
             attached: self.attached,
             datapath: self.datapath,
             hedging: !self.no_hedging,
+            tokio_pages: self.tokio_pages,
             ..self.system.options(rig)?
         })
     }
@@ -208,6 +214,7 @@ impl Arguments {
             self.datapath == Datapath::Sockets,
             "the simulator models only sockets; use --on slice, or drop --datapath"
         );
+        ensure!(!self.tokio_pages, "the simulator has no tokio; use --on builder or --on cluster");
         ensure!(!self.no_hedging, "the simulator always hedges; use --on slice or --on cluster");
         Ok(oncue_sim::Options {
             servers: self.servers,
