@@ -4,6 +4,7 @@ mod backlog;
 mod brief;
 mod cipher;
 mod guests;
+mod help;
 mod idle;
 mod meter;
 mod network;

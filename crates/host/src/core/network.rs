@@ -57,6 +57,7 @@ impl Core<'_> {
             had_work |= self.attend(lane);
         }
         had_work |= self.cover_for_others(had_work);
+        had_work |= self.share_sends(now, had_work);
         self.stand_in(now, had_work) || had_work
     }
 
@@ -194,7 +195,7 @@ impl Core<'_> {
         had_work
     }
 
-    fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
+    pub(super) fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
         let shared = self.shared;
         let mut endings = std::mem::take(&mut self.network.endings);
         let end = |core: &mut Self, ended: &mut Vec<Ended>| {

@@ -11,6 +11,7 @@ use crossbeam_utils::CachePadded;
 use oncue_proto::{Counters, Drain, Time};
 use oncue_sched::{Lanes, Scheduler};
 
+use super::help::Help;
 use super::overdue::Overdue;
 use super::review::{Presence, Review};
 use crate::cancellation::Cancellations;
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
     pub(super) overdue: Overdue,
+    pub(super) help: Help,
     /// One bit for each lane whose core is running one of the application's tasks.
     pub(super) away_lanes: CachePadded<AtomicU64>,
     pub(super) presences: Box<[CachePadded<Presence>]>,
@@ -71,6 +73,7 @@ impl Shared {
             pollers: pollers.into(),
             review: Review::new(&scheduler),
             overdue: Overdue::default(),
+            help: Help::default(),
             away_lanes: CachePadded::default(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
