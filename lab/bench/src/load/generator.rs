@@ -47,6 +47,7 @@ pub(crate) struct Generator {
     /// Where whole pages are built, and tokio if that is there.
     spawner: Option<Spawner>,
     tasks: Option<Tasks>,
+    is_on_a_server: bool,
     /// Those of the builders, if they are oncue's.
     caches: Vec<Cache>,
     answered_at_caller_in_warm_up: OnceLock<u64>,
@@ -149,6 +150,7 @@ impl Generator {
             incasts,
             spawner,
             tasks,
+            is_on_a_server: node.server.is_some(),
             caches,
             answered_at_caller_in_warm_up,
         })
@@ -161,6 +163,10 @@ impl Generator {
     /// Adds to the host's `stats` the work that it does on other threads.
     pub(crate) fn add_usage(&self, stats: &mut Stats) {
         self.tasks.iter().for_each(|tasks| tasks.add_usage(stats));
+        // A host counts its tasks as handlers. Here they are work on calls, as they are on tokio.
+        if !self.is_on_a_server {
+            stats.transport_ns += std::mem::take(&mut stats.handlers_ns);
+        }
     }
 
     pub(crate) fn pulse(&self) -> Pulse {

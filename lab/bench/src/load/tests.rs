@@ -62,6 +62,12 @@ impl Builder {
         Self { plan: Arc::new(Plan::new(builder.node.workload.clone(), size)), ..builder }
     }
 
+    fn on_tokio(server: SocketAddr) -> Self {
+        let mut builder = Self::of_pages(server);
+        builder.node.policies.tokio_pages = true;
+        builder
+    }
+
     fn generator(&self) -> (oncue::Binding, Arc<Generator>) {
         let binding = Host::bind(Config::new(any_port())).unwrap();
         let mut node = NodeSpec { builder: Some(self.spec.clone()), ..self.node.clone() };
@@ -95,7 +101,9 @@ fn a_server_that_flips_one_bit_is_caught() {
         });
     let config = Config { core_wait_max: Duration::from_secs(1), ..Config::new(any_port()) };
     let server = Host::bind(config).unwrap().service(liar).start().unwrap();
-    for builder in [Builder::new, Builder::of_pages].map(|make| make(server.address())) {
+    for builder in
+        [Builder::new, Builder::of_pages, Builder::on_tokio].map(|make| make(server.address()))
+    {
         let (binding, generator) = builder.generator();
         let _host = binding.poller(generator.clone()).start().unwrap();
         builder.clock.start_at(oncue::now());
@@ -150,7 +158,8 @@ fn a_page_whose_task_runs_after_its_deadline_is_offered_and_never_sent() {
     let mut builder = Builder::of_pages(([127, 0, 0, 1], 9).into());
     builder.node.workload.set_seconds(0.1);
     builder.plan = Arc::new(Plan::new(builder.node.workload.clone(), builder.node.size));
-    let (_binding, generator) = builder.generator();
+    let (binding, generator) = builder.generator();
+    let _host = binding.start().unwrap();
     builder.clock.start_at(oncue::now() - Duration::from_secs(2));
     let calls = builder.figures(&generator.finish().unwrap());
     assert!((500..700).contains(&calls.offered), "{calls:?}");
