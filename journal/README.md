@@ -23,6 +23,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [page-latency](page-latency.md): what a burst of pages costs, and the waves that pages were once sent in.
 - [awake-callers](awake-callers.md): starting a page without waking a CPU.
 - [cheap-pages](cheap-pages.md): one page's timeline, and overlapping its cache misses.
+- [whole-pages](whole-pages.md): all of a builder's cores for a burst of pages, and what still makes calls late.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
 ## A host
