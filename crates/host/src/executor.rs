@@ -109,3 +109,9 @@ fn queue(dialer: &Weak<Dialer>, mut task: Runnable) {
     }
     if dialer.is_stopped() { dialer.tasks.drop_ready() } else { dialer.sleep.wake_one() }
 }
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
