@@ -108,8 +108,8 @@ pub(crate) struct Arguments {
     /// Never start a slow read again beside its first attempt.
     #[arg(long)]
     no_hedging: bool,
-    // Off by default. It gains nothing: a builder has more late calls with it. Turn it on to measure
-    // an application that stays on tokio. See journal/whole-pages.md.
+    // Off by default. It gains nothing: a builder has more late calls with it. Turn it on to
+    // measure an application that stays on tokio. See journal/whole-pages.md.
     /// Builds pages on tokio, which gets a quarter of each builder's cores, and not on the host's.
     #[arg(long)]
     tokio_pages: bool,
