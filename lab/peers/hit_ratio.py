@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""hit_ratio.py [ONCUE] [MIB]: a volatile cache of one replica beside memcached, with equal memory.
+"""hit_ratio.py [ONCUE] [MIB] [RUN...]: a volatile cache on one server, beside memcached.
 
 Each gets the same reads, and is given every value that it misses. Keys are drawn by Zipf's law from
 ten times as many as fit. In the runs with scans, a fifth of the reads are runs of keys that are read
@@ -9,7 +9,7 @@ import contextlib, itertools, json, random, socket, subprocess, sys, tempfile, t
 
 ONCUE = sys.argv[1] if sys.argv[1:] else "target/release/oncue"
 MIB = int(sys.argv[2]) if sys.argv[2:] else 64
-BATCH = 100
+BATCH = 500
 # The skew, the least and the greatest size of a value, and whether there are scans.
 RUNS = [(0.99, 400, 400, False), (0.99, 400, 400, True), (0.8, 50, 250, True), (0.99, 100, 4000, True)]
 
@@ -73,7 +73,7 @@ def measure(system, keys, value_of):
         return f"{system.__name__} {1 - 2 * misses / len(keys):.2%} in {resident_mib(pid) - before:.0f} MiB"
 
 
-for skew, least, most, has_scans in RUNS:
+for skew, least, most, has_scans in [RUNS[int(it)] for it in sys.argv[3:]] or RUNS:
     value_of = lambda key: (b"%d" % key).ljust(least + key * 7919 % (most - least + 1), b".")
     keys = trace(skew, (MIB << 20) // ((least + most) // 2 + 56), has_scans)
     results = ", ".join(measure(system, keys, value_of) for system in (oncue, memcached))
