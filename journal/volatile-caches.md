@@ -55,7 +55,10 @@ A warmth of up to 2, 7 or 15 in place of 3, or evicting a quarter of the cold ke
 ## Quotas
 
 A quota for each server, like memcached's `-m`, would need a sum across engines in every turn, and would change with each move. An equal part for each shard needs neither.
-Volatile replicas could have evicted whenever their server was at its limit, but that would keep it there, and refuse its durable caches. So they share what those leave, less a tenth.
+Volatile replicas could have evicted whenever their server was at its limit, but that would keep it there, and refuse its durable caches. So they share what those leave.
+The first version left a tenth of the limit free, and still counted volatile keys against durable writes and against moves. A full volatile cache could then have held up the repair of a large durable shard. Neither counts them now.
+
+A flag for one replica was built and removed (`11a471f7`). Such a shard cannot move, so its server could never be drained, even of its durable caches.
 
 ## Adding a cache
 

@@ -3,7 +3,8 @@
 
 Each gets the same reads, and is given every value that it misses. Keys are drawn by Zipf's law from
 ten times as many as fit. In the runs with scans, a fifth of the reads are runs of keys that are read
-once. Every value is checked. The first half of each run is not counted.
+once. Every value is checked. The first half of each run is not counted. memcached runs twice: with
+oncue's quota, and with as much as oncue's server really grew by.
 """
 import contextlib, itertools, json, random, socket, subprocess, sys, tempfile, time
 
@@ -25,8 +26,8 @@ def running(*words):
 
 
 @contextlib.contextmanager
-def oncue():
-    flags = "--servers", 1, "--volatile", "--quota-mib", MIB, "--timeout-ms", 5000
+def oncue(mib):
+    flags = "--servers", 1, "--volatile", "--quota-mib", mib, "--timeout-ms", 5000
     with tempfile.TemporaryDirectory() as folder, running(ONCUE, "up", "--dir", folder, *flags) as up:
         assert b"ready\n" in up.stdout
         with open(f"{folder}/cluster.json") as file:
@@ -36,10 +37,10 @@ def oncue():
 
 
 @contextlib.contextmanager
-def memcached():
+def memcached(mib):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = probe.getsockname()
-    with running("memcached", "-u", "nobody", "-l", address[0], "-p", address[1], "-m", MIB) as server:
+    with running("memcached", "-u", "nobody", "-l", address[0], "-p", address[1], "-m", mib) as server:
         time.sleep(1)
         yield address, server.pid
 
@@ -55,8 +56,8 @@ def trace(skew, held, has_scans):
     return [10 * held + at if has_scans and at // held % 5 == 0 else key for at, key in enumerate(keys)]
 
 
-def measure(system, keys, value_of):
-    with system() as (address, pid), socket.create_connection(address) as peer, peer.makefile("rb") as replies:
+def measure(system, mib, keys, value_of):
+    with system(mib) as (address, pid), socket.create_connection(address) as peer, peer.makefile("rb") as replies:
         peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         before, misses = resident_mib(pid), 0
         for first in range(0, len(keys), BATCH):
@@ -70,11 +71,13 @@ def measure(system, keys, value_of):
             values = ((key, value_of(key)) for key in missing)
             peer.sendall(b"".join(b"set key:%012d 0 0 %d\r\n%s\r\n" % (key, len(it), it) for key, it in values))
             assert all(replies.readline() == b"STORED\r\n" for _ in missing)
-        return f"{system.__name__} {1 - 2 * misses / len(keys):.2%} in {resident_mib(pid) - before:.0f} MiB"
+        return system.__name__, 1 - 2 * misses / len(keys), round(resident_mib(pid) - before)
 
 
 for skew, least, most, has_scans in [RUNS[int(it)] for it in sys.argv[3:]] or RUNS:
     value_of = lambda key: (b"%d" % key).ljust(least + key * 7919 % (most - least + 1), b".")
     keys = trace(skew, (MIB << 20) // ((least + most) // 2 + 56), has_scans)
-    results = ", ".join(measure(system, keys, value_of) for system in (oncue, memcached))
+    ours = measure(oncue, MIB, keys, value_of)
+    results = [ours] + [measure(memcached, mib, keys, value_of) for mib in (MIB, ours[2])]
+    results = ", ".join("{} {:.2%} in {} MiB".format(*it) for it in results)
     print(f"Zipf {skew}, {least} to {most} bytes{', scans' * has_scans}: {results}", flush=True)

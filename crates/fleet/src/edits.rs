@@ -42,10 +42,12 @@ pub fn remove(map: &mut ShardMap, name: &str) -> Result<(), Error> {
 /// Adds a cache that running servers can take up, since the map's first cache serves it. It has yet
 /// to be [founded](crate::found).
 pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
+    if !cache.name.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it)) {
+        return Err(invalid("name the cache with letters, digits, `-`, `_` and `.`".into()));
+    }
     let describe = |it: &CacheEntry| {
         let quota = it.quota_mib.map_or("no quota".into(), |mib| format!("a quota of {mib} MiB"));
-        let (shards, replicas) = (it.shards.len(), it.shards.get(0).map_or(0, |it| it.len()));
-        format!("{}, with {shards} shards, {replicas} replicas and {quota}", it.class)
+        format!("{}, with {} shards and {quota}", it.class, it.shards.len())
     };
     match map.cache(&cache.name).map(describe) {
         Ok(known) if known == describe(&cache) => Ok(()),

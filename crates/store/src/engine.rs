@@ -54,9 +54,9 @@ pub struct Conditions {
 /// What some replicas take of their server.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// Their keys and values.
+    /// The keys and values of those that are durable.
     pub memory_bytes: u64,
-    /// Their logs in memory.
+    /// Their logs in memory, and volatile keys. Both shrink when memory is short.
     pub log_bytes: u64,
     /// The snapshots that they are receiving.
     pub incoming_bytes: u64,
@@ -70,9 +70,10 @@ impl Usage {
         Self { memory_bytes: 0, log_bytes: 0, incoming_bytes: 0, snapshot_recipients: Vec::new() };
 
     fn of(replica: &Replica) -> Self {
+        let volatile_bytes = if replica.is_volatile() { replica.memory_bytes() } else { 0 };
         Self {
-            memory_bytes: replica.memory_bytes(),
-            log_bytes: replica.log_bytes(),
+            memory_bytes: replica.memory_bytes() - volatile_bytes,
+            log_bytes: replica.log_bytes() + volatile_bytes,
             incoming_bytes: replica.incoming_bytes(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
         }

@@ -43,8 +43,10 @@ impl ShardMap {
         if shards.is_empty() {
             return Err(format!("{name} has no shards; give it at least one"));
         }
-        if let Some(other) = cache.served_by.as_ref().filter(|it| self.cache(it).is_err()) {
-            return Err(format!("{name} is served by {other:?}, which is no cache; name one"));
+        if self.services().all(|service| service != cache.service()) {
+            return Err(format!(
+                "{name} is `served_by` no cache that has a service; name one that has"
+            ));
         }
         let servers = self.servers.len();
         let wrong_moves =

@@ -147,6 +147,11 @@ impl ShardMap {
         )))
     }
 
+    /// The names of the caches that have services of their own.
+    pub(crate) fn services(&self) -> impl Iterator<Item = &str> {
+        self.caches.iter().filter(|cache| cache.served_by.is_none()).map(CacheEntry::service)
+    }
+
     /// The cache of this name.
     pub fn cache(&self, name: &str) -> Result<&CacheEntry, Error> {
         let names = self.caches.iter().map(|cache| &cache.name);

@@ -27,7 +27,7 @@ pub struct ServerConfig {
     /// A folder of its own, made if it is missing.
     pub data_dir: PathBuf,
     /// Once its keys and values take this much, its durable shards accept only writes that need no
-    /// more. Its volatile ones evict to stay under nine tenths of it.
+    /// more. Its volatile ones evict to stay under it.
     pub memory_limit_bytes: u64,
     /// With less free disk than this, besides what its next snapshots need, it counts as full. The
     /// rest is for deletes, elections and expiry. Half as much again is held back in a file.

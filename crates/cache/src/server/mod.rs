@@ -250,9 +250,10 @@ impl Server {
         data_dir.join(disk::MAP_FILE)
     }
 
-    /// A service for each of the map's caches, and one for replication. Add them all to the host.
+    /// A service for each cache that has its own, and one for replication. Add them all to the
+    /// host.
     pub fn services(&self) -> Vec<Service> {
-        let caches = self.config.map.caches.iter().map(|cache| cache.name.as_str());
+        let caches = self.config.map.services();
         let hook = &self.config.read_hook;
         let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
         let store = (

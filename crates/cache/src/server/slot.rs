@@ -104,7 +104,7 @@ impl Slot {
     #[inline]
     pub(super) fn is_served_by(&self, service: &str) -> bool {
         // Each name is leaked once, so the bytes need not be compared.
-        std::ptr::eq(self.service, service) || self.cache == service
+        std::ptr::eq(self.service, service)
     }
 
     pub(super) fn is_held(&self) -> bool {

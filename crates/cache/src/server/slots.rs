@@ -18,7 +18,7 @@ pub(super) struct Slots {
     map: Arc<ArcSwap<ShardMap>>,
     /// The server's.
     name: String,
-    /// Those of the caches that it started with.
+    /// Those that it started with.
     services: Vec<String>,
     known: ArcSwap<Known>,
     kept: ArcSwap<Kept>,
@@ -41,7 +41,7 @@ struct Kept {
 impl Slots {
     pub(super) fn new(map: Arc<ArcSwap<ShardMap>>, name: &str) -> Self {
         let (first, (known, kept)) = (map.load_full(), Default::default());
-        let services = first.caches.iter().map(|cache| cache.name.clone()).collect();
+        let services = first.services().map(String::from).collect();
         let slots = Self { map, name: name.into(), services, known, kept };
         slots.learn_caches(&first);
         slots

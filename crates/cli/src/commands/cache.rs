@@ -5,7 +5,7 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use oncue::{Client, Config};
 use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
@@ -53,7 +53,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let source = open_to_change(&map)?;
             let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry(&name, &map.servers));
             warn_of_small_shards(source.edit(add)?.cache(&name)?);
-            found::found(&map, &source, Default::default(), true)?;
+            found::found(&map, &source, Default::default(), true).with_context(|| {
+                format!("{name} is in the map, but is not founded; run this again")
+            })?;
             let latest = source.latest();
             let host = node::calling_host(&latest, map.secret()?, Config::new)?;
             match survey_once_serving(&latest, &host.client(), latest.cache(&name)?) {

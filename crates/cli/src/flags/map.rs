@@ -97,20 +97,12 @@ pub(crate) struct NewCacheFlags {
     /// The memory for one copy of its keys [default: all that its servers' limits allow].
     #[arg(long, value_name = "MIB")]
     quota_mib: Option<NonZeroU32>,
-    /// How many copies a volatile cache keeps. With fewer than three, a shard is down while any of
-    /// its servers is, and cannot move [default: 3].
-    #[arg(long, value_name = "N", requires = "volatile")]
-    #[arg(value_parser = clap::value_parser!(u8).range(1..=3))]
-    replicas: Option<u8>,
 }
 
 impl NewCacheFlags {
     pub(crate) fn entry(&self, name: &str, servers: &[ServerEntry]) -> CacheEntry {
         let shards = self.shards.map_or(servers.len() * ShardMap::SHARDS_A_SERVER, usize::from);
-        let mut cache = CacheEntry::spread(name, servers, shards);
-        if let Some(replicas) = self.replicas {
-            cache.shards.iter_mut().for_each(|servers| servers.truncate(replicas.into()));
-        }
+        let cache = CacheEntry::spread(name, servers, shards);
         let class = if self.volatile { Class::Volatile } else { Class::Durable };
         CacheEntry { class, quota_mib: self.quota_mib, ..cache }
     }
@@ -123,13 +115,11 @@ impl NewCacheFlags {
 
     /// A flag that was given, and that a cache which exists does not match, with what it has.
     pub(crate) fn mismatch(&self, cache: &CacheEntry) -> Option<(&str, String)> {
-        let (shards, replicas) = (cache.shards.len(), cache.shards[0].len());
+        let shards = cache.shards.len();
         if self.shards.is_some_and(|it| usize::from(it) != shards) {
             Some(("--shards", format!("{shards} shards")))
         } else if self.volatile && !cache.is_volatile() {
             Some(("--volatile", "a durable cache".into()))
-        } else if self.replicas.is_some_and(|it| usize::from(it) != replicas) {
-            Some(("--replicas", format!("{replicas} replicas")))
         } else {
             let differs = self.quota_mib.is_some() && self.quota_mib != cache.quota_mib;
             differs.then(|| ("--quota-mib", "a cache with another quota".into()))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use oncue_rig::Process;
-use oncue_testing::wait_until;
+use oncue_testing::{Need, require, wait_until};
 
 use crate::support::{Cluster, Memcached, ONCUE, is_gone, oncue, printed, respawn, signal};
 
@@ -132,4 +132,29 @@ fn a_volatile_cache_keeps_its_promise_through_losses_that_would_stop_a_durable_o
         restarted[0].restart().unwrap();
         assert!(printed(verify.join().unwrap()).contains("every promise was kept"));
     });
+}
+
+#[test]
+fn a_volatile_cache_fills_the_servers_and_holds_up_neither_durable_writes_nor_moves() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "4", "--shards", "4", "--etcd"]);
+    let restart = |(number, server): (usize, &oncue_rig::ServerEntry)| {
+        kill(server.pid);
+        let process = respawn(&[&server.command[..], &["--memory-limit-mib=4".into()]].concat());
+        wait_until("it is ready", || cluster.http(number, "/ready").contains("200 OK"));
+        process
+    };
+    let _servers = Vec::from_iter(cluster.nodes.servers.iter().enumerate().map(restart));
+    printed(run(&cluster, "cache add pages --volatile --shards 4"));
+    let (_gateway, mut pages) = gateway(&cluster, "pages");
+    assert!(load(&mut pages, 0..8_000).iter().all(|it| it == "STORED"));
+    wait_until("it is full", || listed(&cluster, "pages")[1] == 5);
+    assert!(load(&mut cluster.connect(0), 0..3_000).iter().all(|it| it == "STORED"));
+    printed(run(&cluster, "cluster drain s0"));
+    wait_until("it has shrunk", || (900..1_050).contains(&listed(&cluster, "pages")[0]));
+    pages.expect("mg k0\r\nmg k7999\r\n", "EN\r\nHD\r\n");
+    assert_eq!(listed(&cluster, "default")[0], 3_000);
 }

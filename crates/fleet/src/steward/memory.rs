@@ -43,6 +43,8 @@ impl Memory {
         let total = |mut held: Vec<(&str, usize)>| {
             held.sort_unstable();
             held.dedup();
+            // A volatile cache may fill all that is free, and makes room by itself.
+            held.retain(|(cache, _)| !map.cache(cache).is_ok_and(|cache| cache.is_volatile()));
             held.iter().map(bytes).sum()
         };
         let limit = |name| survey.capacities.get(name).map(|it| it.memory_limit_bytes);

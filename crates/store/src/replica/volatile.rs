@@ -46,7 +46,7 @@ impl Settings {
 }
 
 impl Replica {
-    pub(super) fn is_volatile(&self) -> bool {
+    pub(crate) fn is_volatile(&self) -> bool {
         self.volatile.is_some()
     }
 

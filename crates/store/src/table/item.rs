@@ -12,7 +12,9 @@ pub(crate) const NEVER_MS: u64 = u64::MAX;
 
 /// What a key with no flags or expiry counts for, besides its own bytes and its value's: 16 bytes
 /// of header, a share of the trie, and what an allocator adds to a small allocation.
-pub const KEY_OVERHEAD_BYTES: u64 = 40;
+const KEY_OVERHEAD_BYTES: u64 = 40;
+/// What a key that has flags and an expiry counts for, besides its own bytes and its value's.
+pub const KEY_OVERHEAD_BYTES_MAX: u64 = KEY_OVERHEAD_BYTES + 12;
 
 // The first word has the key's length in its low byte, then the marks, then these.
 const HAS_FLAGS: u64 = 1 << 10;

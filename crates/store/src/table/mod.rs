@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use fingerprint::Fingerprint;
 pub(crate) use item::{Header, Item, NEVER_MS};
-pub use item::{ItemRef, KEY_OVERHEAD_BYTES};
+pub use item::{ItemRef, KEY_OVERHEAD_BYTES_MAX};
 pub(crate) use trie::Items;
 use trie::Trie;
 pub(crate) use usage::{Age, Hand, Hits};

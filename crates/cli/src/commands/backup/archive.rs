@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(super) const DAMAGED: &str = "it is damaged";
 const FIRST_LINE: &[u8; 15] = b"oncue backup 1\n";
 /// More than one value and one part of a scan.
 const FRAME_BYTES_MAX: usize = 4 << 20;
@@ -18,13 +19,14 @@ const FRAME_BYTES_MAX: usize = 4 << 20;
 pub(super) enum Frame {
     /// The first: each cache's name, and how many shards it had.
     Caches(Vec<(String, usize)>),
-    /// Keys from the scan of this number. They count only if it was finished.
-    Keys(u64, Vec<Saved>),
-    Finished {
+    Begun {
         scan: u64,
         cache: usize,
         shard: usize,
     },
+    /// Keys from the scan of this number. They count only if it is finished.
+    Keys(u64, Vec<Saved>),
+    Finished(u64),
     End,
 }
 
@@ -56,6 +58,13 @@ impl<Output: Write> Writer<Output> {
     }
 }
 
+/// Whether it begins as a backup does, or is empty.
+pub(super) fn is_backup(input: impl Read) -> io::Result<bool> {
+    let mut start = Vec::new();
+    input.take(b"oncue backup".len() as u64).read_to_end(&mut start)?;
+    Ok(FIRST_LINE.starts_with(&start))
+}
+
 /// Gives `take` each frame before the end. It fails at the first sign of damage.
 pub(super) fn read(mut input: impl Read, mut take: impl FnMut(Frame) -> Result<()>) -> Result<()> {
     let mut fill = |bytes: &mut [u8]| match input.read_exact(bytes) {
@@ -69,12 +78,12 @@ pub(super) fn read(mut input: impl Read, mut take: impl FnMut(Frame) -> Result<(
         let (mut length, mut expected) = ([0; 4], [0; 8]);
         fill(&mut length).and_then(|()| fill(&mut expected))?;
         let length = u32::from_le_bytes(length) as usize;
-        ensure!(length <= FRAME_BYTES_MAX, "it is damaged");
+        ensure!(length <= FRAME_BYTES_MAX, DAMAGED);
         bytes.resize(length, 0);
         fill(&mut bytes)?;
         checksum = xxh3_64_with_seed(&bytes, checksum);
-        ensure!(checksum.to_le_bytes() == expected, "it is damaged");
-        match postcard::from_bytes(&bytes).context("it is damaged")? {
+        ensure!(checksum.to_le_bytes() == expected, DAMAGED);
+        match postcard::from_bytes(&bytes).context(DAMAGED)? {
             Frame::End if fill(&mut [0]).is_ok() => bail!("it goes on after its end"),
             Frame::End => return Ok(()),
             frame => take(frame)?,
@@ -90,11 +99,8 @@ mod tests {
     fn every_cut_and_every_changed_bit_is_noticed() {
         let saved =
             Saved { key: "k".into(), value: "v".into(), flags: 1, expires_unix_ms: Some(2) };
-        let frames = [
-            Frame::Caches(vec![("a".into(), 1)]),
-            Frame::Keys(0, vec![saved]),
-            Frame::Finished { scan: 0, cache: 0, shard: 0 },
-        ];
+        let frames =
+            [Frame::Caches(vec![("a".into(), 1)]), Frame::Keys(0, vec![saved]), Frame::Finished(0)];
         let mut writer = Writer::new(Vec::new()).unwrap();
         frames.iter().chain([&Frame::End]).for_each(|frame| writer.put(frame).unwrap());
         let frames_of = |bytes: &[u8]| {

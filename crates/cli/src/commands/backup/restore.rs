@@ -9,11 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use oncue::{Client, Config, Outcome};
 use oncue_cache::{
-    Cache, Change, KEY_OVERHEAD_BYTES, Reply, Retry, Session, ShardMap, Value, Write,
+    Cache, Change, KEY_OVERHEAD_BYTES_MAX, Reply, Retry, Session, ShardMap, Value, Write, shard_of,
 };
 use pollster::block_on;
 
-use super::archive::{self, Frame, Saved};
+use super::archive::{self, DAMAGED, Frame, Saved};
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use crate::flags::MapFlag;
 use crate::node;
@@ -48,11 +48,14 @@ pub(crate) struct Arguments {
     rate_mib: u32,
 }
 
+/// By the shard that they would be restored to.
+type Spread = BTreeMap<usize, Amount>;
+
 /// What a sound backup holds.
 #[derive(Default)]
 struct Contents {
     /// By name, without the keys that have expired.
-    caches: BTreeMap<String, Amount>,
+    caches: BTreeMap<String, Spread>,
     /// The cache of each scan that was finished.
     scans: BTreeMap<u64, String>,
 }
@@ -60,7 +63,12 @@ struct Contents {
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let shown = arguments.file.display();
     let mut file = File::open(&arguments.file).with_context(|| format!("cannot open {shown}"))?;
-    let Contents { mut caches, scans } = examine(&file)
+    let source = arguments.map.open(None)?;
+    let map = source.latest();
+    let shards_of = |name: &str| {
+        map.cache(arguments.into.as_deref().unwrap_or(name)).map_or(1, |cache| cache.shards.len())
+    };
+    let Contents { mut caches, scans } = examine(&file, shards_of)
         .and_then(|contents| Ok(file.rewind().map(|()| contents)?))
         .with_context(|| format!("nothing was changed, since {shown} cannot be used"))?;
     if let Some(name) = &arguments.cache {
@@ -68,18 +76,16 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         ensure!(names.contains(&name), "the backup has no cache {name}; use one of {names:?}");
         caches.retain(|other, _| other == name);
     }
-    let source = arguments.map.open(None)?;
-    let map = source.latest();
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let (mut sessions, mut total) = (BTreeMap::new(), Amount::default());
-    for (name, amount) in caches {
+    for (name, spread) in caches {
         let target = arguments.into.as_ref().unwrap_or(&name);
-        check_target(&map, &host.client(), (target, amount), arguments.replace)
+        check_target(&map, &host.client(), (target, &spread), arguments.replace)
             .context("nothing was changed")?;
         let cache = Cache::new(&map, target)?.with_timeouts(WRITE_TIME, WRITE_TIME);
         sessions.insert(name, cache.session(host.client()).shared_sibling());
         source.follow(move |map| cache.follow(map))?;
-        total.add(amount);
+        spread.into_values().for_each(|amount| total.add(amount));
     }
     if arguments.check {
         println!("{shown} is sound, and its {total} can be restored");
@@ -101,25 +107,38 @@ fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {
     keys
 }
 
-fn examine(file: &File) -> Result<Contents> {
+fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
     let (mut contents, mut caches) = (Contents::default(), Vec::new());
-    let (mut amounts, mut shards) = (BTreeMap::<_, Amount>::new(), BTreeSet::new());
+    let (mut begun, mut shards) = (BTreeMap::new(), BTreeSet::new());
     let mut progress = Progress::new();
     archive::read(BufReader::new(file), |frame| {
         match frame {
             Frame::Caches(list) if caches.is_empty() => caches = list,
+            Frame::Begun { scan, cache, shard } => {
+                let (name, _) = caches.get(cache).filter(|it| shard < it.1).context(DAMAGED)?;
+                begun.insert(scan, (name.clone(), shard, Spread::new()));
+            }
             Frame::Keys(scan, keys) => {
                 progress.add(Amount::of(&keys), " checked");
-                amounts.entry(scan).or_default().add(Amount::of(&unexpired(keys)));
+                let (name, _, spread) = begun.get_mut(&scan).context(DAMAGED)?;
+                let shards = shards_of(name);
+                for saved in unexpired(keys) {
+                    spread
+                        .entry(shard_of(&saved.key, shards))
+                        .or_default()
+                        .add(Amount::of(&[saved]));
+                }
             }
-            Frame::Finished { scan, cache, shard } if shards.insert((cache, shard)) => {
-                let (name, _) =
-                    caches.get(cache).filter(|it| shard < it.1).context("it is damaged")?;
-                let amount = amounts.remove(&scan).unwrap_or_default();
-                contents.caches.entry(name.clone()).or_default().add(amount);
-                contents.scans.insert(scan, name.clone());
+            Frame::Finished(scan) => {
+                let (name, shard, spread) = begun.remove(&scan).context(DAMAGED)?;
+                ensure!(shards.insert((name.clone(), shard)), DAMAGED);
+                let all = contents.caches.entry(name.clone()).or_default();
+                spread
+                    .into_iter()
+                    .for_each(|(shard, more)| all.entry(shard).or_default().add(more));
+                contents.scans.insert(scan, name);
             }
-            _ => bail!("it is damaged"),
+            _ => bail!(DAMAGED),
         }
         Ok(())
     })?;
@@ -130,7 +149,7 @@ fn examine(file: &File) -> Result<Contents> {
 fn check_target(
     map: &ShardMap,
     client: &Client,
-    (name, amount): (&str, Amount),
+    (name, spread): (&str, &Spread),
     replaces: bool,
 ) -> Result<()> {
     let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
@@ -141,24 +160,26 @@ fn check_target(
         replaces || ready.clone().all(|it| it.keys == 0),
         "{name} has keys; add --replace to delete them all, or use --into"
     );
-    let needed_bytes = amount.bytes + amount.keys * KEY_OVERHEAD_BYTES;
-    let needed_mib = needed_bytes.div_ceil(1 << 20);
     if cache.is_volatile() {
         return Ok(());
     }
+    let bytes_of =
+        |shard| spread.get(&shard).map_or(0, |it| it.bytes + it.keys * KEY_OVERHEAD_BYTES_MAX);
+    let shards = cache.shards.len();
+    let needed_mib =
+        ((0..shards).map(bytes_of).fold(0, u64::max) * shards as u64).div_ceil(1 << 20);
     ensure!(
         cache.quota_mib.is_none_or(|mib| needed_mib <= mib.get().into()),
-        "{name} needs at least {needed_mib} MiB; raise its quota with `oncue cache quota`"
+        "{name} needs up to {needed_mib} MiB; raise its quota with `oncue cache quota`"
     );
     for (server, capacity) in &survey.capacities {
-        let is_durable = |name: &str| map.cache(name).is_ok_and(|it| !it.is_volatile());
-        let held = survey.servers[server].iter().filter(|it| is_durable(&it.cache));
-        let part_bytes = needed_bytes / cache.shards.len() as u64;
-        let bytes: u64 =
-            held.map(|it| if it.cache == name { part_bytes } else { it.memory_bytes }).sum();
+        let held = survey.servers[server].iter().filter(|it| !it.is_volatile);
+        let bytes: u64 = held
+            .map(|it| if it.cache == name { bytes_of(it.shard) } else { it.memory_bytes })
+            .sum();
         ensure!(
             bytes <= capacity.memory_limit_bytes,
-            "{server} would need at least {} MiB; raise its memory limit, or add servers",
+            "{server} would need up to {} MiB; raise its memory limit, or add servers",
             bytes.div_ceil(1 << 20)
         );
     }
@@ -193,7 +214,7 @@ fn write_all<'a>(
         for Saved { key, value, flags, expires_unix_ms } in keys {
             let ttl =
                 expires_unix_ms.map(|at_ms| Duration::from_millis(at_ms.saturating_sub(now_ms)));
-            let (shard, bytes) = (oncue_cache::shard_of(&key, session.shard_count()), value.len());
+            let (shard, bytes) = (shard_of(&key, session.shard_count()), value.len());
             let write = Write::new(key, Change::Set(Value { bytes: value, flags, ttl }));
             open.push_back((session.write_retrying(shard, write, Retry::Patiently), bytes as u64));
             open_bytes += bytes as u64;

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use oncue_fleet::MapSource;
 use parking_lot::Mutex;
 use pollster::block_on;
 
-use super::archive::{Frame, Saved, Writer};
+use super::archive::{self, Frame, Saved, Writer};
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use crate::flags::MapFlag;
 use crate::node;
@@ -62,6 +62,8 @@ struct Output<'a> {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
+    check_path(&arguments.file)
+        .with_context(|| format!("cannot write {}", arguments.file.display()))?;
     let source = arguments.map.open(None)?;
     let map = source.latest();
     arguments.cache.iter().try_for_each(|name| map.cache(name).map(drop))?;
@@ -78,6 +80,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let client = host.client().with_timeout(CALL_TIME);
     let mut saved = Amount::default();
     let write = |file: &mut File| {
+        file.try_lock()?;
         let counts = Vec::from_iter(caches.iter().map(|it| (it.0.clone(), it.1.shard_count())));
         let shards_left = counts.iter().map(|(_, shards)| shards).sum();
         let mut writer = Writer::new(file)?;
@@ -95,6 +98,17 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     oncue_files::replace_private(&arguments.file, write)
         .with_context(|| format!("no backup was written to {file}"))?;
     println!("saved {saved} of {} in {file}", names.join(", "));
+    Ok(())
+}
+
+fn check_path(path: &Path) -> Result<()> {
+    ensure!(
+        !path.exists() || path.is_file() && archive::is_backup(File::open(path)?)?,
+        "it exists, and is not a backup; name another file"
+    );
+    // Or the first to end would put the other's unfinished draft in place.
+    let draft = File::open(path.with_added_extension("new"));
+    ensure!(!draft.is_ok_and(|it| it.try_lock().is_err()), "another backup is writing it; wait");
     Ok(())
 }
 
@@ -144,6 +158,7 @@ impl Backup<'_> {
             Ok(scan) => scan,
             Err(why) => return Ok(Err(why)),
         };
+        self.output.lock().writer.put(&Frame::Begun { scan: number, cache, shard })?;
         while !scan.is_done() {
             let keys = match self.next_keys(&mut scan) {
                 Ok(keys) => keys,
@@ -160,7 +175,7 @@ impl Backup<'_> {
         let mut output = self.output.lock();
         output.shards_left -= 1;
         output.saved.add(amount);
-        output.writer.put(&Frame::Finished { scan: number, cache, shard }).map(Ok)
+        output.writer.put(&Frame::Finished(number)).map(Ok)
     }
 
     fn begin(&self, (cache, shard): (usize, usize), attempt: usize) -> Result<Scan> {
