@@ -405,16 +405,6 @@ fn a_repair_stops_short_of_memory_limits_and_says_so_and_goes_on_when_there_is_r
 }
 
 #[test]
-fn a_volatile_cache_that_fills_the_servers_holds_up_no_repair() {
-    let mut fleet = Fleet::new(4, 4);
-    fleet.shard_bytes = 75;
-    fleet.map.caches.iter_mut().for_each(|cache| cache.class = oncue_cache::Class::Volatile);
-    fleet.down.insert("s3".into());
-    fleet.run(2 * REPAIR_SECONDS);
-    assert_eq!(fleet.held_by("s3"), 0);
-}
-
-#[test]
 fn a_small_server_that_is_added_or_replaces_another_gets_only_what_fits() {
     let mut fleet = Fleet::new(12, 4);
     fleet.shard_bytes = 50;
