@@ -31,6 +31,7 @@ impl Workers for Idle {
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         Claim { lane, target, commitment, cost_ns: 0 }
     }
+    fn resize(&self, _: &mut Claim, _: u32) {}
     fn release(&self, _: Claim) {}
 }
 
@@ -97,7 +98,11 @@ fn measure(count: usize) -> ([usize; 2], usize) {
         });
         for server in &mut servers {
             while let Some(job) = server.poll_job() {
-                server.answer(later, job.handle, Answer::Response(Status::Ok, response[..].into()));
+                server.answer(
+                    later,
+                    job.requests[0].handle,
+                    Answer::Response(Status::Ok, response[..].into()),
+                );
             }
             wire.fill(server, later, &mut transmit);
         }

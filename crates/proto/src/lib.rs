@@ -29,7 +29,7 @@ pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
 pub use server::{
-    Answer, BriefRead, Claim, Commitment, Drain, ErrorCode, Histogram, Job, NOTE_BYTES_MAX, Note,
+    Answer, Claim, Commitment, Drain, ErrorCode, Histogram, Job, NOTE_BYTES_MAX, Note, Ready,
     RequestHandle, Server, Tally, Target, Workers,
 };
 pub use settings::{

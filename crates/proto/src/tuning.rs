@@ -16,6 +16,10 @@ pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 /// prediction's error. A host of under four cores trusts its prediction less.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
+/// The most work that is queued as one job. A neighbour may wait this long for the core, and a core
+/// that stalls holds this much. Between two jobs a core spends a few microseconds.
+pub(crate) const RUN_TIME_MAX: Duration = Duration::from_micros(150);
+
 /// In an overload a deferred request is refused when only one part in this many of its timeout is
 /// left, so that the refusal reaches its caller before the deadline.
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;

@@ -5,7 +5,6 @@
 //! [`Planner`], which says what it does next: which lane to visit, whom to help, whose request to
 //! run and when to send the answers. Neither takes a lock, so a core that stalls holds nobody up.
 
-mod brief;
 mod capacity;
 mod cost;
 mod directory;
@@ -22,9 +21,9 @@ mod queues;
 mod scheduler;
 mod shares;
 pub mod tuning;
+mod turn;
 mod visit;
 
-pub use brief::Verdict;
 pub use capacity::Reviewer;
 pub use cost::Course;
 pub use directory::{Describe, list_methods};
@@ -36,4 +35,5 @@ pub use queue::{Choice, Queue, Work};
 pub use queues::Lanes;
 pub use scheduler::{MethodSpec, Scheduler, ServiceLoad, ServiceSpec};
 pub use shares::Lending;
+pub use turn::Verdict;
 pub use visit::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit};

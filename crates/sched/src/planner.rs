@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Claim, Job, Time, Workers};
+use oncue_proto::{Claim, Time};
 
-use crate::brief::BriefTurn;
 use crate::picker::Picker;
-use crate::queue::too_late_at;
 use crate::tuning::{BUSY_TAKE_OVER_AFTER, IDLE_SCAN_EVERY, MERGE_WINDOW, TAKE_OVER_AFTER};
-use crate::{Choice, Course, Lanes, Presence, Scheduler, Work};
+use crate::turn::Turn;
+use crate::{Choice, Lanes, Scheduler, Work};
 
 /// One pass over the other lanes, to find those that need help.
 pub struct Scan {
@@ -25,18 +24,17 @@ pub struct Planner {
     pub(crate) home: usize,
     lanes: usize,
     pub(crate) picker: Picker,
-    pub(crate) brief: BriefTurn,
+    pub(crate) turn: Turn,
     /// A lane whose core needs help with its queue.
     helping: Option<usize>,
     /// Whether the last handler was more than brief, and the core has not scanned since.
-    was_away: bool,
+    pub(crate) was_away: bool,
     scanned_at: Time,
     /// The lane that the core last took over. The next scan starts after it, or with many cores
     /// gone the lanes that come late in the order would never be reached.
     stood_in_at: usize,
-    last_service: Option<usize>,
     /// Whether the work that was picked last is counted among the host's long turns.
-    is_in_long_turn: bool,
+    pub(crate) is_in_long_turn: bool,
     /// Lanes with answers that are being held a moment, to share a send with others.
     unflushed_lanes: u64,
 }
@@ -48,12 +46,11 @@ impl Planner {
             home: core % lanes,
             lanes,
             picker: Picker::new(scheduler, core),
-            brief: BriefTurn::default(),
+            turn: Turn::default(),
             helping: None,
             was_away: false,
             scanned_at: Time::ZERO,
             stood_in_at: core % lanes,
-            last_service: None,
             is_in_long_turn: false,
             unflushed_lanes: 0,
         }
@@ -207,59 +204,11 @@ impl Planner {
         Some((work, has_begun))
     }
 
-    /// The time by which the request that was just picked must start, or `None` if it must be
-    /// refused: because that time has come, or because it is long and there is no room.
-    #[inline]
-    pub fn start_by(&self, now: Time, job: &Job, scheduler: &Scheduler) -> Option<Time> {
-        let has_room = self.is_in_long_turn || !scheduler.is_long(&job.claim);
-        Some(too_late_at(job, scheduler.wait_max)).filter(|&late_at| now < late_at && has_room)
-    }
-
     /// Whether a sleeping core should be woken as this one starts a turn: because more work is
     /// waiting, or to look after this one's lane and timers through a long turn.
     #[inline]
     pub fn needs_company(&self, lanes: &impl Lanes) -> bool {
         self.has_backlog(lanes) || self.is_in_long_turn
-    }
-
-    /// Says that the core starts a turn of `claim`. Returns whether it has changed service.
-    #[inline]
-    pub fn begin_turn(
-        &mut self,
-        now: Time,
-        claim: &Claim,
-        scheduler: &Scheduler,
-        presence: &Presence,
-    ) -> bool {
-        presence.expect_back_at(now + 2 * scheduler.cost(claim.target));
-        presence.note_running(Some(claim));
-        self.change_service(claim.target.service)
-    }
-
-    #[inline]
-    pub(crate) fn change_service(&mut self, service: usize) -> bool {
-        self.last_service.replace(service).is_some_and(|last| last != service)
-    }
-
-    /// Ends that turn. It has no course if the handler did not run, and then nothing is learned.
-    #[inline]
-    pub fn end_turn(
-        &mut self,
-        claim: Claim,
-        (took, course): (Duration, Option<Course>),
-        scheduler: &Scheduler,
-        presence: &Presence,
-    ) {
-        presence.note_running(None);
-        if std::mem::take(&mut self.is_in_long_turn) {
-            scheduler.long_turns.end(claim.target.service);
-        }
-        self.picker.charge(claim.target.service, took);
-        self.was_away = took > MERGE_WINDOW;
-        match course {
-            Some(course) => scheduler.settle_turn(claim, took, course),
-            None => scheduler.release(claim),
-        }
     }
 
     /// Records time that `service` had without a claim: the rest of a turn that was cut short.
@@ -283,12 +232,8 @@ impl Planner {
 
     /// The lanes whose held answers must be sent before the core turns to `next`, or to nothing.
     #[inline]
-    pub fn lanes_to_flush(
-        &mut self,
-        next: Option<&Claim>,
-        scheduler: &Scheduler,
-    ) -> impl Iterator<Item = usize> + use<> {
-        let is_brief = next.is_some_and(|claim| scheduler.cost(claim.target) <= MERGE_WINDOW);
+    pub fn lanes_to_flush(&mut self, next: Option<&Claim>) -> impl Iterator<Item = usize> + use<> {
+        let is_brief = next.is_some_and(|it| Duration::from_nanos(it.cost_ns) <= MERGE_WINDOW);
         lanes_in(if is_brief { 0 } else { std::mem::take(&mut self.unflushed_lanes) })
     }
 }

@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use oncue_proto::{Claim, Job, RequestHandle, Time};
+use oncue_proto::{Claim, Job, Ready, RequestHandle, Time};
 
 use crate::tuning::{HALF_WAIT, MERGE_WINDOW, SHARE_QUEUE_AFTER, URGENT_WAIT_SHARE};
 
 /// What a core can be given to run. `T` is whatever the host needs to carry on with a handler.
 pub enum Work<T> {
-    /// A request that has yet to start.
+    /// One request that has yet to start, or a run of them.
     Start {
         /// The lane whose server is owed the answer.
         lane: usize,
-        /// The request.
+        /// The requests.
         job: Job,
     },
     /// A handler that was waiting, and has been woken.
@@ -35,9 +35,9 @@ impl<T> Work<T> {
     }
 }
 
-/// The first instant at which it is too late to start `job`.
-pub(crate) fn too_late_at(job: &Job, wait_max: Duration) -> Time {
-    job.deadline.min(job.arrived_at + wait_max)
+/// The first instant at which it is too late to start `request`.
+pub(crate) fn too_late_at(request: &Ready, wait_max: Duration) -> Time {
+    request.deadline.min(request.arrived_at + wait_max)
 }
 
 struct Entry<T> {
@@ -94,8 +94,11 @@ impl<T> Queue<T> {
     /// Adds work. A request's age counts from its arrival, and a woken handler's from `now`.
     pub fn push(&mut self, now: Time, work: Work<T>) {
         let &Claim { target, cost_ns, .. } = work.claim();
-        let since = if let Work::Start { job, .. } = &work { job.arrived_at } else { now };
-        let is_brief = Duration::from_nanos(cost_ns) <= MERGE_WINDOW;
+        let (since, requests) = match &work {
+            Work::Start { job, .. } => (job.requests[0].arrived_at, job.requests.len() as u32),
+            Work::Resume { .. } => (now, 1),
+        };
+        let is_brief = Duration::from_nanos(cost_ns) <= MERGE_WINDOW * requests;
         let due_at = if is_brief { Time::ZERO } else { since + HALF_WAIT };
         self.by_service[target.service].push_back(Entry { since, due_at, work });
         self.len += 1;
@@ -130,7 +133,8 @@ impl<T> Queue<T> {
 
     /// When it will be too late to start the oldest request of `service`.
     pub fn late_at(&self, service: usize) -> Time {
-        self.oldest_job(service).map_or(Time::NEVER, |(_, job)| too_late_at(job, self.wait_max))
+        let oldest = self.oldest_job(service).map(|(_, job)| &job.requests[0]);
+        oldest.map_or(Time::NEVER, |request| too_late_at(request, self.wait_max))
     }
 
     /// Takes that request if the time has come, so that it can be refused.
@@ -140,7 +144,7 @@ impl<T> Queue<T> {
     }
 
     /// Removes the requests of `lane` that have one of these `handles`, which must be sorted, and
-    /// gives each one's claim to `release`.
+    /// gives each one's claim to `release`. They have records, so none is in a run.
     pub(crate) fn remove_jobs(
         &mut self,
         (lane, handles): (usize, &[RequestHandle]),
@@ -148,7 +152,7 @@ impl<T> Queue<T> {
     ) {
         let is_named = |entry: &Entry<T>| match &entry.work {
             Work::Start { lane: its_lane, job } => {
-                *its_lane == lane && handles.binary_search(&job.handle).is_ok()
+                *its_lane == lane && handles.binary_search(&job.requests[0].handle).is_ok()
             }
             Work::Resume { .. } => false,
         };

@@ -83,7 +83,7 @@ impl Scheduler {
                 break;
             }
             let release = |job: oncue_proto::Job| {
-                dropped.push(job.handle);
+                dropped.push(job.requests[0].handle);
                 self.release(job.claim);
             };
             lanes.with_queue(queue, |queue| {

@@ -276,6 +276,10 @@ impl Workers for Scheduler {
         self.cost(target) <= MERGE_WINDOW
     }
 
+    fn is_plain(&self, target: Target) -> bool {
+        self.ends_in_one_turn(target)
+    }
+
     /// A fixed pool has cores of its own.
     fn runs_at_once(&self, target: Target) -> bool {
         self.lending == Lending::Lent && self.ends_in_one_turn(target) && self.is_brief(target)
@@ -302,6 +306,12 @@ impl Workers for Scheduler {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
         Claim { lane, target, commitment, cost_ns }
+    }
+
+    fn resize(&self, claim: &mut Claim, requests: u32) {
+        let cost_ns = self.costs[claim.target.method].mean_ns() * u64::from(requests);
+        let change_ns = cost_ns as i64 - std::mem::replace(&mut claim.cost_ns, cost_ns) as i64;
+        self.ledger.add(claim.lane, claim.target.service, claim.commitment, change_ns);
     }
 
     fn release(&self, claim: Claim) {

@@ -42,7 +42,11 @@ impl Workers for Service {
         (1..=30).contains(&self.cost(target).as_micros())
     }
 
-    /// So the input chooses that too.
+    /// So the input chooses these too.
+    fn is_plain(&self, _: Target) -> bool {
+        !self.start_us.load(Relaxed).is_multiple_of(4)
+    }
+
     fn runs_at_once(&self, _: Target) -> bool {
         self.start_us.load(Relaxed) % 2 == 1
     }
@@ -59,6 +63,8 @@ impl Workers for Service {
         self.claims.fetch_add(1, Relaxed);
         Claim { lane, target, commitment, cost_ns: 0 }
     }
+
+    fn resize(&self, _: &mut Claim, _: u32) {}
 
     fn release(&self, _: Claim) {
         assert!(self.claims.fetch_sub(1, Relaxed) > 0);

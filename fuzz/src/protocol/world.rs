@@ -184,15 +184,11 @@ impl World {
         self.server.take_brief_reads(Duration::MAX, &mut reads);
         for read in reads {
             if read.priority % 4 == 0 {
-                self.server.queue_brief_read(self.now, read);
+                self.server.give_back(self.now, read);
                 continue;
             }
-            let BriefRead { handle, target, payload, is_traced, arrived_at, deadline, priority } =
-                read;
-            let (claim, method) = (self.service.claim(0, target, Commitment::Committed), 0);
-            let job =
-                Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority };
-            self.jobs.push((caller, job));
+            let claim = self.service.claim(0, read.target, Commitment::Committed);
+            self.jobs.push((caller, Job { claim, requests: [read].into() }));
         }
     }
 
@@ -200,12 +196,14 @@ impl World {
     pub(super) fn finish(&mut self, index: usize, refusal: Option<bool>) {
         let Some(index) = index.checked_rem(self.jobs.len()) else { return };
         let (caller, job) = self.jobs.remove(index);
-        let answer = match refusal {
-            Some(true) => Answer::Busy,
-            Some(false) => Answer::Declined,
-            None => Answer::Response(Status::Ok, self.run(caller, &job.payload).into()),
-        };
-        self.server.answer(self.now, job.handle, answer);
+        for request in job.requests {
+            let answer = match refusal {
+                Some(true) => Answer::Busy,
+                Some(false) => Answer::Declined,
+                None => Answer::Response(Status::Ok, self.run(caller, &request.payload).into()),
+            };
+            self.server.answer(self.now, request.handle, answer);
+        }
         self.service.release(job.claim);
     }
 

@@ -59,7 +59,7 @@ impl Core<'_> {
         self.flush(None);
         let started_at = self.meter.lap(Spent::Transport);
         shared.guests[service].iter().for_each(|guest| guest.carry_on(self.index));
-        self.end_turn(service, None);
+        self.end_handler(service, None);
         let took = self.meter.now() - started_at;
         self.planner.note_used(service, took, &shared.scheduler);
         true

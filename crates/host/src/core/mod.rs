@@ -1,7 +1,6 @@
 //! The loop that every core runs. No other kind of thread touches a call.
 
 mod backlog;
-mod brief;
 mod cipher;
 mod guests;
 mod idle;

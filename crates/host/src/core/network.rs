@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, BriefRead, Buffer, Direction, Note, RequestHandle, Time, packet_header_bytes,
+    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -17,8 +17,8 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Buffers and timers that a core keeps between its turns at the lanes.
 #[derive(Default)]
 pub(super) struct Network {
-    pub(super) reads: Vec<BriefRead>,
-    /// For the next step of the lane whose reads those were.
+    pub(super) reads: Vec<Ready>,
+    /// What has become of the requests of this turn, until their lane is told.
     pub(super) ends: Vec<JobEnd>,
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,

@@ -70,7 +70,6 @@ thread_local! {
 
 /// A handler's answer, and the request that it is for.
 pub(super) struct Finished {
-    pub(super) lane: usize,
     pub(super) handle: RequestHandle,
     pub(super) answer: Answer,
 }
@@ -133,7 +132,7 @@ pub(super) fn spawn(
         let _ = catch_unwind(AssertUnwindSafe(|| drop(future)));
         if let Some(answer) = answer {
             place.unanswered.take();
-            FINISHED.set(Some(Finished { lane, handle, answer }));
+            FINISHED.set(Some(Finished { handle, answer }));
         }
     };
     let shared = Arc::downgrade(shared);

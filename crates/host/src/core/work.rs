@@ -3,8 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use oncue_proto::{Answer, Claim, Job, RequestHandle, Status, Target, Workers};
-use oncue_sched::Course;
+use oncue_proto::{Answer, Claim, Job, Ready, Status, Target, Time, Workers};
+use oncue_sched::tuning::TAKE_OVER_AFTER;
+use oncue_sched::{Course, RECEIVES_A_READ, Verdict};
 
 use super::guests::Pick;
 use super::meter::Spent;
@@ -41,13 +42,15 @@ impl Core<'_> {
         if let Some(Work::Start { job, .. }) =
             shared.enqueue(now, self.home, Work::Start { lane, job })
         {
-            self.figures.refused_after_admission.add(1);
+            self.figures.refused_after_admission.add(job.requests.len() as u64);
             shared.scheduler.release(job.claim);
-            shared.post_end(lane, JobEnd::Answered(job.handle, Answer::Busy));
+            for request in job.requests {
+                shared.post_end(lane, JobEnd::Answered(request.handle, Answer::Busy));
+            }
         }
     }
 
-    /// Gives one request a turn on this core. Returns whether there was one.
+    /// Gives one job a turn on this core. Returns whether there was one.
     pub(super) fn run_next(&mut self) -> bool {
         let shared: &Shared = self.shared;
         let work = match self.owed_guests.is_empty() {
@@ -65,45 +68,81 @@ impl Core<'_> {
         let started_at = self.meter.lap(Spent::Transport);
         self.keep_home(started_at);
         let (scheduler, presence) = (&shared.scheduler, &shared.presences[self.index].time);
-        if self.planner.begin_turn(started_at, work.claim(), scheduler, presence) {
-            self.figures.core_moves.add(1);
-        }
-        self.restore.exit_if_restored();
-        let (claim, course) = match work {
-            Work::Start { lane, job } => self.start(lane, job),
+        self.planner.begin_turn(started_at, work.claim(), scheduler, presence);
+        let (lane, claim) = match work {
+            Work::Start { lane, job } => {
+                job.requests.into_iter().for_each(|request| _ = self.start(lane, request));
+                (lane, job.claim)
+            }
             Work::Resume { task, claim } => {
-                let (finished, course) = task::run(task);
-                self.end_turn(claim.target.service, finished);
-                (claim, Some(course))
+                self.restore.exit_if_restored();
+                self.note_run(claim.target, task::run(task));
+                (claim.lane, claim)
             }
         };
+        self.hand_in(lane);
         // Sending the answer keeps the next request waiting too, so it is part of the cost.
-        let took = self.meter.lap(Spent::Transport) - started_at;
-        self.planner.end_turn(claim, (took, course), scheduler, presence);
+        let now = self.meter.lap(Spent::Transport);
+        self.planner.end_turn(now, claim, scheduler, presence);
         true
+    }
+
+    /// Gives a turn to each caller's brief reads. Returns whether there were any. A core that
+    /// stalls here holds only one caller's.
+    pub(super) fn serve_brief_reads(&mut self, lane: usize) -> bool {
+        let (station, mut had_work) = (&self.shared.lanes[lane].server, false);
+        // Other cores may keep adding to them.
+        for _ in 0..2 * RECEIVES_A_READ {
+            let mut reads = std::mem::take(&mut self.network.reads);
+            station.take_brief_reads(TAKE_OVER_AFTER, &mut reads);
+            if reads.is_empty() {
+                self.network.reads = reads;
+                break;
+            }
+            // Other cores may be asleep, and one of these reads may turn out to be slow.
+            if station.has_reads_to_run() || self.planner.needs_company(&&**self.shared) {
+                self.shared.dialer.sleep.wake_one();
+            }
+            // After the first turn, the clock has just been read.
+            let now = if had_work { self.meter.now() } else { self.meter.lap(Spent::Network) };
+            self.keep_home(now);
+            self.planner.begin_brief_turn(now);
+            let started = reads.drain(..).map(|read| u64::from(self.start(lane, read))).sum();
+            self.figures.brief_reads.add(started);
+            (self.network.reads, had_work) = (reads, true);
+            self.drive_server_at(self.meter.now(), lane);
+            self.planner.end_brief_turn(self.meter.lap(Spent::Transport), &self.shared.scheduler);
+        }
+        had_work
     }
 
     pub(super) fn pick(&mut self, may_run: impl Fn(&usize) -> bool) -> Option<Work> {
         self.planner.pick(self.meter.now(), &self.shared.scheduler, &mut &**self.shared, may_run)
     }
 
-    /// Runs a request's handler, unless it has waited too long. Only a turn that ran has a course.
-    fn start(&mut self, lane: usize, job: Job) -> (Claim, Option<Course>) {
-        let start_by = self.planner.start_by(self.meter.now(), &job, &self.shared.scheduler);
-        let Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority } = job;
-        let (shared, now) = (self.shared, self.meter.now());
-        let mut waited = now - arrived_at;
-        let Some(start_by) = start_by.filter(|_| shared.has_room_for_task(claim.target.service))
-        else {
-            self.figures.refused_after_admission.add(1);
-            self.answer(
-                lane,
-                handle,
-                if start_by.is_none() { Answer::Busy } else { Answer::Declined },
-            );
-            return (claim, None);
+    /// Runs a request's handler, unless it has waited too long or should be queued. Returns whether
+    /// it ran.
+    fn start(&mut self, lane: usize, ready: Ready) -> bool {
+        let (shared, now) = (&**self.shared, self.meter.now());
+        let end = match self.planner.judge(now, &ready, &shared.scheduler, &shared) {
+            Verdict::Run { by } if shared.has_room_for_task(ready.target.service) => {
+                self.run_handler(lane, ready, by);
+                return true;
+            }
+            Verdict::Run { .. } => JobEnd::Answered(ready.handle, Answer::Declined),
+            Verdict::Late => JobEnd::Answered(ready.handle, Answer::Busy),
+            Verdict::Queue => JobEnd::NotRun(ready),
         };
-        let Target { service, is_write, .. } = claim.target;
+        self.figures.refused_after_admission.add(matches!(end, JobEnd::Answered(..)).into());
+        self.network.ends.push(end);
+        false
+    }
+
+    fn run_handler(&mut self, lane: usize, ready: Ready, start_by: Time) {
+        let Ready { handle, target, method, payload, is_traced, arrived_at, deadline, priority } =
+            ready;
+        let (shared, now) = (self.shared, self.meter.now());
+        let (Target { service, is_write, .. }, mut waited) = (target, now - arrived_at);
         let cancellation = shared.cancellations.of(lane, handle);
         let request = Request { payload, is_traced, arrived_at, deadline, priority, cancellation };
         let started = if let Some(guest) = &shared.guests[service] {
@@ -112,47 +151,53 @@ impl Core<'_> {
             waited = at.map_or(waited, |at| at - arrived_at);
             started
         } else {
-            shared.call_handler(claim.target, request)
+            shared.call_handler(target, request)
         };
-        let (finished, course) = match started {
-            Started::Done(answer) => (Some(Finished { lane, handle, answer }), Course::default()),
-            Started::Later(future) if shared.scheduler.ends_in_one_turn(claim.target) => {
-                let answer =
-                    task::poll_once(shared, (lane, handle, deadline), claim.target, future);
+        let run = match started {
+            Started::Done(answer) => (Some(Finished { handle, answer }), Course::default()),
+            Started::Later(future) if shared.scheduler.ends_in_one_turn(target) => {
+                let answer = task::poll_once(shared, (lane, handle, deadline), target, future);
                 let course = Course { goes_on: answer.is_none(), ..Course::default() };
-                (answer.map(|answer| Finished { lane, handle, answer }), course)
+                (answer.map(|answer| Finished { handle, answer }), course)
             }
             Started::Later(future) => task::run(task::spawn(
                 shared,
                 (lane, handle, deadline),
-                (claim.target, Some(now)),
+                (target, Some(now)),
                 future,
             )),
         };
-        self.end_turn(service, finished);
+        self.note_run(target, run);
         self.count_start(service, waited);
-        (claim, Some(course))
     }
 
-    pub(super) fn count_start(&self, service: usize, waited: Duration) {
+    fn note_run(&mut self, target: Target, (finished, course): (Option<Finished>, Course)) {
+        let took = self.end_handler(target.service, finished);
+        self.figures.core_moves.add(self.planner.note_run(target, took, course).into());
+    }
+
+    fn count_start(&self, service: usize, waited: Duration) {
         let longest_ns = &self.figures.core_wait_max_ns;
         longest_ns.set(longest_ns.get().max(waited.as_nanos() as u64));
         self.shared.waits[self.index][service].record(waited.as_nanos() as u64);
         self.shared.presences[self.index].calls.add(1);
     }
 
-    pub(super) fn end_turn(&mut self, service: usize, finished: Option<Finished>) {
+    /// Returns how long it had the core.
+    pub(super) fn end_handler(&mut self, service: usize, finished: Option<Finished>) -> Duration {
         let (from, to) = (self.meter.now(), self.meter.lap(Spent::Handlers));
         if self.shared.guests[service].is_some() {
             self.meter.note_lent(to - from);
             self.note_unfinished(service);
         }
-        let Some(Finished { lane, handle, answer }) = finished else { return };
-        self.count_answer(&answer);
-        self.answer(lane, handle, answer);
+        if let Some(Finished { handle, answer }) = finished {
+            self.count_answer(&answer);
+            self.network.ends.push(JobEnd::Answered(handle, answer));
+        }
+        to - from
     }
 
-    pub(super) fn count_answer(&self, answer: &Answer) {
+    fn count_answer(&self, answer: &Answer) {
         if let Answer::Response(..) | Answer::Failed(..) = answer {
             self.figures.calls_answered.add(1);
             self.figures.panics.add(matches!(answer, Answer::Response(Status::Panicked, _)).into());
@@ -162,24 +207,37 @@ impl Core<'_> {
         }
     }
 
-    fn answer(&mut self, lane: usize, handle: RequestHandle, answer: Answer) {
-        let station = &self.shared.lanes[lane].server;
+    /// Tells a lane what has become of the requests of this turn.
+    fn hand_in(&mut self, lane: usize) {
+        let (shared, now) = (self.shared, self.meter.now());
+        if self.network.ends.is_empty() {
+            return;
+        }
+        let station = &shared.lanes[lane].server;
         let Some(mut server) = station.lock_briefly() else {
-            self.shared.post_end(lane, JobEnd::Answered(handle, answer));
+            self.network.ends.drain(..).for_each(|end| shared.post_end(lane, end));
             self.urgent_lanes |= 1 << lane;
             return;
         };
-        let has_company = server.answer(self.meter.now(), handle, answer);
-        station.due_by(self.planner.hold_answer(self.meter.now(), lane));
+        let mut has_company = true;
+        for end in self.network.ends.drain(..) {
+            if let JobEnd::Answered(handle, answer) = end {
+                has_company &= server.answer(now, handle, answer);
+            } else {
+                server.apply(now, end);
+                has_company = false;
+            }
+        }
+        station.due_by(self.planner.hold_answer(now, lane));
         drop(server);
         if !has_company {
-            self.drive_server_at(self.meter.now(), lane);
+            self.drive_server_at(now, lane);
         }
     }
 
     /// Sends the held answers that cannot wait for `next`. Returns whether there were any.
     pub(super) fn flush(&mut self, next: Option<&Claim>) -> bool {
-        let lanes = self.planner.lanes_to_flush(next, &self.shared.scheduler);
+        let lanes = self.planner.lanes_to_flush(next);
         let sent = lanes.fold(false, |sent, lane| self.drive_server(lane) | sent);
         if sent {
             self.meter.lap(Spent::Network);

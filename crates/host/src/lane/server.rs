@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Answer, BriefRead, Job, Machine, Note, RequestHandle, Server, Time};
+use oncue_proto::{Answer, Job, Machine, Note, Ready, RequestHandle, Server, Time};
 
 use super::{Half, Station};
 
@@ -12,18 +12,18 @@ pub(crate) enum JobNews {
     Note(Note),
 }
 
-/// What became of a job or a brief read.
+/// What became of a request.
 pub(crate) enum JobEnd {
     Answered(RequestHandle, Answer),
     Dropped(RequestHandle),
     /// It was expected to end in its first turn, and has not.
     Waits(RequestHandle),
-    NotRun(BriefRead),
+    NotRun(Ready),
 }
 
 impl Station<Server> {
     /// As [`Server::take_brief_reads`]. It takes none if the lock is busy.
-    pub(crate) fn take_brief_reads(&self, time: Duration, reads: &mut Vec<BriefRead>) {
+    pub(crate) fn take_brief_reads(&self, time: Duration, reads: &mut Vec<Ready>) {
         if self.has_reads_to_run()
             && let Some(mut server) = self.lock_briefly()
         {
@@ -42,7 +42,7 @@ impl Half for Server {
             JobEnd::Answered(handle, answer) => _ = self.answer(now, handle, answer),
             JobEnd::Dropped(handle) => self.let_go(handle),
             JobEnd::Waits(handle) => self.note_waiting(now, handle),
-            JobEnd::NotRun(read) => self.queue_brief_read(now, read),
+            JobEnd::NotRun(read) => self.give_back(now, read),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use super::followers::Following;
+use super::followers::{Followers, Following};
 use super::origin::Estimate;
 use super::session::Session;
 use super::{Call, Caller};
@@ -64,8 +64,7 @@ pub(super) struct Attempt {
     pub(super) terms: Terms,
     /// An earlier attempt may yet answer, so this one asks only for spare capacity.
     pub(super) is_hedge: bool,
-    /// The keys of the calls that wait behind it.
-    pub(super) followers: Vec<usize>,
+    pub(super) followers: Followers,
 
     pub(super) request: Outbound,
     pub(super) clearance: Clearance,
@@ -158,9 +157,11 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[session_key];
 
         let is_again = open.following != Following::Never && open.attempts_made == 0;
-        let prefix_bytes = match open.following {
-            Following::Recalled if is_again => call.payload.len() as u32,
-            _ => prefix_bytes(&self.settings, now, call, session),
+        let (prefix_bytes, queue) = match open.following {
+            Following::Recalled if is_again => {
+                (call.payload.len() as u32, self.settings.core_wait_max)
+            }
+            _ => (prefix_bytes(&self.settings, now, call, session), Duration::ZERO),
         };
         let estimate = origin.estimate(call.method);
         let (first_grant_bytes, expected_bytes) =
@@ -173,7 +174,7 @@ impl<T> Caller<T> {
             }
             _ => (packet_bytes, 0),
         };
-        let timeout = path + estimate.quiet_max(time_left);
+        let timeout = path + estimate.quiet_max(time_left).max(2 * queue);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
         // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
@@ -209,7 +210,7 @@ impl<T> Caller<T> {
             call: call_key,
             terms,
             is_hedge: !open.attempts.is_empty(),
-            followers: Vec::new(),
+            followers: Followers::default(),
             request: Outbound::new(open.call.payload.len() as u32, terms.prefix_bytes),
             clearance: Clearance::Unasked,
             response: None,

@@ -62,6 +62,13 @@ impl Batch {
 }
 
 impl Batches {
+    /// Lets a batch's server be silent for at least `timeout`.
+    pub(super) fn allow(&mut self, key: usize, timeout: Duration) {
+        let batch = &mut self.slab[key];
+        batch.timeout = batch.timeout.max(timeout);
+        self.timers.set(key, batch.ends_at.min(batch.sent_at + batch.timeout));
+    }
+
     /// Packs the calls of a batch that have not been sent. Returns whether all of them fitted.
     pub(super) fn pack<T>(
         &mut self,

@@ -1,7 +1,10 @@
 //! Reads that their server has sent back, to wait behind an earlier one of their batch.
 //!
-//! They have no attempt meanwhile. Their leader's is probed, hedged and granted for them all, and
-//! when it stops waiting, for any reason, they leave again as a batch.
+//! They have no attempt meanwhile. Their leader's is probed and hedged for them all. They leave
+//! again as their server recalls them, and the rest when their leader stops waiting for any reason.
+
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use super::Caller;
 use crate::Time;
@@ -19,10 +22,45 @@ pub(super) enum Following {
     Left,
 }
 
+/// The calls that wait behind an attempt.
+#[derive(Default)]
+pub(super) struct Followers {
+    /// How many its server has spoken of.
+    count: u8,
+    /// Each one's place among those, from 1, and its key.
+    waiting: VecDeque<(u8, usize)>,
+}
+
 impl<T> Caller<T> {
-    /// The `count` attempts after `leader` are over, and have not run.
-    pub(super) fn on_followers(&mut self, now: Time, session: usize, leader: u64, count: u8) {
-        for number in (1..=count).filter_map(|it| leader.checked_add(it.into())) {
+    /// The `count` attempts after `leader` are over, and have not run. The first `recalled` of them
+    /// may come again.
+    pub(super) fn on_followers(
+        &mut self,
+        now: Time,
+        (session, leader): (usize, u64),
+        count: u8,
+        recalled: u8,
+    ) {
+        // A server that works through a batch fills its queue, and then holds the answers.
+        let patience = self.sessions.round_trip(session) + 2 * self.settings.core_wait_max;
+        let mut known = 0;
+        if let Some(key) = self.sessions[session].attempts.get(leader) {
+            let attempt = &mut self.attempts[key];
+            (known, attempt.followers.count) =
+                (attempt.followers.count, attempt.followers.count.max(count));
+            attempt.terms.timeout = attempt.timeout.max(patience);
+        }
+        if let Some((batch, _)) = self.find_batched(session, leader.wrapping_add(1)) {
+            self.batches.allow(batch, patience);
+        }
+        self.line_up(now, (session, leader), known..count);
+        let Some(key) = self.sessions[session].attempts.get(leader) else { return };
+        self.release_first(key, recalled, Following::Recalled);
+    }
+
+    fn line_up(&mut self, now: Time, (session, leader): (usize, u64), places: Range<u8>) {
+        for place in places.map(|before| before + 1) {
+            let Some(number) = leader.checked_add(place.into()) else { return };
             let Some(key) = self.take_back(now, session, number) else { continue };
             self.sessions[session].credit.earn(1);
             let open = &mut self.calls[key];
@@ -33,7 +71,7 @@ impl<T> Caller<T> {
                 continue;
             };
             open.following = Following::Behind(leader);
-            self.attempts[leader].followers.push(key);
+            self.attempts[leader].followers.waiting.push_back((place, key));
             // Otherwise its leader's end comes first.
             if self.calls[key].call.deadline < self.calls[self.attempts[leader].call].call.deadline
             {
@@ -63,7 +101,12 @@ impl<T> Caller<T> {
     }
 
     pub(super) fn release_followers(&mut self, attempt: usize, following: Following) {
-        for key in std::mem::take(&mut self.attempts[attempt].followers) {
+        self.release_first(attempt, u8::MAX, following);
+    }
+
+    fn release_first(&mut self, attempt: usize, count: u8, following: Following) {
+        let waiting = &mut self.attempts[attempt].followers.waiting;
+        while let Some((_, key)) = waiting.pop_front_if(|(place, _)| *place <= count) {
             self.calls[key].following = following;
             self.hold.release(key);
         }
@@ -73,7 +116,7 @@ impl<T> Caller<T> {
     pub(super) fn stop_waiting(&mut self, key: usize) {
         match self.calls[key].following {
             Following::Behind(leader) => {
-                self.attempts[leader].followers.retain(|&other| other != key)
+                self.attempts[leader].followers.waiting.retain(|&(_, other)| other != key)
             }
             _ => self.hold.remove(key),
         }

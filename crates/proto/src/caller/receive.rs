@@ -107,7 +107,9 @@ impl<T> Caller<T> {
                 let verdict = session.mtu.on_echo(now, round, datagram_bytes, lost);
                 self.on_mtu_verdict(now, key, verdict);
             }
-            Frame::Followers { attempt, count } => self.on_followers(now, key, attempt, count),
+            Frame::Followers { attempt, count, recalled } => {
+                self.on_followers(now, (key, attempt), count, recalled)
+            }
             // The server still holds memory for it, so the word of its end may have been lost.
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
                 if session.attempts.get(attempt).is_none() =>

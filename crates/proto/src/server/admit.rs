@@ -4,16 +4,17 @@
 use std::time::Duration;
 
 use super::peers::{Account, Table};
+use super::reads::Read;
 use super::request::{Arriving, Request, Stage};
 use super::session::Session;
-use super::{Commitment, Drain, Job, RequestHandle, Server, Target};
+use super::{Commitment, Drain, Job, Ready, RequestHandle, Server, Target};
 use crate::credit::{Class, Event, Reading};
 use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
 use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, FULL, RETRANSMISSION_MARGIN, TEND_EVERY};
-use crate::wire::{Announce, Kind, Reason, short_micros};
+use crate::wire::{Announce, Frame, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
 /// Half of the records that one caller can have for one service.
@@ -32,7 +33,7 @@ impl Server {
         at: Time,
         session: usize,
         announce: &Announce,
-        is_traced: bool,
+        was_granted: bool,
     ) {
         let announce = &self.believed(now, session, announce);
         let target = self.workers.find(announce.method, announce.kind == Kind::Write);
@@ -41,7 +42,10 @@ impl Server {
         }
         target.inspect(|&target| self.watch_version(target));
         self.sweep(now, session);
-        let Some(key) = self.record(at, session, announce, (target, is_traced)) else { return };
+        let Some(key) = self.record(at, session, announce, target) else { return };
+        let request = &mut self.requests[key];
+        (request.was_granted, request.was_let_in) = (was_granted, was_granted);
+        request.wait = if was_granted { now - at } else { Duration::ZERO };
         let Some(target) = target.filter(|it| it.is_write == (announce.kind == Kind::Write)) else {
             return self.reject_method(key, announce.method);
         };
@@ -49,10 +53,11 @@ impl Server {
             return self.turn_down(key, Reason::Declined);
         }
         // A cut within a packet would lose that packet, so a prefix is taken whole or not at all.
-        let prefix = if announce.prefix <= self.prefix_bytes_max() { announce.prefix } else { 0 };
+        let is_taken = was_granted || announce.prefix <= self.prefix_bytes_max();
+        let prefix = if is_taken { announce.prefix } else { 0 };
         let size = announce.size as usize;
         let needs_grant = prefix < announce.size;
-        if counted_bytes(size, is_traced) > MESSAGE_BYTES_MAX {
+        if counted_bytes(size, announce.is_traced) > MESSAGE_BYTES_MAX {
             self.counters.oversized += 1;
             return self.turn_down(key, Reason::Busy);
         }
@@ -60,9 +65,7 @@ impl Server {
         if needs_grant && !self.may_claim(now, session) {
             return self.turn_down(key, Reason::Declined);
         }
-        if let Some(bytes) = self.unbooked_in.add(prefix as usize + CALL_WIRE_BYTES) {
-            self.link.book(now, bytes.min(self.link.window_bytes()));
-        }
+        self.book_unasked(now, if was_granted { 0 } else { prefix });
         let window_bytes = self.link.window_bytes_at(announce.round_trip());
         let inbound = Inbound::new(announce.size, (prefix, announce.prefix), window_bytes);
         self.requests[key].stage = Stage::Arriving(Arriving::new(inbound));
@@ -72,6 +75,18 @@ impl Server {
             self.await_grant(now, key, target);
         } else if size == 0 {
             self.admit(now, at, key);
+        }
+    }
+
+    /// Makes sure that a new read is never taken again, although it gets no record.
+    pub(super) fn close_without_record(&mut self, now: Time, read: &Read) {
+        self.sessions[read.session].close_without_record(read.announce.attempt);
+        self.book_unasked(now, if read.was_granted { 0 } else { read.announce.prefix });
+    }
+
+    fn book_unasked(&mut self, now: Time, prefix: u32) {
+        if let Some(bytes) = self.unbooked_in.add(prefix as usize + CALL_WIRE_BYTES) {
+            self.link.book(now, bytes.min(self.link.window_bytes()));
         }
     }
 
@@ -183,21 +198,17 @@ impl Server {
     /// Turns a whole request into a job, if that can start in time.
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         debug_assert!(!self.requests[key].bar.is_down());
-        let (target, limit) = (self.requests[key].target(), self.settings.core_wait_max);
+        let target = self.requests[key].target();
         let start_in = self.workers.start_in(target, self.place(now, key, Commitment::Committed));
         let wait = (now - arrived_at) + start_in;
-        if start_in > self.settings.queue_target() && self.is_brief(key) {
-            self.answering_until = self.answering_until.max(now + start_in.min(limit));
-        }
+        self.note_queue(now, target, start_in);
         let was_granted = self.requests[key].was_granted;
-        let margin = scale(start_in, self.trusted_share().recip()).saturating_sub(start_in);
-        let limit =
-            if was_granted { limit } else { scale(limit, ADMISSION_SHARE).saturating_sub(margin) };
+        let is_late = Some(start_in) > self.queue_max(now - arrived_at, was_granted, false);
         let should_move = !was_granted && self.should_move(now, key, wait);
         let start_by =
             if was_granted { self.latest_start(key) } else { self.requests[key].deadline() };
         let request = &mut self.requests[key];
-        if wait > limit || arrived_at + wait > start_by {
+        if is_late || arrived_at + wait > start_by {
             return self.defer(now, key);
         }
         // A lane that is behind spends its sends on answers.
@@ -206,20 +217,37 @@ impl Server {
             return self.turn_down(key, Reason::Deflected);
         }
         (request.wait, request.was_let_in) = (request.wait + wait, true);
-        let Request { serial, is_traced, announce: Announce { method, priority, .. }, .. } =
-            *request;
-        let (payload, deadline) = (request.arriving().inbound.take_bytes(), request.deadline());
+        let (handle, announce) = (RequestHandle { key, serial: request.serial }, request.announce);
+        let payload = request.arriving().inbound.take_bytes();
+        let ready =
+            Ready::new((handle, target), (&announce, request.announced_at), payload, arrived_at);
         self.enter(key, Stage::Running { has_handler: true });
-        self.jobs.push_back(Job {
-            handle: RequestHandle { key, serial },
-            claim: self.workers.claim(self.lane, target, Commitment::Committed),
-            method: method.method,
-            payload,
-            is_traced,
-            arrived_at,
-            deadline,
-            priority,
-        });
+        let claim = self.workers.claim(self.lane, target, Commitment::Committed);
+        self.jobs.push_back(Job { claim, requests: [ready].into() });
+    }
+
+    /// The longest queue that a whole request may join, once it has `waited` in this machine.
+    pub(super) fn queue_max(
+        &self,
+        waited: Duration,
+        was_granted: bool,
+        is_batched: bool,
+    ) -> Option<Duration> {
+        let limit = self.settings.core_wait_max;
+        if was_granted {
+            return limit.checked_sub(waited);
+        }
+        // A batch has few datagrams for its work.
+        let trusted = if is_batched { ADMISSION_SHARE } else { self.trusted_share() };
+        Some(scale(scale(limit, ADMISSION_SHARE).checked_sub(waited)?, trusted))
+    }
+
+    /// Notes that a whole request has found this queue.
+    pub(super) fn note_queue(&mut self, now: Time, target: Target, start_in: Duration) {
+        if start_in > self.settings.queue_target() && self.workers.is_brief(target) {
+            let until = now + start_in.min(self.settings.core_wait_max);
+            self.answering_until = self.answering_until.max(until);
+        }
     }
 
     /// The share of the predicted pace that admission counts on. A burst takes a core for its own
@@ -270,7 +298,7 @@ impl Server {
         at: Time,
         session_key: usize,
         announce: &Announce,
-        what: (Option<Target>, bool),
+        target: Option<Target>,
     ) -> Option<usize> {
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
@@ -278,7 +306,7 @@ impl Server {
             return self.turn_away(session_key, attempt, Reason::Forgotten);
         }
         session.gaps.fill(attempt);
-        self.make_record(at, session_key, announce, what)
+        self.make_record(at, session_key, announce, target)
     }
 
     /// The same, for an attempt that is known to have no other.
@@ -287,7 +315,7 @@ impl Server {
         at: Time,
         session_key: usize,
         announce: &Announce,
-        (target, is_traced): (Option<Target>, bool),
+        target: Option<Target>,
     ) -> Option<usize> {
         let account = Account::new(self.sessions[session_key].peer, target);
         let has_room = self.sessions.peers.has_room(account, Table::Records, 1);
@@ -305,7 +333,6 @@ impl Server {
             serial: self.next_serial,
             announce: *announce,
             announced_at: at,
-            is_traced,
             target,
             load: target.map_or(0, |it| (self.link.service(it).overload.load() * 255.0) as u8),
             was_granted: false,
@@ -337,9 +364,9 @@ impl Server {
         attempt: u64,
         reason: Reason,
     ) -> Option<usize> {
-        let refusals = &mut self.sessions[session].turned_away;
+        let refusals = &mut self.sessions[session].words;
         if refusals.len() < TURNED_AWAY_MAX {
-            refusals.push((attempt, reason));
+            refusals.push(Frame::refusal(attempt, reason));
         } else {
             self.counters.unanswered += 1;
         }

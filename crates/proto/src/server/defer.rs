@@ -16,7 +16,7 @@ use crate::tuning::{
     ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
     RETRANSMISSION_MARGIN, TEND_EVERY,
 };
-use crate::wire::Reason;
+use crate::wire::{Announce, Reason};
 
 impl Server {
     /// Drops a request's bytes, and has it wait for its turn if it should.
@@ -31,7 +31,7 @@ impl Server {
         }
         self.give_notice(now, key, self.requests[key].granted_by());
         if !self.is_brief(key) && wait > self.settings.queue_target() {
-            self.send(key);
+            self.send_soon(key);
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
@@ -45,7 +45,9 @@ impl Server {
         let Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }) = stage else {
             return;
         };
-        if arrived_at < self.requests[key].probe_due_at {
+        if arrived_at < self.requests[key].probe_due_at
+            || self.requests[key].followers.waiting() > 0
+        {
             return;
         }
         self.requests[key].probe_due_at = arrived_at + RETRANSMISSION_MARGIN;
@@ -72,6 +74,7 @@ impl Server {
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
             self.note_loss(now, target, announce.timeout);
+            self.count(target, Event::Lost, self.requests[key].followers.waiting());
             Reason::Busy
         } else {
             return false;
@@ -114,12 +117,25 @@ impl Server {
     /// that.
     pub(super) fn should_move(&self, now: Time, key: usize, wait: Duration) -> bool {
         let request = &self.requests[key];
-        let Some(moves_after) = request.moves_after(&self.settings, &*self.workers) else {
-            return false;
-        };
-        let is_answered = matches!(request.stage, Stage::Answered(_));
-        let wait = if self.is_brief(key) && !is_answered { Duration::ZERO } else { wait };
-        wait + self.uplink_wait(now, request.target()) > moves_after
+        let (target, is_answered) = (request.target(), matches!(request.stage, Stage::Answered(_)));
+        let moves_after = request.moves_after(&self.settings, &*self.workers);
+        match is_answered {
+            true => moves_after.is_some_and(|it| wait + self.uplink_wait(now, target) > it),
+            false => self.is_better_elsewhere(now, (target, &request.announce), wait),
+        }
+    }
+
+    /// The same for one that has not run, and need not have a record.
+    pub(super) fn is_better_elsewhere(
+        &self,
+        now: Time,
+        (target, announce): (Target, &Announce),
+        wait: Duration,
+    ) -> bool {
+        announce.moves_after(target, &self.settings, &*self.workers).is_some_and(|moves_after| {
+            let wait = if self.workers.is_brief(target) { Duration::ZERO } else { wait };
+            wait + self.uplink_wait(now, target) > moves_after
+        })
     }
 
     /// Sends word of a request that is not being answered. For a brief request that costs as much

@@ -23,6 +23,7 @@ impl Server {
 
     /// Whether any request has still to arrive, to run, or to have its response sent.
     pub fn has_unfinished_requests(&self) -> bool {
-        !self.briefs.is_empty() || self.requests.iter().any(|(_, request)| !request.is_finished())
+        !(self.reads.is_empty() && self.replies.is_empty())
+            || self.requests.iter().any(|(_, request)| !request.is_finished())
     }
 }

@@ -1,89 +1,136 @@
-//! The rest of a batch waits behind its first deferred read, and has no records of its own.
+//! The rest of a batch waits behind its first read that needs a grant, and has no records.
 //!
 //! A page can bring one server far more work than it could start within the limit. Once a read of
-//! it is deferred, the like ones that follow would be too. So they are only counted: they share
-//! that read's record, place in line, notice and grant. Their attempts are over, and when the grant
-//! comes their caller sends them as new ones. A long batch makes several such groups, each of as
-//! much work as one grant may bring.
+//! it must wait, the like ones that follow must too. So they are only counted: they share that
+//! *leader's* record, claim, place in line and notice. Their attempts are over. Each time that the
+//! leader is due, as many of them as the cores and the link have room for are *recalled*, and their
+//! caller sends them as new attempts. The leader keeps their place, so it is granted last.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::peers::Table;
-use super::request::{Request, Stage};
+use super::reads::Read;
+use super::request::{Arriving, Request, Stage};
 use super::{Claim, Commitment, Server};
 use crate::Time;
-use crate::wire::{Announce, Kind};
+use crate::credit::Class;
+use crate::support::scale;
+use crate::tuning::{ADMISSION_SHARE, LEASE_MARGIN, REFUSAL_MARGIN_PARTS};
+use crate::wire::{Announce, Frame, Kind, Reason};
 
 /// A page with fewer other calls to the service here would gain less than the notice costs.
 const SIBLINGS_MIN: u8 = 8;
 
-/// All of them come for one grant, and land on a queue of about the target. So their work may be
-/// only this many halves of that, which leaves room under the limit for an error.
-const WORK_HALVES_MAX: u32 = 3;
-const FOLLOWERS_MAX: u8 = 63;
+/// A request is part of a batch if this many of it fit in one grant.
+const SMALL_WINDOW_PARTS: u32 = 4;
 
 /// The reads that wait behind one.
 #[derive(Default)]
 pub(super) struct Followers {
     /// They are the next this many attempts.
     pub(super) count: u8,
-    /// One for each, for as long as their leader has its own.
-    claims: Vec<Claim>,
+    /// The first this many have been asked for.
+    recalled: u8,
+    /// Of the others, while their leader waits.
+    sizes: VecDeque<u32>,
+}
+
+impl Followers {
+    pub(super) fn waiting(&self) -> u32 {
+        self.sizes.len() as u32
+    }
+
+    pub(super) fn frame(&self, attempt: u64) -> Option<Frame> {
+        (self.count > 0).then_some(Frame::Followers {
+            attempt,
+            count: self.count,
+            recalled: self.recalled,
+        })
+    }
 }
 
 /// The followers of a session that are expected again.
 #[derive(Default)]
 pub(super) struct Recalled {
     announced_at: Time,
-    count: u8,
+    count: u16,
+}
+
+/// The credit of some followers that are on their way. It goes back when the first of them comes.
+pub(super) struct Lease {
+    session: usize,
+    calls: u32,
+    credit: Option<(Claim, u32)>,
+    granted_at: Time,
+    pub(super) ends_at: Time,
 }
 
 impl Server {
-    /// Puts a new read behind the one before it, if that has just been deferred. Says whether the
+    /// Whether a read is one of many small ones that its page has for its service here.
+    pub(super) fn is_batched(&self, announce: &Announce) -> bool {
+        announce.siblings >= SIBLINGS_MIN
+            && matches!(announce.kind, Kind::Read | Kind::Again)
+            && announce.size <= self.link.window_bytes() / SMALL_WINDOW_PARTS
+    }
+
+    /// Puts a new read behind the one before it, if that has just joined the line. Says whether the
     /// read has been dealt with.
-    pub(super) fn follow(
-        &mut self,
-        (now, at): (Time, Time),
-        session: usize,
-        new: &Announce,
-    ) -> bool {
-        let may_follow = new.siblings >= SIBLINGS_MIN
-            && matches!(new.kind, Kind::Read | Kind::Again)
-            && new.size == new.prefix
-            && new.size as usize <= self.settings.tiny_bytes()
-            && new.attempt < u64::MAX;
-        let Some(key) = may_follow.then(|| self.leader_of(session, new.attempt)).flatten() else {
-            return false;
-        };
+    pub(super) fn follow(&mut self, now: Time, read: &Read) -> bool {
+        let Some(leader) = self.leader_for(read) else { return false };
+        if !self.ignores((now, read.announced_at), read.target, &read.announce) {
+            self.close_without_record(now, read);
+            self.add_follower(leader, read);
+        }
+        true
+    }
+
+    /// The same for one that was admitted, and could not start after all.
+    pub(super) fn follow_again(&mut self, read: &Read) -> bool {
+        self.leader_for(read).inspect(|&leader| self.add_follower(leader, read)).is_some()
+    }
+
+    fn leader_for(&self, read: &Read) -> Option<usize> {
+        let (new, session) = (&read.announce, read.session);
+        let key = self.is_batched(new).then(|| self.leader_of(session, new.attempt))??;
         let leader @ Request { announce, followers, .. } = &self.requests[key];
-        // Until its caller is told of the wait, the bar is up.
-        let is_waiting = leader.is_deferred() && !leader.bar.is_down();
         let is_next = announce.attempt + u64::from(followers.count) + 1 == new.attempt
-            && followers.count < FOLLOWERS_MAX
-            && announce.size as usize <= self.settings.tiny_bytes()
+            && followers.count < u8::MAX
             && (announce.method, announce.priority) == (new.method, new.priority)
-            && !self.sessions[session].has_forgotten(new.attempt)
-            // Under heavy loss the watermark might pass a lost attempt.
-            && !self.sessions[session].gaps.are_many();
-        let fits = || {
-            let work = self.workers.interval(leader.target()) * (u32::from(followers.count) + 2);
-            2 * work <= WORK_HALVES_MAX * self.settings.queue_target()
+            && self.is_batched(announce);
+        // Once its caller has been told of the wait, whatever comes is of another batch.
+        let has_just_joined = first_class(leader).is_some()
+            && (leader.told_at, followers.recalled) == (Time::ZERO, 0)
+            && self.settings.grants.waits_for_cores();
+        // They get their leader's verdicts, which must be about right for them too.
+        let are_few = || {
+            let work = self.workers.interval(read.target) * followers.waiting();
+            work <= announce.timeout / REFUSAL_MARGIN_PARTS
         };
         // Each counts as a record, or one caller could claim the workers' time without end.
-        let (account, peers) = (leader.account, &self.sessions.peers);
-        if !(is_waiting && is_next && fits() && peers.has_room(account, Table::Records, 1)) {
-            return false;
+        let has_room = || self.sessions.peers.has_room(leader.account, Table::Records, 1);
+        // Under heavy loss the watermark might pass a lost attempt.
+        let is_safe = !self.sessions[session].gaps.are_many();
+        (is_next && has_just_joined && is_safe && are_few() && has_room()).then_some(key)
+    }
+
+    fn add_follower(&mut self, key: usize, read: &Read) {
+        let leader = &mut self.requests[key];
+        self.sessions.peers.charge(leader.account, Table::Records, 0, 1);
+        leader.followers.count += 1;
+        leader.followers.sizes.push_back(read.announce.size);
+        self.counters.deferred += u64::from(leader.is_deferred());
+        self.fit_claim(key);
+        self.send_soon(key);
+    }
+
+    /// Makes the claim of a request that is in line cover its followers too.
+    pub(super) fn fit_claim(&mut self, key: usize) {
+        let request = &mut self.requests[key];
+        if request.followers.count > 0 {
+            let calls = 1 + request.followers.waiting();
+            request.arriving().claim.iter_mut().for_each(|it| self.workers.resize(it, calls));
         }
-        let target = leader.target();
-        if self.ignores((now, at), target, new) {
-            return true;
-        }
-        self.sessions[session].close_without_record(new.attempt);
-        self.sessions.peers.charge(account, Table::Records, 0, 1);
-        let followers = &mut self.requests[key].followers;
-        followers.count += 1;
-        followers.claims.push(self.workers.claim(self.lane, target, Commitment::Deferred));
-        self.counters.deferred += 1;
-        self.send(key);
-        true
     }
 
     /// The record that is nearest before an attempt which has none.
@@ -102,54 +149,135 @@ impl Server {
         self.leader_of(session, attempt).filter(follows).inspect(|&key| self.send(key)).is_some()
     }
 
-    /// Notes that a request's followers will come again, since it has been granted.
-    pub(super) fn recall_followers(&mut self, key: usize) {
-        let Request { session, announced_at, followers, .. } = &mut self.requests[key];
-        if !followers.claims.is_empty() {
-            for claim in &mut followers.claims {
-                let granted = self.workers.claim(claim.lane, claim.target, Commitment::Granted);
-                self.workers.release(std::mem::replace(claim, granted));
-            }
-            let recalled = &mut self.sessions[*session].recalled;
-            let count = recalled.count.saturating_add(followers.count);
-            *recalled = Recalled { announced_at: *announced_at, count };
-        }
-    }
-
-    /// Gives back what a request's followers hold.
-    pub(super) fn release_followers(&mut self, key: usize) {
-        let Request { account, followers, .. } = &mut self.requests[key];
-        if !followers.claims.is_empty() {
-            self.sessions.peers.charge(*account, Table::Records, followers.claims.len(), 0);
-            std::mem::take(&mut followers.claims)
-                .into_iter()
-                .for_each(|it| self.workers.release(it));
-        }
-    }
-
-    /// Opens a follower that has come again as the granted request that it is, dated from when it
-    /// first came. Its deadline and the echo of its caller's clock stay as they are. Says whether
-    /// it was one.
-    pub(super) fn open_recalled(
-        &mut self,
-        (now, at): (Time, Time),
-        session: usize,
-        new: &Announce,
-    ) -> bool {
-        let recalled = &mut self.sessions[session].recalled;
-        // An empty request would be admitted at once, by that earlier time.
-        if new.kind != Kind::Again || new.size == 0 || recalled.count == 0 {
+    /// Recalls the next followers of a request that is due. Returns whether that has used up its
+    /// turn, so that it is not to be granted itself.
+    pub(super) fn recall_followers(&mut self, now: Time, key: usize) -> bool {
+        let request @ &Request { session, announce, announced_at, account, .. } =
+            &self.requests[key];
+        let waiting = request.followers.waiting();
+        if waiting == 0 {
             return false;
         }
-        recalled.count -= 1;
-        let age = at - recalled.announced_at;
-        let sent_at = new.sent_at.wrapping_sub((Time::ZERO + age).stamp());
-        let announce = Announce { timeout: new.timeout + age, sent_at, ..*new };
-        self.open(now, at - age, session, &announce, new.is_traced);
-        if let Some(key) = self.sessions[session].requests.get(new.attempt) {
-            let request = &mut self.requests[key];
-            (request.was_granted, request.was_let_in, request.wait) = (true, true, age);
+        if !self.may_claim(now, session) {
+            self.turn_down(key, Reason::Declined);
+            return true;
         }
+        let (target, room) = (self.requests[key].target(), self.room_for_followers(now, key));
+        let (followers, calls) = (&mut self.requests[key].followers, room.min(waiting));
+        let bytes = followers.sizes.drain(..calls as usize).sum();
+        followers.recalled += calls as u8;
+        self.sessions.peers.charge(account, Table::Records, calls as usize, 0);
+        self.fit_claim(key);
+
+        let mut claim = self.workers.claim(self.lane, target, Commitment::Granted);
+        self.workers.resize(&mut claim, calls);
+        self.link.book(now, bytes);
+        self.link.exchange(0, bytes);
+        self.link.service(target).note_grant(
+            now,
+            announced_at,
+            self.workers.interval(target) * calls,
+        );
+        let (credit, ends_at) =
+            (Some((claim, bytes)), now + 2 * announce.round_trip() + LEASE_MARGIN);
+        self.leases.push(Lease { session, calls, credit, granted_at: now, ends_at });
+        let recalled = &mut self.sessions[session].recalled;
+        *recalled = Recalled { announced_at, count: recalled.count.saturating_add(calls as u16) };
+        if room > waiting {
+            return false;
+        }
+        self.counters.grants += 1;
+        self.tallies.count(Some(target), |tally| tally.grants += 1);
+        self.requests[key].notice_of_delay = Some(now + self.settings.core_wait_max);
+        if self.requests[key].is_deferred() {
+            self.review_in(now, key, self.settings.core_wait_max);
+        }
+        self.send(key);
         true
+    }
+
+    /// How many of a leader and its followers may come now. Every recall wakes their caller, so it
+    /// fills the queue as far as leaves room under the limit for an error.
+    fn room_for_followers(&self, now: Time, key: usize) -> u32 {
+        let request = &self.requests[key];
+        let (target, flight) = (request.target(), request.announce.round_trip());
+        let behind = match first_class(request) {
+            Some(Class::Deferred) => Commitment::Announced,
+            _ => Commitment::Granted,
+        };
+        let first_start = now + self.workers.start_in(target, behind).max(flight);
+        let last_start = now + flight + scale(self.settings.core_wait_max, ADMISSION_SHARE);
+        let time = last_start.min(self.latest_start(key)) - first_start;
+        let by_cores = time.as_nanos().checked_div(self.workers.interval(target).as_nanos());
+        let (mut bytes, bytes_max) = (0, self.link.window_bytes() / 2);
+        let sizes = request.followers.sizes.iter().chain([&request.announce.size]);
+        let fits = |&&size: &&u32| {
+            bytes += size;
+            bytes <= bytes_max
+        };
+        sizes.take_while(fits).take(by_cores.map_or(usize::MAX, |it| it as usize + 1)).count()
+            as u32
+    }
+
+    /// Gives back what the followers of a request that has ended hold.
+    pub(super) fn dismiss_followers(&mut self, key: usize) {
+        let Request { account, followers, .. } = &mut self.requests[key];
+        if followers.waiting() > 0 {
+            self.sessions.peers.charge(*account, Table::Records, followers.sizes.len(), 0);
+            followers.sizes.clear();
+        }
+    }
+
+    /// If a new attempt is a follower that has come again, says how long ago it first came.
+    pub(super) fn take_recalled(
+        &mut self,
+        at: Time,
+        session: usize,
+        new: &Announce,
+    ) -> Option<Duration> {
+        if new.kind != Kind::Again {
+            return None;
+        }
+        let recalled = &mut self.sessions[session].recalled;
+        recalled.count = recalled.count.checked_sub(1)?;
+        let age = at - recalled.announced_at;
+        if let Some(position) = self.leases.iter().position(|it| it.session == session) {
+            let lease = &mut self.leases[position];
+            if let Some((claim, bytes)) = lease.credit.take() {
+                self.workers.release(claim);
+                self.link.exchange(bytes, 0);
+                let peer = self.sessions.peer(session);
+                peer.note_round_trip(at - lease.granted_at);
+                peer.probation.note_delivery();
+            }
+            lease.calls -= 1;
+            if lease.calls == 0 {
+                self.leases.remove(position);
+            }
+        } else {
+            // A sender that is only slow misses every lease.
+            self.sessions.peer(session).probation.note_delivery();
+        }
+        Some(age)
+    }
+
+    pub(super) fn end_leases(&mut self, now: Time) {
+        for lease in self.leases.extract_if(.., |lease| lease.ends_at <= now) {
+            let Some((claim, bytes)) = lease.credit else { continue };
+            self.workers.release(claim);
+            self.link.exchange(bytes, 0);
+            self.counters.leases_expired += 1;
+            self.sessions.peer(lease.session).probation.note_wasted_grant(now, bytes.max(1));
+        }
+    }
+}
+
+/// Its place in line, if it waits for its first grant.
+fn first_class(request: &Request) -> Option<Class> {
+    match request.stage {
+        Stage::Arriving(Arriving { place: Some((class, _)), .. }) => {
+            Some(class).filter(|&class| class != Class::Continuing)
+        }
+        _ => None,
     }
 }

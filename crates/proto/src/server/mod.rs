@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `request` | a request's stages, and what each holds |
 //! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
-//! | `brief` | reads that need no record |
+//! | `reads`, `replies` | reads that need no record, and their answers |
 //! | `admit` | whether a request may go on now |
 //! | `defer`, `followers` | what becomes of one that may not, and of the rest of its batch |
 //! | `grant` | when its bytes may come |
@@ -19,7 +19,6 @@
 //! | `drain`, `tally`, `error_code` | stopping; counting |
 
 mod admit;
-mod brief;
 mod defer;
 mod drain;
 mod error_code;
@@ -30,7 +29,9 @@ mod notes;
 mod orphans;
 mod path_mtu;
 mod peers;
+mod reads;
 mod receive;
+mod replies;
 mod request;
 mod room;
 mod session;
@@ -48,20 +49,20 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use slab::Slab;
 
-use self::brief::Briefs;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
+use self::followers::Lease;
 use self::grant::Line;
 pub use self::notes::{NOTE_BYTES_MAX, Note};
 use self::orphans::Orphans;
+use self::reads::Reads;
+use self::replies::Replies;
 use self::request::{Request, Stage};
 use self::room::Aside;
 use self::session::Sessions;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
-pub use self::workers::{
-    Answer, BriefRead, Claim, Commitment, Job, RequestHandle, Target, Workers,
-};
+pub use self::workers::{Answer, Claim, Commitment, Job, Ready, RequestHandle, Target, Workers};
 use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
 use crate::tuning::TEND_EVERY;
@@ -70,8 +71,7 @@ use crate::{Arrival, Counters, Downlink, Machine, Settings, Status, Time, Transm
 
 /// Receives requests, admits or refuses them, and sends their responses.
 ///
-/// Every attempt that a caller makes becomes a [`Job`] or a [`BriefRead`] at most once, whatever
-/// the network does.
+/// Every attempt that a caller makes becomes [`Ready`] at most once, whatever the network does.
 pub struct Server {
     settings: Settings,
     lane: usize,
@@ -90,7 +90,9 @@ pub struct Server {
     /// Recent answers that have not yet paid for a refusal.
     answers_saved: u8,
     jobs: VecDeque<Job>,
-    briefs: Briefs,
+    reads: Reads,
+    replies: Replies,
+    leases: Vec<Lease>,
     notes: VecDeque<Note>,
     orphans: Orphans,
     aside: Aside,
@@ -128,7 +130,9 @@ impl Server {
             spare_time_at: Time::NEVER,
             answers_saved: 0,
             jobs: VecDeque::new(),
-            briefs: Briefs::default(),
+            reads: Reads::default(),
+            replies: Replies::default(),
+            leases: Vec::new(),
             notes: VecDeque::new(),
             orphans: Orphans::default(),
             aside: Aside::default(),
@@ -141,7 +145,7 @@ impl Server {
         }
     }
 
-    /// The next request that has become whole and was admitted.
+    /// The next work that has been admitted.
     pub fn poll_job(&mut self) -> Option<Job> {
         self.jobs.pop_front()
     }
@@ -151,10 +155,13 @@ impl Server {
         !(self.jobs.is_empty() && self.notes.is_empty()) || self.orphans.has_abandoned()
     }
 
-    /// Ends a job or a brief read. Returns whether a job's caller has more running, in which case a
-    /// short wait before the next transmit may put their answers in one send.
+    /// Ends a request. Returns whether its caller has more running, in which case a short wait
+    /// before the next transmit may put their answers in one send.
     pub fn answer(&mut self, now: Time, handle: RequestHandle, answer: Answer) -> bool {
-        let Some(answer) = self.answer_brief(now, handle, answer) else { return false };
+        let answer = match self.answer_read(now, handle, answer) {
+            Ok(session) => return self.sessions[session].running > 0,
+            Err(answer) => answer,
+        };
         let handle = self.orphans.end_of(handle);
         let is_awaited = |request: &&Request| {
             request.serial == handle.serial && matches!(request.stage, Stage::Running { .. })
@@ -236,8 +243,10 @@ impl Machine for Server {
                 _ => self.review_response(now, key),
             }
         }
+        self.end_leases(now);
+        self.release_overdue_replies(now);
         // A reply needs its session.
-        if self.briefs.next_session().is_none() {
+        if self.replies.next_session().is_none() {
             self.sessions.expire(now);
         }
     }
@@ -257,14 +266,13 @@ impl Machine for Server {
     }
 
     fn due_at(&self) -> Time {
-        if self.briefs.next_session().is_some() {
-            return Time::ZERO;
-        }
         // There is no time to spare while reads wait to be run.
         let spare_time_at = if self.has_brief_reads() { Time::NEVER } else { self.spare_time_at };
         let lines_at =
             self.line.reconsider_at.min(self.send_queue.reconsider_at).min(spare_time_at);
-        self.timers.next().min(lines_at).min(self.sessions.due_at()).min(self.aside.due_at())
+        let timers_at = self.leases.iter().map(|it| it.ends_at).fold(self.timers.next(), Time::min);
+        let sends_at = self.sessions.due_at().min(self.replies.due_at());
+        timers_at.min(lines_at).min(sends_at).min(self.aside.due_at())
     }
 
     fn counters(&self) -> Counters {

@@ -70,7 +70,7 @@ impl Server {
     /// Says that a handler has begun to wait. If it is a brief read's, that gets a record, so that
     /// it is abandoned as a job is: when its caller gives up, or its deadline has passed.
     pub fn note_waiting(&mut self, now: Time, handle: RequestHandle) {
-        let Some(record) = self.record_running_brief(now, handle) else { return };
+        let Some(record) = self.record_running_read(now, handle) else { return };
         let Some(key) = record else { return self.orphans.report(handle) };
         self.requests[key].serial = handle.serial;
         self.enter(key, Stage::Running { has_handler: true });
@@ -80,7 +80,7 @@ impl Server {
     /// Ends a job that will have no [answer](Self::answer). Until one or the other, its request
     /// counts toward its caller's share of memory.
     pub fn let_go(&mut self, handle: RequestHandle) {
-        self.drop_brief(handle);
+        self.drop_read(handle);
         let handle = self.orphans.end_of(handle);
         if let Some(request) = self.requests.get_mut(handle.key)
             && request.serial == handle.serial

@@ -1,10 +1,11 @@
 //! What each of a caller's frames does.
 
 use super::Server;
+use super::reads::Read;
 use super::request::{Answered, Request, Stage};
 use super::session::Lookup;
 use crate::credit::{Class, Clearance};
-use crate::message::Piece;
+use crate::message::{Bar, Piece};
 use crate::wire::{self, Announce, Direction, Frame, Header, Kind, Reason, is_version_query};
 use crate::{Arrival, Time};
 
@@ -111,7 +112,7 @@ impl Server {
                 }
                 let is_whole = arriving.inbound.is_whole();
                 self.note_progress(now, key, bytes.len() as u32);
-                if is_whole {
+                if is_whole && !self.rejoin_batch((now, arrival.at), key) {
                     self.admit(now, arrival.at, key);
                 }
             }
@@ -153,28 +154,55 @@ impl Server {
         announce: &Announce,
         bytes: &[u8],
     ) {
-        if self.follow((now, arrival.at), session, announce)
-            || self.open_brief((now, arrival.at), session, announce, bytes)
-        {
-            return;
-        }
-        match self.sessions[session].requests.get(announce.attempt) {
-            Some(key) => self.on_probe(now, arrival.at, key),
-            None if announce.attempt < self.sessions[session].floor => {}
-            None if self.remind_of_follower(session, announce.attempt) => {}
-            None if announce.kind != Kind::Write
-                && self.sessions[session].has_forgotten(announce.attempt) =>
-            {
-                self.on_probe_of_brief((now, arrival.at), session, announce)
+        if self.sessions[session].is_new(announce.attempt) {
+            if self.on_new_attempt((now, arrival.at), session, announce, bytes) {
+                return;
             }
-            None if self.open_recalled((now, arrival.at), session, announce) => {}
-            None => self.open(now, arrival.at, session, announce, announce.is_traced),
+        } else {
+            match self.sessions[session].requests.get(announce.attempt) {
+                Some(key) => self.on_probe(now, arrival.at, key),
+                None if announce.attempt < self.sessions[session].floor => {}
+                None if self.remind_of_follower(session, announce.attempt) => {}
+                None if announce.kind != Kind::Write => {
+                    self.on_probe_of_read((now, arrival.at), session, announce)
+                }
+                None => self.open(now, arrival.at, session, announce, false),
+            }
         }
         if !bytes.is_empty() {
             let (attempt, length) = (announce.attempt, bytes.len() as u16);
             let data = Frame::Data { attempt, offset: 0, length };
             self.on_request_frame(now, arrival, session, data, bytes);
         }
+    }
+
+    /// Returns whether it needs no record.
+    fn on_new_attempt(
+        &mut self,
+        (now, at): (Time, Time),
+        session: usize,
+        new: &Announce,
+        bytes: &[u8],
+    ) -> bool {
+        let (mut announce, mut announced_at) = (*new, at);
+        let age = self.take_recalled(at, session, new).filter(|_| self.is_batched(new));
+        // A follower is dated from when it first came. Its deadline and the echo of its caller's
+        // clock stay as they are. An empty request would be admitted by that earlier time.
+        if let Some(age) = age.filter(|_| new.size > 0) {
+            announce.sent_at = new.sent_at.wrapping_sub((Time::ZERO + age).stamp());
+            (announce.timeout, announced_at) = (new.timeout + age, at - age);
+        }
+        let (was_granted, wait, bar) = (age.is_some(), at - announced_at, Bar::default());
+        if new.kind != Kind::Write
+            && let Some(target) = self.workers.find(new.method, false)
+        {
+            let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
+            if self.follow(now, &read) || self.open_read((now, at), read, bytes) {
+                return true;
+            }
+        }
+        self.open(now, announced_at, session, &announce, was_granted);
+        false
     }
 
     /// A repeated announcement asks for whatever its caller has missed.

@@ -26,7 +26,6 @@ pub(super) struct Request {
     pub(super) announce: Announce,
     /// When that reached the kernel.
     pub(super) announced_at: Time,
-    pub(super) is_traced: bool,
     /// `None` if the host has no such method.
     pub(super) target: Option<Target>,
     /// Its service's load when it came, in 255ths. A later one would include its own burst, and
@@ -155,19 +154,12 @@ impl Request {
         self.announced_at + self.wait + self.announce.round_trip()
     }
 
-    /// How long it would rather wait here than go to another replica, if it has one.
-    /// The others have their part of its page too, so only a queue beyond that is a reason to move.
     pub(super) fn moves_after(
         &self,
         settings: &Settings,
         workers: &dyn Workers,
     ) -> Option<Duration> {
-        let Announce { moves_after_us, siblings, .. } = self.announce;
-        let is_invited = moves_after_us != u16::MAX && siblings != u8::MAX;
-        (is_invited && settings.grants.admits_early()).then(|| {
-            let own_queue = u32::from(siblings) * workers.interval(self.target());
-            Duration::from_micros(moves_after_us.into()) + own_queue
-        })
+        self.announce.moves_after(self.target?, settings, workers)
     }
 
     pub(super) fn arriving(&mut self) -> &mut Arriving {
@@ -175,6 +167,23 @@ impl Request {
             Stage::Arriving(arriving) => arriving,
             _ => unreachable!("only an arriving request is in line or has an early timer"),
         }
+    }
+}
+
+impl Announce {
+    /// How long it would rather wait here than go to another replica, if it has one.
+    /// The others have their part of its page too, so only a queue beyond that is a reason to move.
+    pub(super) fn moves_after(
+        &self,
+        target: Target,
+        settings: &Settings,
+        workers: &dyn Workers,
+    ) -> Option<Duration> {
+        let is_invited = self.moves_after_us != u16::MAX && self.siblings != u8::MAX;
+        (is_invited && settings.grants.admits_early()).then(|| {
+            let own_queue = u32::from(self.siblings) * workers.interval(target);
+            Duration::from_micros(self.moves_after_us.into()) + own_queue
+        })
     }
 }
 
@@ -236,6 +245,7 @@ impl Server {
             self.abandon(key);
         }
         self.hold_bytes(key, 0);
+        self.dismiss_followers(key);
         self.enter(key, Stage::Refused(reason));
     }
 
@@ -284,7 +294,6 @@ impl Server {
     pub(super) fn release_claim(&mut self, key: usize, claim: Claim) {
         self.sessions.peer(self.requests[key].session).claims -= 1;
         self.workers.release(claim);
-        self.release_followers(key);
     }
 
     pub(super) fn hold_bytes(&mut self, key: usize, bytes: usize) {
@@ -315,6 +324,15 @@ impl Server {
     pub(super) fn send(&mut self, key: usize) {
         self.send_with_next(key);
         self.sessions.ready.join(self.requests[key].session);
+    }
+
+    /// The same, but with the answers to its batch, if any are coming.
+    pub(super) fn send_soon(&mut self, key: usize) {
+        let Request { session, announce, .. } = &self.requests[key];
+        match self.replies.are_coming(*session, announce) {
+            true => self.send_with_next(key),
+            false => self.send(key),
+        }
     }
 
     /// The same, once the lane has time to spare.

@@ -10,15 +10,15 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::brief::Trace;
 use super::followers::Recalled;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
+use super::replies::Replied;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
-use crate::wire::{Frame, Header, Incarnation, Reason, new_incarnation};
+use crate::wire::{Frame, Header, Incarnation, new_incarnation};
 use crate::{Arrival, Time};
 
 const SESSIONS_MAX: usize = 1 << 16;
@@ -51,11 +51,11 @@ pub(super) struct Session {
     pub(super) swept_to: u64,
     pub(super) running: u32,
     pub(super) recalled: Recalled,
-    pub(super) brief: Trace,
+    pub(super) replied: Replied,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
-    /// Refusals of attempts that have no record.
-    pub(super) turned_away: Vec<(u64, Reason)>,
+    /// What is to be said of attempts that have no record.
+    pub(super) words: Vec<Frame>,
     /// The stamp of a ping that is yet to be answered.
     pub(super) owes_pong: Option<u16>,
     heard_at: Time,
@@ -70,6 +70,14 @@ impl Session {
     /// Whether an attempt that has no record may have had one.
     pub(super) fn has_forgotten(&self, attempt: u64) -> bool {
         attempt < self.forgotten_before && !self.gaps.contains(attempt)
+    }
+
+    /// Whether an attempt is here for the first time. The last number is never used, so that the
+    /// watermark can always pass a used one.
+    pub(super) fn is_new(&self, attempt: u64) -> bool {
+        (self.floor..u64::MAX).contains(&attempt)
+            && !self.has_forgotten(attempt)
+            && self.requests.get(attempt).is_none()
     }
 
     /// Makes sure that a new attempt is never taken again, although it gets no record.
@@ -210,9 +218,9 @@ impl Sessions {
             swept_to: 0,
             running: 0,
             recalled: Recalled::default(),
-            brief: Trace::default(),
+            replied: Replied::default(),
             sending: VecDeque::new(),
-            turned_away: Vec::new(),
+            words: Vec::new(),
             owes_pong: None,
             heard_at: now,
             seen: Seen::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::request::{Request, Stage};
 use super::{Drain, Server};
 use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
-use crate::wire::{Announce, Frame, Packer, Reason, Report, short_micros};
+use crate::wire::{Frame, Packer, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
 /// More responses than this do not wait on one lane. The rest join the link's own queue.
@@ -20,12 +20,7 @@ pub(super) struct Reporter<'a> {
 
 impl Reporter<'_> {
     /// For a request that was announced `at` that time, and had this `wait` and `load`.
-    pub(super) fn report(
-        &self,
-        (announce, at): (&Announce, Time),
-        wait: Duration,
-        load: u8,
-    ) -> Report {
+    pub(super) fn report(&self, (sent_at, at): (u16, Time), wait: Duration, load: u8) -> Report {
         let Self { settings, link, now } = *self;
         let pressure = if link.is_dropping(now) { settings.core_wait_max } else { wait };
         let held = Time::ZERO + (now - at);
@@ -33,19 +28,14 @@ impl Reporter<'_> {
             wait_us: short_micros(wait.max(link.uplink.wait_to_report(now))),
             prefix_bytes: prefix_budget(settings, pressure) as u16,
             load,
-            echo: announce.sent_at.wrapping_add(held.stamp()),
+            echo: sent_at.wrapping_add(held.stamp()),
         }
     }
 }
 
 impl Server {
-    pub(super) fn reporter(&self, now: Time) -> Reporter<'_> {
-        Reporter { settings: &self.settings, link: &self.link, now }
-    }
-
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        while let Some(session) = self.briefs.next_session().or_else(|| self.sessions.ready.next())
-        {
+        while let Some(session) = self.next_to_pack(now) {
             if self.pack_session(now, session, transmit) || self.pack_mtu_echo(session, transmit) {
                 if self.sessions[session].mtu.owes_echo() {
                     self.sessions.ready.join(session);
@@ -63,6 +53,12 @@ impl Server {
         let mut packer = Packer::new(transmit, &mut header, path, datagram_bytes);
         packer.frame(frame);
         packer.finish()
+    }
+
+    /// The session that the next send is for. Any answers that are held for it go along.
+    fn next_to_pack(&mut self, now: Time) -> Option<usize> {
+        let replied = self.replies.next_session();
+        replied.or_else(|| self.sessions.ready.next().inspect(|&it| self.release_replies(now, it)))
     }
 
     /// An echo is padded no further than its probe was, so a recorded probe amplifies no flood.
@@ -93,8 +89,9 @@ impl Server {
         if self.drain != Drain::Staying {
             packer.frame(Frame::Leaving {});
         }
-        pack_recordless(session.owes_pong.take(), &mut session.turned_away, &mut packer);
-        self.briefs.pack(key, &mut packer);
+        let pong = session.owes_pong.take().map(|echo| Frame::Pong { echo });
+        pong.into_iter().chain(session.words.drain(..)).for_each(|frame| packer.frame(frame));
+        self.replies.pack(key, &reporter, &mut packer);
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
         {
@@ -152,16 +149,6 @@ impl Server {
     }
 }
 
-/// What is owed to a caller besides its requests' own frames.
-fn pack_recordless(pong: Option<u16>, refusals: &mut Vec<(u64, Reason)>, packer: &mut Packer<'_>) {
-    if let Some(echo) = pong {
-        packer.frame(Frame::Pong { echo });
-    }
-    for (attempt, reason) in refusals.drain(..) {
-        packer.frame(Frame::Refuse { attempt, reason, report: Report::NONE });
-    }
-}
-
 /// A caller may hear from one service of a server only now and then, so every send has the news of
 /// all.
 fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, Cutoffs)>) {
@@ -192,12 +179,16 @@ fn pack_request(
     let attempt = request.announce.attempt;
     let is_ending = matches!(request.stage, Stage::Answered(_) | Stage::Refused(_));
     let report = if is_ending {
-        reporter.report((&request.announce, request.announced_at), request.wait, request.load)
+        reporter.report(
+            (request.announce.sent_at, request.announced_at),
+            request.wait,
+            request.load,
+        )
     } else {
         Report::NONE
     };
-    if request.followers.count > 0 && !matches!(request.stage, Stage::Answered(_)) {
-        packer.frame(Frame::Followers { attempt, count: request.followers.count });
+    if !matches!(request.stage, Stage::Answered(_)) {
+        request.followers.frame(attempt).into_iter().for_each(|frame| packer.frame(frame));
     }
     match &mut request.stage {
         Stage::Arriving(arriving) => {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
+use crate::wire::Announce;
 use crate::{Buffer, ErrorCode, MethodId, Status, Time};
 
 /// A method that this host runs.
@@ -28,7 +31,8 @@ pub enum Commitment {
     Committed,
 }
 
-/// Worker time set aside for one request. It must go back through [`Workers::release`].
+/// Worker time set aside for one request, or for several like ones. It must go back through
+/// [`Workers::release`].
 #[derive(Debug)]
 #[must_use]
 pub struct Claim {
@@ -64,8 +68,12 @@ pub trait Workers: Send + Sync {
     /// Whether a request takes no more than a few sends do.
     fn is_brief(&self, target: Target) -> bool;
 
-    /// Whether the method is known to end in one brief turn, so that a read of it may run on the
-    /// core that read it.
+    /// Whether the method is known to end in one short turn, so that a read of it needs no record.
+    fn is_plain(&self, _target: Target) -> bool {
+        false
+    }
+
+    /// Whether that turn is brief too, so that a read may run on the core that read it.
     fn runs_at_once(&self, _target: Target) -> bool {
         false
     }
@@ -85,6 +93,9 @@ pub trait Workers: Send + Sync {
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 
+    /// Makes a claim one for this many requests.
+    fn resize(&self, claim: &mut Claim, requests: u32);
+
     /// Gives that time back.
     fn release(&self, claim: Claim);
 }
@@ -96,14 +107,24 @@ pub struct RequestHandle {
     pub(super) serial: u64,
 }
 
-/// A whole, admitted request. The host owes the workers their claim, and the server an [`Answer`]
-/// or [word that there is none](super::Server::let_go).
+/// Work for one turn of a core. The host owes the workers its claim.
 #[derive(Debug)]
 pub struct Job {
-    /// For [`Server::answer`](super::Server::answer).
-    pub handle: RequestHandle,
     /// What to run, and the time set aside for it.
     pub claim: Claim,
+    /// At least one, and the eldest first. Several are a run of one caller's reads.
+    pub requests: SmallVec<[Ready; 1]>,
+}
+
+/// A whole, admitted request. The host owes the server an [`Answer`],
+/// [the request itself](super::Server::give_back), or [word that there is
+/// none](super::Server::let_go).
+#[derive(Debug)]
+pub struct Ready {
+    /// For [`Server::answer`](super::Server::answer).
+    pub handle: RequestHandle,
+    /// What to run.
+    pub target: Target,
     /// The hash of the method's name, for a service whose methods the host does not know.
     pub method: u32,
     /// The request.
@@ -118,27 +139,20 @@ pub struct Job {
     pub priority: u8,
 }
 
-/// A read to run at once. The host owes the server an [`Answer`], or
-/// [the read itself](super::Server::queue_brief_read). Its fields are as a [`Job`]'s.
-#[derive(Debug)]
-pub struct BriefRead {
-    /// For [`Server::answer`](super::Server::answer).
-    pub handle: RequestHandle,
-    /// What to run.
-    pub target: Target,
-    /// The request.
-    pub payload: Buffer,
-    /// Whether `payload` ends with a trace context.
-    pub is_traced: bool,
-    /// When it reached the kernel.
-    pub arrived_at: Time,
-    /// When its caller stops waiting.
-    pub deadline: Time,
-    /// Its page's priority, for any calls that it makes.
-    pub priority: u8,
+impl Ready {
+    pub(super) fn new(
+        (handle, target): (RequestHandle, Target),
+        (announce, announced_at): (&Announce, Time),
+        payload: Buffer,
+        arrived_at: Time,
+    ) -> Self {
+        let &Announce { method: MethodId { method, .. }, is_traced, priority, .. } = announce;
+        let deadline = announced_at + announce.timeout;
+        Self { handle, target, method, payload, is_traced, arrived_at, deadline, priority }
+    }
 }
 
-/// What became of a [`Job`].
+/// What became of a request.
 #[derive(Debug)]
 pub enum Answer {
     /// It ran, and this is the result.

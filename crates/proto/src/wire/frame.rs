@@ -190,7 +190,7 @@ frames! {
     11 => Reset {},
     12 => Running { attempt: u64 },
     13 => Leaving {},
-    14 => Followers { attempt: u64, count: u8 },
+    14 => Followers { attempt: u64, count: u8, recalled: u8 },
     15 => Delayed { attempt: u64, by: Duration },
     16 => Cutoff { service: u32, calls: u8, partial_pages: u8 },
     17 => Barred { attempt: u64, round: u32 },
@@ -205,6 +205,11 @@ frames! {
 }
 
 impl Frame {
+    /// For an attempt that the server has no record of.
+    pub(crate) fn refusal(attempt: u64, reason: Reason) -> Self {
+        Self::Refuse { attempt, reason, report: Report::NONE }
+    }
+
     /// The open attempt that this frame is about, if it is about one.
     pub(crate) fn attempt(&self) -> Option<u64> {
         match *self {

@@ -17,9 +17,29 @@ fn world(seed: u64) -> World {
     world
 }
 
+/// The same, and its methods are known to end in one turn.
+fn world_with_runs(seed: u64) -> World {
+    let mut world = world(seed);
+    world.make_runs();
+    world
+}
+
+fn both_worlds(seed: u64) -> [World; 2] {
+    [world(seed), world_with_runs(seed)]
+}
+
 fn page(world: &mut World, client: usize, method: MethodId, calls: usize) -> Vec<usize> {
+    sized_page(world, (client, method), calls, 50)
+}
+
+fn sized_page(
+    world: &mut World,
+    (client, method): (usize, MethodId),
+    calls: usize,
+    bytes: usize,
+) -> Vec<usize> {
     let siblings = u8::try_from(calls - 1).unwrap_or(u8::MAX);
-    let call = |_| world.call_with(client, method, (50, 64), |it| Call { siblings, ..it });
+    let call = |_| world.call_with(client, method, (bytes, 64), |it| Call { siblings, ..it });
     (0..calls).map(call).collect()
 }
 
@@ -38,49 +58,119 @@ fn a_batch_takes_little_more_than_its_messages() {
 
 #[test]
 fn a_long_page_keeps_the_core_busy_with_few_records() {
-    let mut world = world(1);
-    let (calls, mut records_max) = (page(&mut world, 0, READ, 250), 0);
+    for mut world in both_worlds(1) {
+        let (calls, mut records_max) = (page(&mut world, 0, READ, 250), 0);
+        for _ in 0..2000 {
+            world.run_for(micros(10));
+            records_max = records_max.max(world.host.lanes.iter().map(Server::open_requests).sum());
+        }
+        world.assert_drains();
+        for &call in &calls {
+            assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+            assert!(world.latency(call) < micros(250 * COST_US + 400), "the core idled");
+        }
+        let counters = world.counters();
+        assert!(
+            records_max < 60 && counters.grants < 40 && counters.deferred < 250,
+            "{records_max} records, {counters:?}"
+        );
+        assert_eq!(counters.probes + counters.retries + counters.refused, 0);
+    }
+}
+
+#[test]
+fn a_long_page_takes_one_send_each_way_for_half_a_limit_of_work() {
+    let mut world = world_with_runs(1);
+    let (before, calls, mut records_max) = (world.sent, page(&mut world, 0, READ, 250), 0);
     for _ in 0..2000 {
         world.run_for(micros(10));
         records_max = records_max.max(world.host.lanes.iter().map(Server::open_requests).sum());
     }
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+    // Ten datagrams bring the page, and a recall's reads or answers fit in one.
+    let [out, back] = [0, 1].map(|way| world.sent[way].0 - before[way].0);
+    assert!(out <= 10 + 26 && back <= 26 && records_max <= 6, "{out}, {back}, {records_max}");
     world.assert_drains();
-    for &call in &calls {
-        assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
-        assert!(world.latency(call) < micros(250 * COST_US + 400), "the core idled");
+}
+
+#[test]
+fn requests_of_many_datagrams_are_granted_together() {
+    for (bytes, grants_max) in [(300, 12), (1000, 12), (4000, 20), (16_000, 80)] {
+        for mut world in both_worlds(1) {
+            let calls = sized_page(&mut world, (0, READ), 100, bytes);
+            world.assert_drains();
+            for &call in &calls {
+                assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+                assert!(world.latency(call) < micros(100 * COST_US + 400), "the core idled");
+            }
+            assert!(world.counters().grants <= grants_max, "{bytes}: {:?}", world.counters());
+        }
     }
-    let counters = world.counters();
-    assert!(
-        records_max < 60 && counters.grants < 40 && counters.deferred < 250,
-        "{records_max} records, {counters:?}"
-    );
-    assert_eq!(counters.probes + counters.retries + counters.refused, 0);
+}
+
+#[test]
+fn runs_that_a_stall_has_made_late_wait_behind_one_read_and_run_once() {
+    let mut world = world_with_runs(1);
+    world.hold_core(micros(3000));
+    let calls = page(&mut world, 0, READ, 11);
+    world.assert_drains();
+    assert!(calls.iter().all(|&it| world.is_answered(it) && world.records[it].runs.len() == 1));
+    assert_eq!(world.counters().grants, 1);
+}
+
+#[test]
+fn answers_do_not_wait_long_for_a_read_of_their_batch_that_is_stuck() {
+    let mut world = world_with_runs(1);
+    let calls = page(&mut world, 0, READ, 9);
+    world.run_for(micros(30));
+    world.hold_core(micros(5000));
+    world.call_with(0, READ, (50, 64), |it| Call { siblings: 9, ..it });
+    world.run_for(micros(100));
+    // No probe gets through to ask for them.
+    world.path_mtus[0] = 0;
+    world.run_for(micros(900));
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn a_caller_that_dies_in_the_middle_of_a_page_holds_up_no_other() {
+    let mut world = world_with_runs(1);
+    page(&mut world, 0, READ, 40);
+    world.run_for(micros(100));
+    world.clients[0].is_cut_off = true;
+    let calls = page(&mut world, 1, READ, 40);
+    world.assert_drains();
+    for call in calls {
+        assert!(world.is_answered(call) && world.latency(call) < micros(80 * COST_US + 400));
+    }
 }
 
 #[test]
 fn a_page_that_waits_keeps_its_place_before_a_later_one() {
-    let mut world = world(1);
-    let first = page(&mut world, 0, READ, 60);
-    world.run_for(micros(100));
-    let second = page(&mut world, 1, READ, 60);
-    world.assert_drains();
-    assert!(first.iter().chain(&second).all(|&call| world.is_answered(call)));
-    let slowest = first.iter().map(|&call| world.latency(call)).max().unwrap();
-    assert!(slowest < micros(80 * COST_US), "{slowest:?}");
+    for mut world in both_worlds(1) {
+        let first = page(&mut world, 0, READ, 60);
+        world.run_for(micros(100));
+        let second = page(&mut world, 1, READ, 60);
+        world.assert_drains();
+        assert!(first.iter().chain(&second).all(|&call| world.is_answered(call)));
+        let slowest = first.iter().map(|&call| world.latency(call)).max().unwrap();
+        assert!(slowest < micros(80 * COST_US), "{slowest:?}");
+    }
 }
 
 #[test]
 fn what_a_page_has_too_many_is_refused_and_has_not_run() {
-    let mut world = world(1);
-    world.host.workers.set_cost_us(100);
-    let calls = page(&mut world, 0, READ, 250);
-    world.assert_drains();
-    let answered = calls.iter().filter(|&&call| world.is_answered(call)).count();
-    assert!((165..250).contains(&answered), "{answered}");
-    for record in calls.iter().map(|&call| &world.records[call]) {
-        let (ended_at, ending) = record.ending.as_ref().unwrap();
-        assert!(*ended_at <= record.started_at + TIMEOUT && *ending != Ending::Timeout);
-        assert_eq!(record.runs.len(), usize::from(matches!(ending, Ending::Response(..))));
+    for mut world in both_worlds(1) {
+        world.host.workers.set_cost_us(100);
+        let calls = page(&mut world, 0, READ, 250);
+        world.assert_drains();
+        let answered = calls.iter().filter(|&&call| world.is_answered(call)).count();
+        assert!((165..250).contains(&answered), "{answered}");
+        for record in calls.iter().map(|&call| &world.records[call]) {
+            let (ended_at, ending) = record.ending.as_ref().unwrap();
+            assert!(*ended_at <= record.started_at + TIMEOUT && *ending != Ending::Timeout);
+            assert_eq!(record.runs.len(), usize::from(matches!(ending, Ending::Response(..))));
+        }
     }
 }
 
@@ -132,8 +222,7 @@ fn answers_that_were_lost_together_are_asked_for_together() {
 
 #[test]
 fn loss_duplication_and_reordering_fail_no_call_of_a_page() {
-    for seed in seeds(100) {
-        let mut world = world(seed);
+    for mut world in seeds(100).flat_map(both_worlds) {
         world.weather = Weather { loss: 0.02, duplicate: 0.05, delay: 0.02, decline: 0.0 };
         for round in 0..10 {
             page(&mut world, round % 2, [READ, WRITE, OTHER_READ][round % 3], 40);
@@ -148,8 +237,7 @@ fn loss_duplication_and_reordering_fail_no_call_of_a_page() {
 
 #[test]
 fn promises_hold_for_pages_through_restarts_stalls_and_cancellations() {
-    for seed in seeds(200) {
-        let mut world = world(seed);
+    for mut world in seeds(200).flat_map(both_worlds) {
         world.weather = Weather { loss: 0.15, duplicate: 0.2, delay: 0.2, decline: 0.05 };
         for round in 0..30 {
             let size = world.random.random_range(1..150);

@@ -94,7 +94,7 @@ impl Shard {
             replica.server.handle_timers(now);
             while let Some(job) = replica.server.poll_job() {
                 replica.asked += 1;
-                replica.server.answer(now, job.handle, (replica.handler)());
+                replica.server.answer(now, job.requests[0].handle, (replica.handler)());
                 replica.workers.release(job.claim);
             }
             while replica.server.poll_transmit(now, &mut transmit) {

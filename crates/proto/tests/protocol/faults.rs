@@ -228,10 +228,10 @@ fn damaged_datagrams_never_panic_or_leak_credit() {
                 }
             }
             while let Some(job) = server.poll_job() {
-                let body = vec![0; job.payload.len()].into();
+                let body = vec![0; job.requests[0].payload.len()].into();
                 server.answer(
                     *now,
-                    job.handle,
+                    job.requests[0].handle,
                     oncue_proto::Answer::Response(oncue_proto::Status::Ok, body),
                 );
                 host.workers.release(job.claim);

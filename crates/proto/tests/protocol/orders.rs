@@ -129,7 +129,11 @@ impl Duel {
         for job in self.jobs.drain(..) {
             self.runs += u32::from(!are_late);
             let ran = Answer::Response(Status::Ok, Buffer::new());
-            self.server.answer(self.now, job.handle, if are_late { Answer::Busy } else { ran });
+            self.server.answer(
+                self.now,
+                job.requests[0].handle,
+                if are_late { Answer::Busy } else { ran },
+            );
             self.workers.release(job.claim);
         }
     }

@@ -17,6 +17,7 @@ const USE_MEMORY_US: f32 = 2000.0;
 pub(crate) struct FakeWorkers {
     start_in_us: [AtomicU64; 2],
     claims: AtomicI64,
+    pub(crate) is_plain: AtomicBool,
     pub(crate) runs_at_once: AtomicBool,
     /// The time that each service has lately had of one core, which is its share. It fades.
     used_us: Mutex<[f32; 2]>,
@@ -82,6 +83,10 @@ impl Workers for FakeWorkers {
         (1..=30).contains(&self.cost(target).as_micros())
     }
 
+    fn is_plain(&self, _: Target) -> bool {
+        self.is_plain.load(Relaxed)
+    }
+
     fn runs_at_once(&self, _: Target) -> bool {
         self.runs_at_once.load(Relaxed)
     }
@@ -102,6 +107,12 @@ impl Workers for FakeWorkers {
         let cost_ns = self.cost_ns.load(Relaxed);
         self.claimed_ns[commitment as usize].fetch_add(cost_ns, Relaxed);
         Claim { lane, target, commitment, cost_ns }
+    }
+
+    fn resize(&self, claim: &mut Claim, requests: u32) {
+        let cost_ns = self.cost_ns.load(Relaxed) * u64::from(requests);
+        let change_ns = cost_ns.wrapping_sub(std::mem::replace(&mut claim.cost_ns, cost_ns));
+        self.claimed_ns[claim.commitment as usize].fetch_add(change_ns, Relaxed);
     }
 
     fn release(&self, claim: Claim) {

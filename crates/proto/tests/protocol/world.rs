@@ -63,8 +63,8 @@ pub(crate) struct Host {
     pub(crate) lanes: Vec<Server>,
     pub(crate) link: Arc<Downlink>,
     pub(crate) workers: Arc<FakeWorkers>,
-    /// When each job ends, its lane, and whether it is then found too late to start.
-    running: Vec<(Time, usize, Job, bool)>,
+    /// When each job ends, its lane, and how many of its requests were in time to start.
+    running: Vec<(Time, usize, Job, usize)>,
     held_until: Time,
 }
 
@@ -192,7 +192,13 @@ impl World {
 
     /// From now on its server runs small reads at once, through restarts too.
     pub(crate) fn run_reads_at_once(&mut self) {
+        self.make_runs();
         self.host.workers.runs_at_once.store(true, Relaxed);
+    }
+
+    /// From now on its server queues whole reads without records, through restarts too.
+    pub(crate) fn make_runs(&mut self) {
+        self.host.workers.is_plain.store(true, Relaxed);
     }
 
     pub(crate) fn add_client_on(&mut self, link: Arc<Downlink>) {
@@ -285,9 +291,10 @@ impl World {
     }
 
     pub(crate) fn restart_server(&mut self) {
-        let runs_at_once = self.host.workers.runs_at_once.load(Relaxed);
-        self.host = Host::new(self.settings, LANES, &mut self.random);
-        self.host.workers.runs_at_once.store(runs_at_once, Relaxed);
+        let old =
+            std::mem::replace(&mut self.host, Host::new(self.settings, LANES, &mut self.random));
+        self.host.workers.is_plain.store(old.workers.is_plain.load(Relaxed), Relaxed);
+        self.host.workers.runs_at_once.store(old.workers.runs_at_once.load(Relaxed), Relaxed);
     }
 
     pub(crate) fn restart_server_as(&mut self, versions: Versions) {
@@ -411,9 +418,14 @@ impl World {
             );
         }
         while self.host.running.first().is_some_and(|(at, ..)| *at <= self.now) {
-            let (_, lane, job, is_late) = self.host.running.remove(0);
-            let answer = if is_late { Answer::Busy } else { self.handle(&job) };
-            self.host.lanes[lane].answer(self.now, job.handle, answer);
+            let (_, lane, job, in_time) = self.host.running.remove(0);
+            if in_time > 0 {
+                self.host.workers.note_run(&job.claim);
+            }
+            for (place, request) in job.requests.iter().enumerate() {
+                let answer = if place < in_time { self.handle(request) } else { Answer::Busy };
+                self.host.lanes[lane].answer(self.now, request.handle, answer);
+            }
             self.host.workers.release(job.claim);
         }
         for lane in 0..LANES {
@@ -436,38 +448,35 @@ impl World {
         }
         for read in reads {
             if self.random.random_bool(self.weather.decline) {
-                self.host.lanes[lane].queue_brief_read(self.now, read);
+                self.host.lanes[lane].give_back(self.now, read);
                 continue;
             }
-            let BriefRead { handle, target, payload, is_traced, arrived_at, deadline, priority } =
-                read;
-            let (claim, method) = (self.host.workers.claim(lane, target, Commitment::Committed), 0);
-            let job =
-                Job { handle, claim, method, payload, is_traced, arrived_at, deadline, priority };
-            self.start(lane, job);
+            let claim = self.host.workers.claim(lane, read.target, Commitment::Committed);
+            self.start(lane, Job { claim, requests: [read].into() });
         }
     }
 
     /// As a host's core does, it starts no job that has waited for over the limit.
     fn start(&mut self, lane: usize, job: Job) {
-        let cost = Duration::from_nanos(job.claim.cost_ns);
+        let cost = Duration::from_nanos(job.claim.cost_ns / job.requests.len() as u64);
         let free_at =
             self.host.running.last().map_or(self.now, |(at, ..)| *at).max(self.host.held_until);
-        let (end_at, is_late) = match cost {
-            Duration::ZERO => (self.now + self.handler_time, false),
-            _ if free_at - job.arrived_at > self.settings.core_wait_max => (free_at, true),
-            _ => (free_at + cost, false),
+        let starts =
+            job.requests.iter().zip(0..).map(|(it, at)| free_at + cost * at - it.arrived_at);
+        let in_time = starts.take_while(|&wait| wait <= self.settings.core_wait_max).count();
+        let (end_at, in_time) = match cost {
+            Duration::ZERO => (self.now + self.handler_time, job.requests.len()),
+            _ => (free_at + cost * in_time as u32, in_time),
         };
-        self.host.running.push((end_at, lane, job, is_late));
+        self.host.running.push((end_at, lane, job, in_time));
     }
 
-    fn handle(&mut self, job: &Job) -> Answer {
-        self.host.workers.note_run(&job.claim);
-        let request = &job.payload[..];
+    fn handle(&mut self, ready: &Ready) -> Answer {
+        let request = &ready.payload[..];
         if request.starts_with(GREEDY) {
             return Answer::Response(Status::Ok, vec![0; MESSAGE_BYTES_MAX].into());
         }
-        let call = if request.is_empty() { job.priority.into() } else { word(request, 0) };
+        let call = if request.is_empty() { ready.priority.into() } else { word(request, 0) };
         let declines = self.random.random_bool(self.weather.decline);
         let record = &mut self.records[call];
         assert!(request.is_empty() || request == &message(call, 0, record.request_bytes)[..]);

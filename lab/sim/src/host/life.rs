@@ -162,7 +162,7 @@ impl Host {
     pub(crate) fn handlers(&self) -> impl Iterator<Item = (usize, u64)> {
         self.process.cores.iter().zip(&self.process.posts).filter_map(|(core, post)| {
             let service = core.agenda.iter().find_map(|step| match step {
-                Step::Settle { claim, .. } => Some(claim.target.service),
+                Step::Settle(claim) => Some(claim.target.service),
                 _ => None,
             });
             service.zip(post.busy_until_ns)

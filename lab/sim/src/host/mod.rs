@@ -3,7 +3,6 @@
 //! Its cores ask the same `Planner` what to do as those of `oncue-host`. Each
 //! turn is cut into steps that happen at one instant and then keep their core busy for their cost.
 
-mod brief;
 mod figures;
 mod lanes;
 mod life;

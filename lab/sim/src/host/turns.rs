@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use oncue_proto::{Answer, BriefRead, Call, Claim, Direction, Time};
+use oncue_proto::{Call, Claim, Direction, Ready, Target, Time};
 use oncue_sched::tuning::{REVIEW_EVERY, WAIT};
 use oncue_sched::{Course, Overhead, Planner, Presence, Scheduler, Visit};
 
-use super::brief::End;
-use super::work::{Ticket, Work};
+use super::work::{End, Work};
 use super::{Host, Surroundings, Token};
 use crate::builder::{Builder, Errand};
 
@@ -32,28 +31,25 @@ pub(super) enum Step {
     },
     /// Takes one caller's brief reads from a lane, and goes on while it has more.
     TakeBrief(usize),
-    RunBrief(usize, BriefRead),
-    RanBrief {
-        ticket: Ticket,
-        started_at: Time,
-    },
     SendBrief(usize),
-    SettleBrief {
-        ran_at: Time,
-    },
+    SettleBrief,
     /// Stands in for a core that has left its lane.
     Scan,
     /// Turns from the lanes to the handlers.
     Serve,
     Pick,
     Start(Work),
-    Answer(Ticket, Answer),
-    /// Charges a service for its turn.
-    Settle {
-        claim: Claim,
+    /// Judges the next request of a turn, and runs its handler.
+    Run(usize, Ready),
+    Ran {
+        target: Target,
         started_at: Time,
-        course: Option<Course>,
+        course: Course,
     },
+    /// Tells a lane what has become of the requests of a job.
+    HandIn(usize),
+    /// Charges a service for its turn.
+    Settle(Claim),
 }
 
 /// What a step took of its core.
@@ -77,7 +73,7 @@ pub(super) struct Core {
     attending_from: Time,
     serving_until: Time,
     batch: Vec<(Call, Token)>,
-    pub(super) brief_ends: Vec<End>,
+    pub(super) ends: Vec<End>,
     sampled_at_ns: u64,
     sampled_lost_ns: u64,
     overhead: Overhead,
@@ -94,7 +90,7 @@ impl Core {
             attending_from: Time::ZERO,
             serving_until: Time::ZERO,
             batch: Vec::new(),
-            brief_ends: Vec::new(),
+            ends: Vec::new(),
             sampled_at_ns: 0,
             sampled_lost_ns: 0,
             overhead: Overhead::default(),
@@ -195,14 +191,13 @@ impl Host {
                 return self.drive(core, (lane, half), sends_left, surroundings);
             }
             Step::TakeBrief(lane) => self.take_brief_reads(core, lane),
-            Step::RunBrief(lane, read) => {
-                return self.run_brief_read(core, (lane, read), surroundings);
+            Step::SendBrief(lane) => {
+                self.tell_lane(core, lane);
+                self.process.drive_server_next(core, lane);
             }
-            Step::RanBrief { ticket, started_at } => self.note_brief_run(core, ticket, started_at),
-            Step::SendBrief(lane) => self.send_brief_answers(core, lane),
-            Step::SettleBrief { ran_at } => {
+            Step::SettleBrief => {
                 let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
-                state.planner.end_brief_turn(now - ran_at, &self.process.scheduler);
+                state.planner.end_brief_turn(now, &self.process.scheduler);
                 state.is_serving = false;
             }
             Step::Scan => self.stand_in(core),
@@ -213,12 +208,20 @@ impl Host {
                 self.pick(core);
             }
             Step::Pick => self.pick(core),
-            Step::Start(work) => return self.start(core, work, surroundings),
-            Step::Answer(ticket, answer) => self.answer(core, ticket, answer),
-            Step::Settle { claim, started_at, course } => {
+            Step::Start(work) => return self.start(core, work),
+            Step::Run(lane, request) => {
+                return self.run_request(core, (lane, request), surroundings);
+            }
+            Step::Ran { target, started_at, course } => {
                 let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
-                let (scheduler, turn) = (&self.process.scheduler, (now - started_at, course));
-                state.planner.end_turn(claim, turn, scheduler, &state.presence);
+                state.presence.expect_back_at(now);
+                self.figures.core_moves +=
+                    u64::from(state.planner.note_run(target, now - started_at, course));
+            }
+            Step::HandIn(lane) => self.hand_in(core, lane),
+            Step::Settle(claim) => {
+                let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
+                state.planner.end_turn(now, claim, &self.process.scheduler, &state.presence);
                 state.is_serving = false;
                 state.agenda.extend((now < state.serving_until).then_some(Step::Pick));
             }

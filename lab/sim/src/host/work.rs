@@ -1,7 +1,8 @@
 //! A core's steps at the handlers: queue, pick, run, answer.
 
-use oncue_proto::{Answer, Buffer, Commitment, RequestHandle, Target, Time, Workers};
-use oncue_sched::{Course, Lanes};
+use oncue_proto::{Answer, Buffer, Commitment, Ready, RequestHandle, Target, Time, Workers};
+use oncue_sched::tuning::TAKE_OVER_AFTER;
+use oncue_sched::{Course, Lanes, Verdict};
 
 use super::turns::{Spent, Step};
 use super::{Host, Surroundings};
@@ -19,6 +20,12 @@ pub(crate) struct Ticket {
 pub(super) type Task = (Ticket, Answer);
 
 pub(super) type Work = oncue_sched::Work<Task>;
+
+/// What became of a request.
+pub(super) enum End {
+    Answered(RequestHandle, Answer),
+    NotRun(Ready),
+}
 
 impl Host {
     pub(super) fn take_jobs(&mut self, core: usize, lane: usize) {
@@ -51,50 +58,85 @@ impl Host {
         let now = self.clock.read(self.now_ns);
         let (state, scheduler, mut view) = self.view(core);
         let work = state.planner.pick(now, scheduler, &mut view, |_| true);
-        let lanes = state.planner.lanes_to_flush(work.as_ref().map(Work::claim), scheduler);
+        let lanes = state.planner.lanes_to_flush(work.as_ref().map(Work::claim));
         state.agenda.extend(work.map(Step::Start));
         lanes.for_each(|lane| self.process.drive_server_next(core, lane));
     }
 
-    /// Runs a request's handler, unless it has waited too long.
-    pub(super) fn start(
-        &mut self,
-        core: usize,
-        work: Work,
-        surroundings: &mut Surroundings,
-    ) -> Spent {
-        let (target, now) = (work.claim().target, self.clock.read(self.now_ns));
-        let state = &mut self.process.cores[core];
+    pub(super) fn start(&mut self, core: usize, work: Work) -> Spent {
+        let (state, now) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
         state.is_serving = true;
         self.process.posts[core].attended_at_ns = self.now_ns;
-        let scheduler = &self.process.scheduler;
-        let has_moved = state.planner.begin_turn(now, work.claim(), scheduler, &state.presence);
-        self.figures.core_moves += u64::from(has_moved);
-        let (ticket, claim, has_run, (work_ns, answer)) = match work {
-            Work::Resume { task: (ticket, answer), claim } => {
-                (ticket, claim, true, (0, Some(answer)))
-            }
+        state.planner.begin_turn(now, work.claim(), &self.process.scheduler, &state.presence);
+        match work {
             Work::Start { lane, job } => {
-                let ticket = Ticket { lane, handle: job.handle, target, deadline: job.deadline };
-                if state.planner.start_by(now, &job, scheduler).is_none() {
-                    self.figures.refused_after_admission += 1;
-                    (ticket, job.claim, false, (0, Some(Answer::Busy)))
-                } else {
-                    let run = self.call_handler(ticket, job.payload, job.arrived_at, surroundings);
-                    (ticket, job.claim, true, run)
-                }
+                state.agenda.extend([Step::Settle(job.claim), Step::HandIn(lane)]);
+                state.agenda.extend(job.requests.into_iter().rev().map(|it| Step::Run(lane, it)));
+                Spent::Nothing
             }
-        };
-        let agenda = &mut self.process.cores[core].agenda;
+            Work::Resume { task: (ticket, answer), claim } => {
+                state.agenda.extend([Step::Settle(claim), Step::HandIn(ticket.lane)]);
+                self.note_handler(core, ticket, (0, Some(answer)))
+            }
+        }
+    }
+
+    pub(super) fn take_brief_reads(&mut self, core: usize, lane: usize) {
+        let mut reads = Vec::new();
+        self.process.lanes[lane].server.take_brief_reads(TAKE_OVER_AFTER, &mut reads);
+        if reads.is_empty() {
+            return;
+        }
+        self.process.refresh(lane);
+        self.process.posts[core].attended_at_ns = self.now_ns;
+        let state = &mut self.process.cores[core];
+        (state.had_work, state.is_serving) = (true, true);
+        state.planner.begin_brief_turn(self.clock.read(self.now_ns));
+        state.agenda.extend([Step::TakeBrief(lane), Step::SettleBrief, Step::SendBrief(lane)]);
+        state.agenda.extend(reads.into_iter().rev().map(|read| Step::Run(lane, read)));
+    }
+
+    /// Runs a request's handler, unless it has waited too long or should be queued.
+    pub(super) fn run_request(
+        &mut self,
+        core: usize,
+        (lane, request): (usize, Ready),
+        surroundings: &mut Surroundings,
+    ) -> Spent {
+        let now = self.clock.read(self.now_ns);
+        let (state, scheduler, view) = self.view(core);
+        match state.planner.judge(now, &request, scheduler, &view) {
+            Verdict::Run { .. } => {
+                let Ready { handle, target, payload, arrived_at, deadline, .. } = request;
+                let ticket = Ticket { lane, handle, target, deadline };
+                let run = self.call_handler(ticket, payload, arrived_at, surroundings);
+                return self.note_handler(core, ticket, run);
+            }
+            Verdict::Queue => state.ends.push(End::NotRun(request)),
+            Verdict::Late => {
+                state.ends.push(End::Answered(request.handle, Answer::Busy));
+                self.figures.refused_after_admission += 1;
+            }
+        }
+        Spent::Nothing
+    }
+
+    fn note_handler(
+        &mut self,
+        core: usize,
+        Ticket { handle, target, .. }: Ticket,
+        (work_ns, answer): (u64, Option<Answer>),
+    ) -> Spent {
+        let (state, started_at) = (&mut self.process.cores[core], self.clock.read(self.now_ns));
         // Only the store's writes wait here. Their earlier turn is brief, and is not passed on.
-        let course = has_run.then_some(Course { goes_on: answer.is_none(), ..Course::default() });
-        agenda.push(Step::Settle { claim, started_at: now, course });
-        agenda.extend(answer.map(|answer| Step::Answer(ticket, answer)));
+        let course = Course { goes_on: answer.is_none(), ..Course::default() };
+        state.ends.extend(answer.map(|answer| End::Answered(handle, answer)));
+        state.agenda.push(Step::Ran { target, started_at, course });
         Spent::Handler(work_ns)
     }
 
     /// Returns the core time that it takes, and the answer unless that has to wait for the store.
-    pub(super) fn call_handler(
+    fn call_handler(
         &mut self,
         ticket: Ticket,
         payload: Buffer,
@@ -110,16 +152,38 @@ impl Host {
         (work_ns + surroundings.world.options.hardware.dispatch_ns, answer)
     }
 
-    pub(super) fn answer(&mut self, core: usize, ticket: Ticket, answer: Answer) {
-        self.figures.calls_answered += u64::from(matches!(answer, Answer::Response(..)));
-        let lane = &mut self.process.lanes[ticket.lane];
-        if lane.server.answer(self.clock.read(self.now_ns), ticket.handle, answer) {
-            let planner = &mut self.process.cores[core].planner;
-            let send_at = planner.hold_answer(self.clock.read(self.now_ns), ticket.lane);
-            lane.server_due_ns = lane.server_due_ns.min(self.clock.reaches(send_at));
-            self.process.refresh(ticket.lane);
-        } else {
-            self.process.drive_server_next(core, ticket.lane);
+    pub(super) fn hand_in(&mut self, core: usize, index: usize) {
+        if self.process.cores[core].ends.is_empty() {
+            return;
         }
+        if self.tell_lane(core, index) {
+            let (planner, lane) =
+                (&mut self.process.cores[core].planner, &mut self.process.lanes[index]);
+            let send_at = planner.hold_answer(self.clock.read(self.now_ns), index);
+            lane.server_due_ns = lane.server_due_ns.min(self.clock.reaches(send_at));
+            self.process.refresh(index);
+        } else {
+            self.process.drive_server_next(core, index);
+        }
+    }
+
+    /// Gives it the ends of this turn's requests. Returns whether their answers may wait a moment.
+    pub(super) fn tell_lane(&mut self, core: usize, lane: usize) -> bool {
+        let (server, now) = (&mut self.process.lanes[lane].server, self.clock.read(self.now_ns));
+        let mut has_company = true;
+        for end in self.process.cores[core].ends.drain(..) {
+            match end {
+                End::Answered(handle, answer) => {
+                    self.figures.calls_answered +=
+                        u64::from(matches!(answer, Answer::Response(..)));
+                    has_company &= server.answer(now, handle, answer);
+                }
+                End::NotRun(request) => {
+                    server.give_back(now, request);
+                    has_company = false;
+                }
+            }
+        }
+        has_company
     }
 }

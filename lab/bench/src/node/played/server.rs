@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use oncue::{Config, Time};
 use oncue_proto::{
-    Answer, Arrival, Claim, Downlink, Job, Machine, RequestHandle, Server, Transmit, Workers,
+    Answer, Arrival, Claim, Downlink, Job, Machine, Ready, RequestHandle, Server, Transmit, Workers,
 };
 use oncue_sched::Scheduler;
 
@@ -87,7 +87,8 @@ impl PlayedServer {
 
     /// `unread` is how long the datagram that brought them lay in the shared socket.
     fn start_jobs(&mut self, now: Time, unread: Duration, counts: &Counts) {
-        while let Some(Job { handle, claim, payload, arrived_at, .. }) = self.protocol.poll_job() {
+        while let Some(Job { claim, requests }) = self.protocol.poll_job() {
+            let Ready { handle, ref payload, arrived_at, .. } = requests[0];
             let waited = now - arrived_at;
             if waited > self.core_wait_max {
                 counts.refused_after_admission.fetch_add(1, Relaxed);
@@ -96,7 +97,7 @@ impl PlayedServer {
                 continue;
             }
             counts.core_wait_max_ns.fetch_max(waited.as_nanos() as u64, Relaxed);
-            let handled = self.handlers.handle(self.index, claim.target, &payload, waited + unread);
+            let handled = self.handlers.handle(self.index, claim.target, payload, waited + unread);
             let ends_at = now + handled.work + handled.wait;
             self.running.push(Running { ends_at, handle, claim, handled });
         }

@@ -127,7 +127,7 @@ impl Host {
         self.server.handle_timers(now);
         self.queue.extend(std::iter::from_fn(|| self.server.poll_job()));
         while let Some(handle) = self.server.poll_abandoned() {
-            for job in self.queue.extract_if(.., |job| job.handle == handle) {
+            for job in self.queue.extract_if(.., |job| job.requests[0].handle == handle) {
                 self.scheduler.release(job.claim);
                 self.server.let_go(handle);
             }
@@ -151,20 +151,21 @@ impl Host {
     }
 
     fn start(&mut self, now: Time, job: Job, records: &mut [Record]) -> Result<()> {
-        if now - job.arrived_at > Settings::default().core_wait_max {
+        let request = &job.requests[0];
+        if now - request.arrived_at > Settings::default().core_wait_max {
             self.scheduler.release(job.claim);
-            self.server.answer(now, job.handle, Answer::Busy);
+            self.server.answer(now, request.handle, Answer::Busy);
             return Ok(());
         }
-        let call = u32::from_le_bytes(job.payload[..4].try_into()?) as usize;
+        let call = u32::from_le_bytes(request.payload[..4].try_into()?) as usize;
         let record = &mut records[call];
-        ensure!(job.payload == message(call, record.order.request_bytes), "{call} was damaged");
+        ensure!(request.payload == message(call, record.order.request_bytes), "{call} was damaged");
         let may_run = record.runs == 0 && !matches!(record.ending, Some(Ending::Busy(_)));
         ensure!(may_run || !record.order.is_write(), "write {call} ran twice, or after Busy");
         record.runs += 1;
         let took = HANDLER + self.slowdown;
         self.turn = Some((now + took, took, job.claim));
-        self.handlers.insert((now + took + record.order.wait, job.handle), call);
+        self.handlers.insert((now + took + record.order.wait, request.handle), call);
         Ok(())
     }
 
