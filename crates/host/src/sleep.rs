@@ -8,8 +8,9 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
+use oncue_proto::Time;
 use oncue_sync::Mutex;
-use oncue_sync::atomic::AtomicUsize;
+use oncue_sync::atomic::{AtomicU64, AtomicUsize};
 
 use crate::direct::Direct;
 use crate::lane::Lane;
@@ -39,6 +40,8 @@ pub(crate) struct Sleep {
     epoll: Epoll,
     bell: EventFd,
     sleepers: CachePadded<AtomicUsize>,
+    /// When the sleeper that keeps the host's timers will wake, if there is one.
+    alarm_ns: AtomicU64,
     is_watching: Mutex<bool>,
 }
 
@@ -47,7 +50,8 @@ impl Sleep {
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
         epoll.add(&bell, EpollEvent::new(READABLE, 0))?;
-        Ok(Self { epoll, bell, sleepers: CachePadded::default(), is_watching: Mutex::new(false) })
+        let (sleepers, alarm_ns) = (CachePadded::default(), AtomicU64::new(u64::MAX));
+        Ok(Self { epoll, bell, sleepers, alarm_ns, is_watching: Mutex::new(false) })
     }
 
     pub(crate) fn wake_one(&self) {
@@ -69,6 +73,20 @@ impl Sleep {
         };
         self.sleepers.fetch_sub(1, SeqCst);
         events[..count].iter().fold(0, |ready, event| ready | event.data())
+    }
+
+    /// Whether this sleeper must wake `at` that time, since no other will by then. If all did, each
+    /// timer would wake every core, and mostly after it had been cancelled.
+    pub(crate) fn take_alarm(&self, now: Time, at: Time) -> bool {
+        // The keeper of one that has passed may have stalled.
+        let is_kept = |alarm_ns| (now.as_nanos()..=at.as_nanos()).contains(&alarm_ns);
+        let take = |alarm_ns| (!is_kept(alarm_ns)).then_some(at.as_nanos());
+        self.alarm_ns.fetch_update(SeqCst, SeqCst, take).is_ok()
+    }
+
+    /// Says that the sleeper which took that alarm is awake, and so will see what is due.
+    pub(crate) fn end_alarm(&self, at: Time) {
+        let _ = self.alarm_ns.compare_exchange(at.as_nanos(), u64::MAX, SeqCst, SeqCst);
     }
 
     /// A watched socket takes the epoll's lock for every datagram, so a polling host stops that.

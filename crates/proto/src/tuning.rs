@@ -94,6 +94,10 @@ pub(crate) const STEERING_POWER: i32 = 8;
 /// a core.
 pub(crate) const STRIPE_CALLS: u32 = 20;
 
+/// A server spreads many calls of one service over its cores by itself, and a further lane costs a
+/// send and a wake-up at each end. So beyond the first of these, one in the second of them counts.
+pub(crate) const STRIPED_OF_A_SERVICE: (u16, u16) = (16, 40);
+
 // What a caller sends unasked.
 
 /// The calls and probes that a caller may send to one server before it hears of any: most of a

@@ -194,6 +194,7 @@ impl Core<'_> {
 
     fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
         let shared = self.shared;
+        self.note_calling();
         let mut endings = std::mem::take(&mut self.network.endings);
         let end = |core: &mut Self, ended: &mut Vec<Ended>| {
             shared.presences[core.index].calls.add(ended.len() as u64);

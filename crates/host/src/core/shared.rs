@@ -2,8 +2,8 @@
 
 use std::iter::zip;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use async_task::Runnable;
@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
     pub(super) overdue: Overdue,
+    pub(super) has_called: AtomicBool,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
     /// By core, then by service.
@@ -69,6 +70,7 @@ impl Shared {
             pollers: pollers.into(),
             review: Review::new(&scheduler),
             overdue: Overdue::default(),
+            has_called: false.into(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,

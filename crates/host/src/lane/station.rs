@@ -126,6 +126,11 @@ impl<M: Half> Station<M> {
         (0..WAITS_TO_STUCK).all(|_| self.lock_briefly().is_none())
     }
 
+    /// Whether the last cores that wanted the lock found it so.
+    pub(crate) fn was_stuck(&self) -> bool {
+        self.due.vain_waits.load(Relaxed) >= WAITS_TO_STUCK
+    }
+
     /// The [weight](Half::weight) of the mail that is waiting.
     pub(crate) fn mail_weight(&self) -> usize {
         self.mail_weight.load(Relaxed)

@@ -27,7 +27,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::Call;
 use super::route::Class;
 use crate::Time;
-use crate::tuning::STRIPE_CALLS;
+use crate::tuning::{STRIPE_CALLS, STRIPED_OF_A_SERVICE};
 
 /// The services of a page beyond this many share their counts, which only blurs the dealing.
 const SERVICES_MAX: usize = 8;
@@ -63,7 +63,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
         let place = own[call.first_replica].server;
         let server = &mut servers[place as usize];
-        call.stripe = match first_stripe + server.calls / STRIPE_CALLS {
+        call.stripe = match first_stripe + server.striped_calls / STRIPE_CALLS {
             0 => 0,
             stripe => {
                 let lanes = call.replicas.routes[call.first_replica].lanes.load(Relaxed);
@@ -71,6 +71,8 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
             }
         };
         server.calls += 1;
+        let beyond = server.calls_of_service[service].saturating_sub(STRIPED_OF_A_SERVICE.0 - 1);
+        server.striped_calls += u32::from(beyond.is_multiple_of(STRIPED_OF_A_SERVICE.1));
         server.calls_of_service[service] = server.calls_of_service[service].saturating_add(1);
         places.push((place, service as u8));
     }
@@ -98,6 +100,7 @@ struct Server {
     /// The calls that it could take, of those that have no replica yet.
     calls_in_reach: u32,
     calls: u32,
+    striped_calls: u32,
     calls_of_service: [u16; SERVICES_MAX],
     /// From 0 to 1.
     draw: f32,

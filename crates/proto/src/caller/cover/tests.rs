@@ -115,7 +115,7 @@ fn a_servers_many_calls_use_its_lanes_and_its_few_calls_share_one() {
         let stripes = fleet.plan(gets, 0).into_iter().map(|(call, _)| call.stripe);
         stripes.collect::<std::collections::BTreeSet<_>>().len()
     };
-    assert_eq!([stripes(3, 300, 2), stripes(3, 300, 16), stripes(3, 30, 16)], [2, 5, 1]);
+    assert_eq!([stripes(3, 9000, 2), stripes(3, 9000, 16), stripes(3, 300, 16)], [2, 5, 1]);
     assert_eq!(stripes(1000, 300, 16), 1);
 }
 
