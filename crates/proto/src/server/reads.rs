@@ -209,9 +209,13 @@ impl Server {
             return None;
         }
         let (waited, cost) = (now - arrived_at, self.workers.cost(target));
-        let start_in = self.workers.start_in(target, Commitment::Committed);
+        // A new batch would fill the queue, and make late what has been granted.
+        let is_batched = self.is_batched(announce);
+        let behind =
+            if is_batched && !was_granted { Commitment::Granted } else { Commitment::Committed };
+        let start_in = self.workers.start_in(target, behind);
         let time_left = read.announced_at + announce.timeout - announce.round_trip() - cost - now;
-        let queue_max = self.queue_max(waited, was_granted, self.is_batched(announce))?;
+        let queue_max = self.queue_max(waited, was_granted, is_batched)?;
         let slack = queue_max.min(time_left).checked_sub(start_in).filter(|it| !it.is_zero())?;
         if !was_granted && self.is_better_elsewhere(now, (target, announce), waited + start_in) {
             return None;
