@@ -31,6 +31,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [brief-reads](brief-reads.md): running a read on the core that read it, with no record.
 - [batches](batches.md): one record for the calls that leave together, and for those that wait together.
 - [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
+- [runs](runs.md): a page of many calls to a few leaves, against gRPC that is batched by hand.
 - [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.

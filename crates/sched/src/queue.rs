@@ -144,24 +144,30 @@ impl<T> Queue<T> {
     }
 
     /// Removes the requests of `lane` that have one of these `handles`, which must be sorted, and
-    /// gives each one's claim to `release`. They have records, so none is in a run.
-    pub(crate) fn remove_jobs(
+    /// adds them to `dropped`. The claim of a job that has none left goes to `release`.
+    pub(crate) fn remove_requests(
         &mut self,
         (lane, handles): (usize, &[RequestHandle]),
-        mut release: impl FnMut(Job),
+        dropped: &mut Vec<RequestHandle>,
+        release: impl Fn(Claim),
     ) {
-        let is_named = |entry: &Entry<T>| match &entry.work {
-            Work::Start { lane: its_lane, job } => {
-                *its_lane == lane && handles.binary_search(&job.requests[0].handle).is_ok()
-            }
-            Work::Resume { .. } => false,
+        let mut is_wanted = |request: &mut Ready| {
+            let is_named = handles.binary_search(&request.handle).is_ok();
+            dropped.extend(is_named.then_some(request.handle));
+            !is_named
         };
         for service in 0..self.by_service.len() {
             for position in (0..self.by_service[service].len()).rev() {
-                if is_named(&self.by_service[service][position])
-                    && let Some(Work::Start { job, .. }) = self.remove(service, position)
-                {
-                    release(job);
+                match &mut self.by_service[service][position].work {
+                    Work::Start { lane: its_lane, job } if *its_lane == lane => {
+                        job.requests.retain(&mut is_wanted);
+                        if job.requests.is_empty()
+                            && let Some(Work::Start { job, .. }) = self.remove(service, position)
+                        {
+                            release(job.claim);
+                        }
+                    }
+                    _ => {}
                 }
             }
         }

@@ -82,12 +82,8 @@ impl Scheduler {
             if dropped.len() == handles.len() {
                 break;
             }
-            let release = |job: oncue_proto::Job| {
-                dropped.push(job.requests[0].handle);
-                self.release(job.claim);
-            };
             lanes.with_queue(queue, |queue| {
-                queue.remove_jobs((lane, handles), release);
+                queue.remove_requests((lane, handles), &mut dropped, |claim| self.release(claim));
                 Some(())
             });
         }

@@ -32,7 +32,7 @@ pub(super) struct Orphans {
 }
 
 impl Orphans {
-    fn report(&mut self, handle: RequestHandle) {
+    pub(super) fn report(&mut self, handle: RequestHandle) {
         if self.abandoned.len() < ABANDONED_MAX {
             self.abandoned.push(handle);
         }

@@ -8,6 +8,7 @@
 //! read that cannot start in time or that waits, or an answer that needs the link or a grant.
 
 use std::collections::VecDeque;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use slab::Slab;
@@ -43,6 +44,7 @@ struct Open {
     serial: u64,
     /// Whether its batch's answers wait for it.
     is_awaited: bool,
+    is_given_up: bool,
 }
 
 /// Where a read can go.
@@ -259,7 +261,12 @@ impl Server {
             read.wait += run.start_in;
             self.is_batched(&announce) && self.replies.await_read(&mut read)
         });
-        self.reads.open.insert(Open { read, serial: handle.serial, is_awaited });
+        self.reads.open.insert(Open {
+            read,
+            serial: handle.serial,
+            is_awaited,
+            is_given_up: false,
+        });
     }
 
     /// Ends a read that has no record. Any other handle gets its answer back.
@@ -269,10 +276,11 @@ impl Server {
         handle: RequestHandle,
         answer: Answer,
     ) -> Result<usize, Answer> {
-        let Some(Open { read, is_awaited, .. }) = self.close_read(handle) else {
+        let Some(Open { read, is_awaited, is_given_up, .. }) = self.close_read(handle) else {
             return Err(answer);
         };
         match answer {
+            _ if is_given_up => self.tallies.count(Some(read.target), |it| it.abandoned += 1),
             Answer::Response(Status::Ok, body) if self.may_send_and_forget(now, &read, &body) => {
                 self.send_and_forget(now, (&read, is_awaited), body);
             }
@@ -288,9 +296,25 @@ impl Server {
         Ok(read.session)
     }
 
+    /// Says that a caller has finished with these attempts, so that none of them need start.
+    pub(super) fn give_up_reads(&mut self, session: usize, attempts: impl RangeBounds<u64>) {
+        if self.sessions[session].running == 0 {
+            return;
+        }
+        for (key, open) in &mut self.reads.open {
+            if open.read.session == session
+                && attempts.contains(&open.read.announce.attempt)
+                && !std::mem::replace(&mut open.is_given_up, true)
+            {
+                self.orphans.report(RequestHandle { key, serial: open.serial });
+            }
+        }
+    }
+
     /// Does nothing unless `handle` names a read that is open.
     pub(super) fn drop_read(&mut self, handle: RequestHandle) {
         if let Some(Open { read, is_awaited, .. }) = self.close_read(handle) {
+            self.tallies.count(Some(read.target), |tally| tally.abandoned += 1);
             self.note_read_ended(read.announced_at, &read, is_awaited);
         }
     }

@@ -138,6 +138,7 @@ impl Server {
         let session = &mut self.sessions[key];
         match frame {
             Frame::Cancel { .. } if session.gaps.contains(attempt) => session.gaps.fill(attempt),
+            Frame::Cancel { .. } => self.give_up_reads(key, attempt..=attempt),
             // Its caller has a part of a response that is gone, and would ask until its deadline.
             Frame::Grant { .. } if attempt >= session.floor && session.has_forgotten(attempt) => {
                 self.report_forgotten(now, key, attempt);
@@ -251,6 +252,9 @@ impl Server {
     }
 
     fn on_floor(&mut self, session: usize, floor: u64) {
+        if floor > self.sessions[session].floor {
+            self.give_up_reads(session, ..floor);
+        }
         self.sessions[session].floor = self.sessions[session].floor.max(floor);
         self.sessions[session].gaps.raise_floor(floor);
         while let Some((_, key)) =

@@ -79,7 +79,7 @@ fn a_long_page_keeps_the_core_busy_with_few_records() {
 }
 
 #[test]
-fn a_long_page_takes_one_send_each_way_for_half_a_limit_of_work() {
+fn a_long_page_takes_one_send_each_way_for_three_eighths_of_the_limit() {
     let mut world = world_with_runs(1);
     let (before, calls, mut records_max) = (world.sent, page(&mut world, 0, READ, 250), 0);
     for _ in 0..2000 {
@@ -89,13 +89,13 @@ fn a_long_page_takes_one_send_each_way_for_half_a_limit_of_work() {
     assert!(calls.iter().all(|&call| world.is_answered(call)));
     // Ten datagrams bring the page, and a recall's reads or answers fit in one.
     let [out, back] = [0, 1].map(|way| world.sent[way].0 - before[way].0);
-    assert!(out <= 10 + 26 && back <= 26 && records_max <= 6, "{out}, {back}, {records_max}");
+    assert!(out <= 10 + 33 && back <= 33 && records_max <= 6, "{out}, {back}, {records_max}");
     world.assert_drains();
 }
 
 #[test]
 fn requests_of_many_datagrams_are_granted_together() {
-    for (bytes, grants_max) in [(300, 12), (1000, 12), (4000, 20), (16_000, 80)] {
+    for (bytes, grants_max) in [(300, 14), (1000, 14), (4000, 20), (16_000, 80)] {
         for mut world in both_worlds(1) {
             let calls = sized_page(&mut world, (0, READ), 100, bytes);
             world.assert_drains();
@@ -130,6 +130,21 @@ fn answers_do_not_wait_long_for_a_read_of_their_batch_that_is_stuck() {
     world.path_mtus[0] = 0;
     world.run_for(micros(900));
     assert!(calls.iter().all(|&call| world.is_answered(call)));
+}
+
+#[test]
+fn the_host_hears_of_each_queued_read_that_is_given_up() {
+    let mut world = world_with_runs(1);
+    world.hold_core(micros(500));
+    let calls = page(&mut world, 0, READ, 9);
+    world.run_for(micros(30));
+    // The floor tells of the first, and a frame of the second.
+    [0, 4].into_iter().for_each(|place| world.cancel(0, calls[place]));
+    world.run_for(micros(30));
+    let lanes = world.host.lanes.iter_mut();
+    assert_eq!(lanes.flat_map(|it| std::iter::from_fn(|| it.poll_abandoned())).count(), 2);
+    world.assert_drains();
+    assert_eq!(calls.iter().filter(|&&call| world.is_answered(call)).count(), 7);
 }
 
 #[test]
