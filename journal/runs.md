@@ -14,7 +14,7 @@ That limit is a promise, so a leaf needs a round trip for about each half millis
 | Where do such reads wait? | In the lane, as brief reads do, which would have needed a second fair queue. | In the core's queue, as a *run*: one job of up to 150 µs, with one claim. A job of one request is the old case, and brief reads go through the same loop, so a core has one way to start a handler where it had two. |
 | Which reads need no record? | Only those of large batches. | Every whole read of a method whose last 16 calls each ended in one short turn. One that needed a record, to be put together or to lead, gives it up once it is whole. |
 | How is the rest granted? | In groups of a fixed size, each with a leader, as before. Calls of 200 µs got no followers that way. Or by a record for a range, which needs its own repair of loss. | One leader, which is granted *last*. Each time it is due, as many followers are recalled as fit at that moment. The frame's counts are cumulative, so the next one, or the leader's probe, repairs a loss. |
-| Larger requests? | Only those of up to 340 bytes followed. | Up to 16 KiB. A recall takes credit of the link too, so a page of 4 KB requests needs no grant for each. |
+| Larger requests? | Only those of up to 340 bytes followed. | Up to 4 KiB, and a recall takes credit of the link too. It was 16 KiB at first. Of 2,700 simulated bursts, 565 rounds then had holes, against 525 at 4 KiB, 540 at 340 bytes and 523 with no followers. We think that is because a recalled request passes its caller's queue for the link. |
 | When do answers leave? | After 250 µs at most, as before. | With the batch's next recall or its last answer, and after 750 µs at most. Its caller allows two limits of silence once it has heard of followers, or it would probe every round. |
 | How many lanes? | One more for each 20 calls, as before. | One for a service's first 176 calls. The server spreads them over its cores. |
 

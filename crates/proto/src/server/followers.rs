@@ -22,8 +22,9 @@ use crate::wire::{Announce, Frame, Kind, Reason};
 /// A page with fewer other calls to the service here would gain less than the notice costs.
 const SIBLINGS_MIN: u8 = 8;
 
-/// A request is part of a batch if this many of it fit in one grant.
-const SMALL_WINDOW_PARTS: u32 = 4;
+/// A request is part of a batch if this many of it fit in one grant. Recalled ones pass their
+/// caller's queue for its link, so larger ones would hold up all that it sends.
+const SMALL_WINDOW_PARTS: u32 = 16;
 
 /// The reads that wait behind one.
 #[derive(Default)]

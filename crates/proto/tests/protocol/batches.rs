@@ -95,7 +95,7 @@ fn a_long_page_takes_one_send_each_way_for_three_eighths_of_the_limit() {
 
 #[test]
 fn requests_of_many_datagrams_are_granted_together() {
-    for (bytes, grants_max) in [(300, 14), (1000, 14), (4000, 20), (16_000, 80)] {
+    for (bytes, grants_max) in [(300, 14), (1000, 14), (4000, 20)] {
         for mut world in both_worlds(1) {
             let calls = sized_page(&mut world, (0, READ), 100, bytes);
             world.assert_drains();
