@@ -39,7 +39,9 @@
 pub mod admin;
 mod client;
 mod error;
+mod format;
 mod map;
+mod scan;
 mod server;
 mod unique;
 mod wire;
@@ -50,15 +52,17 @@ pub use client::{
     Session,
 };
 pub use error::Error;
+pub use format::{act_as_next_release, newest_format};
 pub use map::{
-    CacheEntry, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry, ServerState,
-    ShardMap, ShardTable, SparseShardTable,
+    CacheEntry, Class, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry,
+    ServerState, ShardMap, ShardTable, SparseShardTable,
 };
 pub use oncue_store::{
-    Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX, Latest,
-    Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry, Roster, Table, Ttl, VALUE_BYTES_MAX,
-    Value, Write, shard_of,
+    Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
+    KEY_OVERHEAD_BYTES, Latest, Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry, Roster,
+    Table, Ttl, VALUE_BYTES_MAX, Value, Write, shard_of,
 };
+pub use scan::Scan;
 pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]

@@ -17,7 +17,7 @@ use oncue_cache::{Change, Claim, Edit, Entry, Reply, Retry, Ttl, Write};
 
 use crate::background::Share;
 use crate::memory::Charge;
-use crate::step::{Answer, Failure, Hit, result_of};
+use crate::step::{Answer, Failure, Hit, result_of, result_of_write};
 use crate::store::{Call, Store};
 
 /// No value has this version.
@@ -82,7 +82,7 @@ pub(crate) struct Visit<Session> {
 
 impl<Session: Store> Visit<Session> {
     pub(crate) async fn run(self, mut entry: Option<Entry>) -> Result<Answer, Failure> {
-        let hit = |entry| Hit::new(entry, &self.charge);
+        let hit = |entry| Hit::new(entry, Some(&self.charge));
         while let Some(change) = self.look.change_for(entry.as_ref()) {
             entry = match (self.write(change, entry.as_ref()).await?, entry) {
                 (Reply::Visited { was_claimed, old_ttl_s }, Some(entry)) => {
@@ -112,7 +112,7 @@ impl<Session: Store> Visit<Session> {
         let retry = if may_win { Retry::OnceInDoubt } else { Retry::Briefly };
         let mut call = self.session.write_retrying(self.deadline, self.shard, write, retry);
         if let Ok(outcome) = tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
-            return result_of(outcome);
+            return result_of_write(outcome);
         }
         if may_win {
             self.release_if_won(call, cas, claim);

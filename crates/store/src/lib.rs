@@ -44,12 +44,12 @@ pub use replica::{
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
-pub use state::{Snapshot, SnapshotReader, View};
-pub use table::{FIRST_CAS, ItemRef, Table};
+pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
+pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES, Table};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };
-pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Writer};
+pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Writer, WriterSet};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;

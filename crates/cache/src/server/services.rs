@@ -11,7 +11,7 @@ use oncue::{Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
 use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, Known};
-use oncue_store::{Answer, Holds, ItemRef, Malformed, Refusal, Time, View, batch, decode, encode};
+use oncue_store::{Answer, Holds, Malformed, Refusal, Time, View, batch, decode, encode};
 use serde::de::DeserializeOwned;
 use zerocopy::FromBytes;
 
@@ -24,7 +24,8 @@ use super::turned_away::Bound;
 use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, STATUS, STORE_SERVICE, join,
+    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS, STORE_SERVICE,
+    ScanRequest, join,
 };
 
 /// More than the end of the largest request.
@@ -35,22 +36,21 @@ thread_local!(static HEAT: RefCell<Heat> = const { RefCell::new(Heat::new()) });
 pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<ReadHook>) -> Service {
     let methods = Methods::of(cache);
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
-    let &(first_slot, _) = shared.caches().iter().find(|it| it.1 == cache).expect("the map has it");
     let [for_batch, for_large] = [(); 2].map(|()| {
         let (shared, hook) = (Arc::clone(shared), hook.clone());
         move |context: &Context, request: &[u8]| {
-            get_batch(&shared, first_slot, hook.as_ref(), context, request)
+            get_batch(&shared, methods.service, hook.as_ref(), context, request)
         }
     });
     Service::new(methods.service)
         .handle(methods.get, move |context, request| {
-            get(&for_get, first_slot, hook.as_ref(), context, &request)
+            get(&for_get, methods.service, hook.as_ref(), context, &request)
         })
         .handle(methods.get_batch, move |context, request| for_batch(context, &request))
         .handle(methods.get_large, move |context, request| for_large(context, &request))
         .handle_async(methods.write, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_write, payload, &|slot, header, payload, answer| {
+            ask_engine(&for_write, methods.service, payload, &|slot, header, payload, answer| {
                 if for_write.with_slot(slot, |it| it.admits(payload.len())) == Some(false) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
@@ -61,7 +61,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         .handle(methods.stage, move |_, payload| stage(&for_stage, payload))
         .handle_async(methods.barrier, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_barrier, payload, &|slot, header, _, answer| {
+            ask_engine(&for_barrier, methods.service, payload, &|slot, header, _, answer| {
                 Ok(Input::Barrier { slot, header, arrived_at, deadline, answer })
             })
         })
@@ -75,6 +75,7 @@ pub(super) fn store_service(
     let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
+    let for_scans = Arc::clone(shared);
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -101,6 +102,13 @@ pub(super) fn store_service(
                     Buffer::new()
                 }
             })
+        })
+        .handle(SCAN, move |_, request| {
+            let asked: ScanRequest = decode(&request).map_err(malformed)?;
+            let answer = |slot: &Slot| for_scans.scans.answer(slot, asked);
+            let part =
+                for_scans.slots.with_shard(asked.shard_id, answer).ok_or_else(not_here)??;
+            Ok(encode(&part).into())
         })
         .handle_async(REACH, move |_, request| {
             reach(Arc::clone(&for_peers), client.clone(), request)
@@ -142,13 +150,13 @@ fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Resul
 /// The read path: no lock, no allocation, and no write to memory that another core reads.
 fn get(
     shared: &Shared,
-    first_slot: usize,
+    service: &str,
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let get = Get::parse(request).map_err(malformed)?;
-    read(shared, first_slot, (&get, &[get.key]), |slot, view| {
+    read(shared, service, (&get, &[get.key]), |slot, view| {
         if let Some(hook) = hook {
             hook(context, get.key);
         }
@@ -159,19 +167,19 @@ fn get(
 
 fn get_batch(
     shared: &Shared,
-    first_slot: usize,
+    service: &str,
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let (get, room, keys) = batch::parse_request(request).map_err(malformed)?;
-    read(shared, first_slot, (&get, &keys), |slot, view| {
+    read(shared, service, (&get, &keys), |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
-        let (answers, cas) = batch::answer(view, &keys, room, crate::now);
-        let item = ItemRef { value: &answers, flags: 0, cas };
-        get.respond((view.seen(), Some(item)), || ranks(slot), join)
+        HEAT.with_borrow_mut(|heat| {
+            batch::respond((&get, room, &keys), (view, heat, crate::now()), || ranks(slot), join)
+        })
     })
 }
 
@@ -179,13 +187,14 @@ fn get_batch(
 #[inline]
 fn read(
     shared: &Shared,
-    first_slot: usize,
+    service: &str,
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
-    let index = first_slot + request.shard.get() as usize;
-    let answer = shared.with_slot(index, |slot| read_slot(shared, slot, (get, keys), respond));
-    answer.unwrap_or_else(|| Err(not_here()))
+    let answer = shared.slots.with_shard(request.shard_id.get(), |slot| {
+        slot.is_served_by(service).then(|| read_slot(shared, slot, (get, keys), respond))
+    });
+    answer.flatten().unwrap_or_else(|| Err(not_here()))
 }
 
 #[inline]
@@ -195,9 +204,6 @@ fn read_slot(
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
-    if slot.id != request.shard_id.get() {
-        return Err(not_here());
-    }
     // In this order: a view is published before the time that allows it to be read.
     let (readable, view) = (slot.is_readable(), slot.view.load());
     let is_overdue = |view: &View| matches!(keys, [key] if view.is_overdue(key, crate::now));
@@ -252,6 +258,7 @@ fn whereabouts(shared: &Shared, slot: &Slot, known: Known) -> Vec<u8> {
 /// engine has the input, so a failure means that nothing was done.
 fn ask_engine(
     shared: &Arc<Shared>,
+    service: &str,
     payload: Buffer,
     input: &dyn Fn(usize, Addressed, Buffer, Waiter) -> Result<Input, Refusal>,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
@@ -259,8 +266,10 @@ fn ask_engine(
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
         let slot = shared.find(header.shard_id.get());
-        let may_be_here =
-            |&slot: &usize| shared.with_slot(slot, Slot::was_never_here) == Some(false);
+        let may_be_here = |&slot: &usize| {
+            shared.with_slot(slot, |it| it.is_served_by(service) && !it.was_never_here())
+                == Some(true)
+        };
         let slot = slot.filter(may_be_here).ok_or_else(not_here)?;
         match input(slot, header, payload, waiter) {
             Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),

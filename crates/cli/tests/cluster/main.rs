@@ -1,6 +1,8 @@
 //! The `oncue` command, run as a user runs it.
 
+mod backup;
 mod binary;
+mod caches;
 mod clean_start;
 mod config;
 mod damage;
@@ -21,6 +23,7 @@ mod production;
 mod readiness;
 mod restart;
 mod restore;
+mod rolling;
 mod secret;
 mod secure_etcd;
 mod services;
