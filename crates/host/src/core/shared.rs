@@ -3,7 +3,7 @@
 use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use async_task::Runnable;
@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     pub(super) help: Help,
     /// One bit for each lane whose core is running one of the application's tasks.
     pub(super) away_lanes: CachePadded<AtomicU64>,
+    pub(super) has_called: AtomicBool,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
     /// By core, then by service.
@@ -75,6 +76,7 @@ impl Shared {
             overdue: Overdue::default(),
             help: Help::default(),
             away_lanes: CachePadded::default(),
+            has_called: false.into(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,
