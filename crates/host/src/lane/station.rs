@@ -20,10 +20,17 @@ const MAIL_MAX: usize = 1 << 15;
 /// Bounds how long the lock is held. It counts mail by its [weight](Half::weight).
 const MAIL_A_STEP: usize = 256;
 
+/// A step packs no further send once it has packed this much, which also bounds that time.
+const PACKED_BYTES_A_STEP: usize = 8 << 10;
+
 /// A machine with its inputs and outputs other than datagrams.
 pub(crate) trait Half: Machine {
     type Input;
     type Output;
+
+    /// The most sends that are packed in one step. A send runs so much of the kernel's code that
+    /// ours is cold after it. But a core that stalls holds all that it has packed.
+    const SENDS_A_STEP: usize = 1;
 
     /// Gives the machine an input.
     fn apply(&mut self, now: Time, input: Self::Input);
@@ -32,6 +39,14 @@ pub(crate) trait Half: Machine {
     fn weight(_: &Self::Input) -> usize {
         1
     }
+
+    /// Whether mail has to be [prepared](Self::prepare) before it is applied.
+    fn sets_aside(&mut self, _: &Self::Input) -> bool {
+        false
+    }
+
+    /// Does the part of an input's work that may not be done under the lock.
+    fn prepare(_: &mut Self::Input) {}
 
     fn poll_output(&mut self) -> Option<Self::Output>;
 
@@ -136,6 +151,12 @@ impl<M: Half> Station<M> {
         self.mail_weight.load(Relaxed)
     }
 
+    /// Starts to fetch what a [post](Self::post) will change, but for the line that its core polls.
+    pub(crate) fn prefetch_mail(&self, stripe: usize) {
+        oncue_sync::prefetch_to_change(&*self.mail_weight);
+        self.mail.prefetch(stripe);
+    }
+
     /// Leaves an input, to be taken after the next [`kick`](Self::kick) at the latest.
     pub(crate) fn post(&self, stripe: usize, input: M::Input) -> Result<(), M::Input> {
         let weight = M::weight(&input);
@@ -143,6 +164,19 @@ impl<M: Half> Station<M> {
         self.mail
             .push(stripe, input)
             .inspect_err(|_| _ = self.mail_weight.fetch_sub(weight, Relaxed))
+    }
+
+    /// Leaves an input that may not be lost. If there is no room, then for once we wait.
+    pub(crate) fn insist(&self, stripe: usize, mut input: M::Input) {
+        while let Err(back) = self.post(stripe, input) {
+            if let Some(mut machine) = self.lock_briefly() {
+                machine.apply(crate::now(), back);
+                break;
+            }
+            oncue_sync::thread::yield_now();
+            input = back;
+        }
+        self.kick();
     }
 
     /// Hands over a datagram, in order, or leaves a copy. If there is no room it is lost like any
@@ -171,45 +205,60 @@ impl<M: Half> Station<M> {
         outputs: &mut Vec<M::Output>,
         transmit: &mut Transmit,
     ) -> Option<bool> {
-        self.step_with(now, &mut Vec::new(), outputs, transmit)
+        let sends = self.step_with(now, &mut Vec::new(), outputs, std::slice::from_mut(transmit));
+        sends.map(|sends| sends > 0)
     }
 
-    /// The same, after giving the machine `inputs`. They stay there if the lock is busy.
+    /// Gives the machine `inputs`, does what is due, and says how many `transmits` it has filled.
+    /// Mail that is [set aside](Half::sets_aside) is left in `inputs`. If the lock is busy it does
+    /// nothing.
     pub(crate) fn step_with(
         &self,
         now: Time,
         inputs: &mut Vec<M::Input>,
         outputs: &mut Vec<M::Output>,
-        transmit: &mut Transmit,
-    ) -> Option<bool> {
+        transmits: &mut [Transmit],
+    ) -> Option<usize> {
         let mut machine = self.lock_briefly()?;
         inputs.drain(..).for_each(|input| machine.apply(now, input));
         if self.due.is_kicked.load(Relaxed) {
             self.due.is_kicked.swap(false, SeqCst);
         }
         self.take_datagrams(now, &mut machine);
-        self.take_mail(now, &mut machine);
+        inputs.extend(self.take_mail(now, &mut machine));
         machine.handle_timers(now);
         outputs.extend(std::iter::from_fn(|| machine.poll_output()));
-        let has_transmit = machine.poll_transmit(now, transmit);
+        let (mut sends, mut bytes) = (0, 0);
+        while bytes < PACKED_BYTES_A_STEP
+            && let Some(transmit) = transmits.get_mut(sends)
+            && machine.poll_transmit(now, transmit)
+        {
+            (sends, bytes) = (sends + 1, bytes + transmit.bytes().len());
+        }
         let has_mail = !(self.mail.is_empty() && self.datagrams.is_empty());
         let due_at = if has_mail { Time::ZERO } else { machine.due_at() };
         self.due.at_ns.store(due_at.as_nanos(), Relaxed);
         self.show_reads(&machine);
-        Some(has_transmit)
+        Some(sends)
     }
 
-    fn take_mail(&self, now: Time, machine: &mut M) {
-        let mut weight = 0;
+    /// It stops at any that is set aside, and returns that.
+    fn take_mail(&self, now: Time, machine: &mut M) -> Option<M::Input> {
+        let (mut weight, mut aside) = (0, None);
         while weight < MAIL_A_STEP
             && let Some(input) = self.mail.pop_in_turn()
         {
             weight += M::weight(&input);
+            if machine.sets_aside(&input) {
+                aside = Some(input);
+                break;
+            }
             machine.apply(now, input);
         }
         if weight > 0 {
             self.mail_weight.fetch_sub(weight, Relaxed);
         }
+        aside
     }
 
     fn take_datagrams(&self, now: Time, machine: &mut M) {
@@ -238,11 +287,6 @@ impl<M: Half> Station<M> {
     }
 
     pub(crate) fn drop_mail(&self) {
-        while !self.mail.is_empty() {
-            if self.mail.pop(0).is_none() {
-                // It is in a stripe whose holder needs a CPU.
-                oncue_sync::thread::yield_now();
-            }
-        }
+        self.mail.clear();
     }
 }
