@@ -52,6 +52,8 @@ pub(super) struct Window {
     /// What a small round takes.
     base: Duration,
     latest_times: [Duration; 3],
+    /// When the last two of those rounds ended.
+    latest_ends: [Time; 2],
     probe_rounds_left: u32,
     next_probe_at: Time,
     may_shrink_until: Time,
@@ -67,6 +69,7 @@ impl Default for Window {
             applying: None,
             base,
             latest_times,
+            latest_ends: [Time::ZERO; 2],
             probe_rounds_left,
             next_probe_at,
             may_shrink_until,
@@ -116,7 +119,8 @@ impl Window {
         self.round_time() + self.round_time().saturating_sub(self.base)
     }
 
-    /// One stall delays the two rounds that are under way, so only three make a trend.
+    /// One stall delays all the rounds that are under way, and at most two of those count here.
+    /// So it takes three to make a trend.
     fn round_time(&self) -> Duration {
         self.latest_times.into_iter().min().unwrap_or_default()
     }
@@ -128,8 +132,10 @@ impl Window {
 
     /// Learns from a round that has just been committed.
     pub(super) fn learn(&mut self, fill: Fill, took: Duration, now: Time) {
-        self.latest_times.rotate_right(1);
-        self.latest_times[0] = took;
+        if self.latest_ends[1] + took <= now {
+            self.latest_times.rotate_right(1);
+            (self.latest_times[0], self.latest_ends) = (took, [now, self.latest_ends[0]]);
+        }
         self.base = if fill.is_small { took } else { self.base.min(took) };
         let target = self.base + DELAY_ALLOWED.max(self.base / 2);
         let resize = |bytes: usize| {

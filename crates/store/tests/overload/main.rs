@@ -83,3 +83,15 @@ fn a_burst_that_can_be_saved_by_its_deadline_is_saved() {
     let tally = shard.run(600_000, Duration::from_millis(1));
     assert_eq!(tally.saved, tally.offered, "{tally:?}");
 }
+
+#[test]
+fn a_stall_that_holds_up_many_small_rounds_costs_no_write_after_it() {
+    let (mut shard, stall_ms) = (Shard::start(FAST), 40);
+    let from = shard.now + SECOND / 2;
+    for follower in &mut shard.servers[1..] {
+        follower.disk_stall = from..from + Duration::from_millis(stall_ms.into());
+    }
+    let tally = shard.run(2_000, SECOND);
+    assert!(tally.timeouts > 0, "nothing was held up: {tally:?}");
+    assert!(tally.offered - tally.saved < 2 * stall_ms, "{tally:?}");
+}

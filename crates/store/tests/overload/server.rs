@@ -1,6 +1,7 @@
 //! One replica on a server whose core and disk have limited speed.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use oncue_store::{
@@ -29,6 +30,8 @@ pub(crate) struct Server {
     /// Each with the time of its arrival.
     pub(crate) inbox: VecDeque<(Time, Input)>,
     busy_until: Time,
+    /// No flush ends during this.
+    pub(crate) disk_stall: Range<Time>,
     /// The last save that waits for a flush, and the entries of all that do.
     unflushed: Option<(u64, u32)>,
     /// The last save of the flush under way, and when that ends.
@@ -45,8 +48,8 @@ impl Server {
         if rank == 0 {
             assert_eq!(replica.begin_epoch(NewEpoch::FIRST, Time::ZERO), Ok(()).into());
         }
-        let (inbox, busy_until, unflushed, flushing) = Default::default();
-        Self { replica, costs, inbox, busy_until, unflushed, flushing }
+        let (inbox, busy_until, disk_stall, unflushed, flushing) = Default::default();
+        Self { replica, costs, inbox, busy_until, disk_stall, unflushed, flushing }
     }
 
     /// Takes a turn if the core is free. Returns messages and answers, each with when it leaves.
@@ -71,7 +74,8 @@ impl Server {
     }
 
     fn take_inputs(&mut self, now: Time) {
-        if let Some((number, _)) = self.flushing.take_if(|(_, end)| *end <= now) {
+        let has_ended = |(_, end): &mut (u64, Time)| *end <= now && !self.disk_stall.contains(&now);
+        if let Some((number, _)) = self.flushing.take_if(has_ended) {
             self.replica.handle_saved(number, now);
         }
         let (arrived, later) = self.inbox.drain(..).partition(|(arrival, _)| *arrival <= now);

@@ -41,7 +41,7 @@ pub(crate) struct Shard {
     last_number: u64,
     tally: Tally,
     random: StdRng,
-    now: Time,
+    pub(crate) now: Time,
 }
 
 impl Shard {
