@@ -60,20 +60,28 @@ pub struct Usage {
     pub log_bytes: u64,
     /// The snapshots that they are receiving.
     pub incoming_bytes: u64,
+    /// How many of them are catching up.
+    pub catching_up: u64,
     /// The servers to which they are sending a large snapshot, once for each.
     pub snapshot_recipients: Vec<u32>,
 }
 
 impl Usage {
     /// That of no replica.
-    pub const NONE: Self =
-        Self { memory_bytes: 0, log_bytes: 0, incoming_bytes: 0, snapshot_recipients: Vec::new() };
+    pub const NONE: Self = Self {
+        memory_bytes: 0,
+        log_bytes: 0,
+        incoming_bytes: 0,
+        catching_up: 0,
+        snapshot_recipients: Vec::new(),
+    };
 
     fn of(replica: &Replica) -> Self {
         Self {
             memory_bytes: replica.memory_bytes(),
             log_bytes: replica.log_bytes(),
             incoming_bytes: replica.incoming_bytes(),
+            catching_up: replica.is_catching_up().into(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
         }
     }
@@ -83,6 +91,7 @@ impl Usage {
         self.memory_bytes += more.memory_bytes;
         self.log_bytes += more.log_bytes;
         self.incoming_bytes += more.incoming_bytes;
+        self.catching_up += more.catching_up;
         self.snapshot_recipients.extend(&more.snapshot_recipients);
     }
 
@@ -90,6 +99,7 @@ impl Usage {
         self.memory_bytes -= part.memory_bytes;
         self.log_bytes -= part.log_bytes;
         self.incoming_bytes -= part.incoming_bytes;
+        self.catching_up -= part.catching_up;
         for server in &part.snapshot_recipients {
             let at = self.snapshot_recipients.iter().position(|it| it == server);
             self.snapshot_recipients.swap_remove(at.expect("it was added"));
@@ -141,6 +151,7 @@ impl<Waiter> Resident<Waiter> {
             replica.set_headroom(Headroom { is_used_up, snapshot_bytes_max });
             replica.set_room(Room { disk: conditions.disk_has_room, memory });
             replica.set_intake(conditions.intake);
+            replica.set_server_catching_up(all.catching_up > 0);
             if conditions.is_handing_over {
                 replica.prepare_to_stop();
             }

@@ -51,6 +51,18 @@ impl CatchUp {
 }
 
 impl Replica {
+    /// Whether it is being sent a snapshot or a backlog, which loads its server's cores and disk.
+    pub fn is_catching_up(&self) -> bool {
+        !self.life.caught_up && self.is_following() && !self.is_shard_too_large()
+            || self.awaited_index().is_some()
+    }
+
+    /// Tells it whether any replica on its server [is catching up](Self::is_catching_up). The lead
+    /// does not return to it meanwhile, unless its leader has to go.
+    pub fn set_server_catching_up(&mut self, is_catching_up: bool) {
+        self.is_server_catching_up = is_catching_up;
+    }
+
     /// Called as a snapshot of this index starts out, or as another leader's is taken over.
     pub(super) fn begin_catch_up(&mut self, to: usize, held_index: u64) {
         self.peers[to].round = None;
@@ -108,7 +120,7 @@ impl Replica {
         self.followers().any(|rank| {
             let (now, backlog_bytes) = (self.now, self.backlog_bytes(rank));
             let peer = &mut self.peers[rank];
-            let is_able = peer.present(now).is_some_and(|standing| standing.room.disk);
+            let is_able = !peer.is_silent && peer.present(now).is_some_and(|it| it.room.disk);
             peer.catch_up.as_mut().zip(backlog_bytes).is_some_and(|(catch_up, backlog_bytes)| {
                 let written_bytes = self.node.store().end_offset() - catch_up.offset;
                 catch_up.is_outrun(written_bytes, written_bytes - backlog_bytes, now) && is_able

@@ -349,6 +349,7 @@ impl Replica {
             room: self.own_room(),
             space: self.space(),
             stopping: self.stopping,
+            is_server_catching_up: self.is_server_catching_up,
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,

@@ -211,8 +211,11 @@ impl Replica {
         let must_go = !can_wait || self.stopping || self.is_due_to_leave(self.settings.rank);
         // Another leader would not know how far to slow the writes for it.
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());
-        let had_better_go = (rank == 0 || !self.own_room().disk) && !is_catching_up;
-        (must_go || had_better_go) && !self.is_due_to_leave(rank) && self.is_in_step(rank)
+        let peer = &self.peers[rank];
+        let is_preferred = rank == 0 && peer.standing.is_some_and(|it| !it.is_server_catching_up);
+        let had_better_go = (is_preferred || !self.own_room().disk) && !is_catching_up;
+        let is_able = !peer.is_silent && !self.is_due_to_leave(rank);
+        (must_go || had_better_go) && is_able && self.is_in_step(rank)
     }
 
     /// As leader, whether this peer follows closely, and can save what comes next.

@@ -108,6 +108,8 @@ pub(super) struct Standing {
     pub(super) space: Space,
     /// Its server is about to stop.
     pub(super) stopping: bool,
+    /// Some replica on its server is catching up, so writes are better led elsewhere.
+    pub(super) is_server_catching_up: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,

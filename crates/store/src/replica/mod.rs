@@ -137,6 +137,7 @@ pub struct Replica {
     reserve_open_until: Time,
     headroom: Headroom,
     stopping: bool,
+    is_server_catching_up: bool,
     now: Time,
     next_beat: Time,
     /// By rank, and then the learner. Our own slot stays empty.
@@ -198,6 +199,7 @@ impl Replica {
             reserve_open_until: now,
             headroom: Headroom::default(),
             stopping: false,
+            is_server_catching_up: false,
             now,
             next_beat: now,
             peers: Default::default(),

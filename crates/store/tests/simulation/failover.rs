@@ -90,3 +90,24 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
     world.check();
     [saved, reports]
 }
+
+#[test]
+fn the_lead_returns_to_a_server_only_once_all_its_replicas_have_caught_up() {
+    for (seed, must_go) in [(0, false), (1, true)] {
+        let mut world = settled(seed);
+        world.crash(0);
+        world.run_until("another leads", |world| leader(world).is_some());
+        world.start(0);
+        world.replica(0).set_server_catching_up(true);
+        world.run_until("it has caught up", |world| world.status(0).unwrap().ready);
+        world.run_ms(2_000);
+        let other = leader(&world).unwrap();
+        assert!(other != 0 && !world.replica(0).is_catching_up());
+        match must_go {
+            true => world.replica(other).prepare_to_stop(),
+            false => world.replica(0).set_server_catching_up(false),
+        }
+        let took = world.run_until("the first leads", |world| leader(world) == Some(0));
+        assert!(took < Duration::from_millis(200), "{took:?}");
+    }
+}
