@@ -40,6 +40,11 @@ pub(super) trait Driven: Send {
     fn is_swamped(&self) -> bool {
         false
     }
+
+    /// Does one step of the work that is only for its own thread. Returns whether there was any.
+    fn do_chore(&mut self) -> bool {
+        false
+    }
 }
 
 /// Lets one thread at a time take a turn of each machine.
@@ -75,11 +80,13 @@ impl Driver {
         machine.thread.get_or_init(thread::current);
         *machine.driven.lock() = Some(it);
         while !is_stopping() {
-            let mut driven = machine.driven.lock();
-            self.take_turn(machine, driven.as_deref_mut().expect("only this thread takes it out"));
-            drop(driven);
+            let mut guard = machine.driven.lock();
+            let driven = guard.as_deref_mut().expect("only this thread takes it out");
+            let had_chore = abort_on_panic(|| driven.do_chore());
+            self.take_turn(machine, driven);
+            drop(guard);
             self.pass_round(Some(number), Time::MAX);
-            if !machine.has_news.load(Relaxed) {
+            if !had_chore && !machine.has_news.load(Relaxed) {
                 thread::park();
             }
         }
@@ -118,6 +125,11 @@ impl Driver {
     /// if the machine is free.
     pub(super) fn visit(&self) {
         self.pass_round(None, crate::now() + VISIT_TIME_MAX);
+    }
+
+    /// Has a machine's own thread look for chores.
+    pub(super) fn wake_thread(&self, number: usize) {
+        wake(&self.machines[number].thread);
     }
 
     fn pass_round(&self, own: Option<usize>, leave_at: Time) {
@@ -200,6 +212,7 @@ mod tests {
         brought: AtomicU64,
         seen: AtomicU64,
         turn_ms: AtomicU64,
+        chores: AtomicU64,
         last_thread: Mutex<Option<thread::ThreadId>>,
     }
 
@@ -210,6 +223,10 @@ mod tests {
             thread::sleep(Duration::from_millis(self.turn_ms.swap(0, SeqCst)));
             self.seen.store(brought, SeqCst);
             crate::now() + Duration::from_secs(3600)
+        }
+
+        fn do_chore(&mut self) -> bool {
+            self.chores.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok()
         }
     }
 
@@ -245,6 +262,18 @@ mod tests {
                 }
                 bring(driver, counts);
             });
+        });
+    }
+
+    #[test]
+    fn news_passes_the_chores_that_wait_and_all_of_those_are_done() {
+        driving(|driver, counts| {
+            counts.chores.store(u64::MAX, SeqCst);
+            driver.wake_thread(0);
+            wait_until("it has begun", || counts.chores.load(SeqCst) < u64::MAX);
+            bring(driver, counts);
+            counts.chores.store(100, SeqCst);
+            wait_until("all are done", || counts.chores.load(SeqCst) == 0);
         });
     }
 

@@ -89,6 +89,11 @@ impl Driven for Engine {
     fn is_swamped(&self) -> bool {
         self.inbox().inputs.bytes() > VISITED_BYTES_MAX
     }
+
+    fn do_chore(&mut self) -> bool {
+        let chunk = self.inbox().chunks.pop();
+        chunk.inspect(|chunk| self.replicas.handle_envelopes(chunk, crate::now())).is_some()
+    }
 }
 
 impl Drop for Engine {

@@ -19,7 +19,7 @@ use super::roll_call::Clearance;
 use super::usage::SharedUsage;
 
 const ITEMS_MAX: usize = 8192;
-/// For all the engines together, and as much for each direction of the links.
+/// For the inputs of all the engines together, and as much for each other queue.
 const BYTES_MAX: usize = 64 << 20;
 
 /// What the host's cores hand to an engine. A slot is the index of a shard.
@@ -130,6 +130,8 @@ pub(super) enum Heard {
 /// One engine's.
 pub(super) struct Inbox {
     pub(super) inputs: Bounded<Input>,
+    /// Of snapshots, one to a parcel. Each is slow to take in, so all else passes them.
+    pub(super) chunks: Bounded<Parcel<Arrival>>,
     pub(super) orders: SegQueue<Order>,
     /// What its replicas take, for the other engines to read.
     pub(super) usage: SharedUsage,
@@ -139,7 +141,8 @@ pub(super) struct Inbox {
 impl Inbox {
     pub(super) fn one_of(engines: usize) -> Self {
         let (orders, usage, is_closed) = Default::default();
-        Self { inputs: Bounded::new(BYTES_MAX / engines), orders, usage, is_closed }
+        let (inputs, chunks) = (Bounded::new(BYTES_MAX / engines), Bounded::new(BYTES_MAX));
+        Self { inputs, chunks, orders, usage, is_closed }
     }
 
     pub(super) fn order(&self, order: Order) {
@@ -195,7 +198,7 @@ impl Weighed for Heard {
     }
 }
 
-impl Weighed for Parcel<Departure> {
+impl<Label: Copy> Weighed for Parcel<Label> {
     fn weight_bytes(&self) -> usize {
         self.bytes()
     }

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, fence};
 
 use crossbeam_queue::ArrayQueue;
 use oncue::{Buffer, Client, Messenger, Outcome, Shard, Sink};
-use oncue_store::Time;
 use oncue_store::link::{
     Arrival, CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, Parcel, SnapshotPace,
     receive,
 };
+use oncue_store::{Time, Urgency};
 use parking_lot::Mutex;
 
 use super::driver::Driven;
@@ -150,10 +150,13 @@ impl Links {
         for heard in (0..count).map_while(|_| shared.links.heard.pop()) {
             match heard {
                 Heard::Frame { payload, arrived_at } => {
-                    let sort = |(shard_id, from), envelope: &[u8], arrived_at| {
+                    let sort = |((shard_id, from), urgency), envelope: &[u8], arrived_at| {
                         let Some(slot) = shared.find(shard_id) else { return };
                         let label = Arrival { slot, from, arrived_at };
-                        incoming[shared.engine_of(slot)].push(label, envelope);
+                        match urgency {
+                            Urgency::Snapshot => shared.pass_chunk(label, envelope),
+                            _ => incoming[shared.engine_of(slot)].push(label, envelope),
+                        }
                     };
                     receive(&payload, arrived_at, |server| self.to(server), sort);
                 }

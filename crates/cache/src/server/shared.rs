@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 use oncue::{Failure, Times};
+use oncue_store::link::{Arrival, Parcel};
 use oncue_store::{REPLICAS_MAX, Receipts};
 use parking_lot::Mutex;
 
@@ -184,6 +185,17 @@ impl Shared {
     pub(super) fn pass(&self, engine: usize, input: Input) {
         self.inboxes[engine].inputs.push(input);
         self.driver.notify(engine);
+    }
+
+    /// Leaves a chunk of a snapshot. If there is no room, its sender sends it again.
+    pub(super) fn pass_chunk(&self, label: Arrival, envelope: &[u8]) {
+        let (engine, mut parcel) = (self.engine_of(label.slot), Parcel::<Arrival>::default());
+        if !self.inboxes[engine].chunks.has_room() {
+            return self.turned_away.add(Bound::Link, 1);
+        }
+        parcel.push(label, envelope);
+        self.inboxes[engine].chunks.push(parcel);
+        self.driver.wake_thread(engine);
     }
 
     pub(super) fn pass_to_all(&self, input: impl Fn() -> Input) {
