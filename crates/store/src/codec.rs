@@ -12,10 +12,12 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use postcard::ser_flavors::Size;
+use postcard::ser_flavors::{Flavor, Size};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{DeserializeSeed, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+
+const ALWAYS_ENCODES: &str = "the store's types have known lengths, so they always encode";
 
 /// Bytes that are not what they should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,15 +27,41 @@ pub struct Malformed;
 /// Encodes one of the store's types.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     // Counting first costs less than growing a buffer, which would copy each value several times.
-    postcard::serialize_with_flavor(value, Size::default())
-        .and_then(|bytes| postcard::to_extend(value, Vec::with_capacity(bytes)))
-        .expect("the store's types have known lengths, so they always encode")
+    let size = postcard::serialize_with_flavor(value, Size::default()).expect(ALWAYS_ENCODES);
+    let mut bytes = Vec::with_capacity(size);
+    encode_onto(value, &mut bytes);
+    bytes
 }
 
 /// The same, at the end of `bytes`.
 pub(crate) fn encode_onto(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    *bytes = postcard::to_extend(value, std::mem::take(bytes))
-        .expect("the store's types have known lengths, so they always encode");
+    postcard::serialize_with_flavor(value, Append(bytes)).expect(ALWAYS_ENCODES);
+}
+
+/// Most numbers take one byte, and the library's own outputs call `memcpy` for each.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes a value from the start of `bytes`, and leaves the rest there.

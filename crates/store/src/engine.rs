@@ -170,6 +170,7 @@ impl<Waiter> Resident<Waiter> {
         let Some(replica) = &mut self.replica else { return };
         while let Some(output) = replica.poll_output() {
             match output {
+                Output::Send(to, envelope) if replica.is_about_to_repeat(to, &envelope) => {}
                 Output::Send(to, envelope) => {
                     let has_clients = !self.waiting.is_empty();
                     outgoing.push(to.server, (self.shard_id, self.rank), &envelope, has_clients);

@@ -232,6 +232,12 @@ impl Replica {
         }
     }
 
+    /// Whether an envelope only tells of a commit, as an append among the next outputs does too.
+    pub(crate) fn is_about_to_repeat(&self, to: Member, envelope: &Envelope) -> bool {
+        let repeats = |it: &Output| matches!(it, Output::Send(member, next) if *member == to && next.is_append());
+        envelope.can_wait() && self.outputs.iter().any(repeats)
+    }
+
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.
     pub(super) fn letter_from_library(&mut self, mut message: Message) -> Option<Letter> {
         let to = message.to as usize - 1;

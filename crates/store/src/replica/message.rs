@@ -62,6 +62,10 @@ impl Envelope {
         }
     }
 
+    pub(super) fn is_append(&self) -> bool {
+        matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append)
+    }
+
     /// Whether it brings no more than the news of a commit, for which no write waits.
     pub(crate) fn can_wait(&self) -> bool {
         matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append && it.entries.is_empty())
