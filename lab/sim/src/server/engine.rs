@@ -270,7 +270,7 @@ impl Outlets<'_> {
             }
             Input::Frame(frame) => {
                 let mut parcel = Parcel::<Arrival>::default();
-                let deliver = |(shard_id, from), envelope: &[u8], arrived_at| {
+                let deliver = |((shard_id, from), _), envelope: &[u8], arrived_at| {
                     let slot = slot_of(self.shard_ids, shard_id);
                     parcel.push(Arrival { slot, from, arrived_at }, envelope);
                 };
