@@ -32,6 +32,7 @@ mod method;
 mod part;
 mod placement;
 mod service;
+mod spans;
 mod trace;
 mod trailer;
 
@@ -46,8 +47,9 @@ pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable, STORE_SERVICE};
 pub use oncue_host::{
-    CallError, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller, Rotation,
-    Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation, now,
+    CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller,
+    Rotation, Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation,
+    now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,
@@ -59,4 +61,5 @@ pub use oncue_sched::Lending;
 pub use part::{Part, Serving};
 pub use placement::scatter;
 pub use service::{Context, Failure, Service};
+pub use spans::{Span, SpanSubject, Tracer, set_tracer};
 pub use trace::Trace;
