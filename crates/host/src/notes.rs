@@ -51,11 +51,6 @@ impl Messenger {
         self.dialer.lanes()
     }
 
-    /// Keeps this thread's CPU from halting for a while, if the host does so for its callers.
-    pub fn keep_cpu_awake(&self) {
-        self.dialer.awake.note_page(os::now());
-    }
-
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.
     pub fn listen(&self, listener: Listener) {
         self.dialer.notes.listener.store(Some(Arc::new(listener)));

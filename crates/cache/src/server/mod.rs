@@ -124,8 +124,7 @@ impl Server {
         let client = client.with_top_rank();
         config.map.check()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
-        let host = links::messenger_of(&client)?;
-        let engines = config.engines_for(host.lanes())?;
+        let engines = config.engines_for(links::messenger_of(&client)?.lanes())?;
         let shared = Shared::new(&config.map, &config.name, engines);
         let held = holdings(&config.map, all_shards(&config.map), &shared);
         shared.slots.keep_slots(held.iter().map(|holding| holding.slot));
@@ -186,7 +185,7 @@ impl Server {
             server.drive("store-engine", number, Box::new(engine))?;
         }
         server.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
-        server.spawn("store-log", move || flusher.flush_log(&save_queue, &host))?;
+        server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
         server.spawn("store-stamp", move || stamper.keep_stamping())?;
         server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;

@@ -8,7 +8,6 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use oncue::Messenger;
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
 use super::disk::{Disk, STAMP_INTERVAL};
@@ -44,7 +43,7 @@ pub(super) struct Worker {
 
 impl Worker {
     /// One flush covers the saves of every shard that came during the last.
-    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>, host: &Messenger) {
+    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>) {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
@@ -67,8 +66,6 @@ impl Worker {
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
             self.shared.order_all(saves.iter().map(saved));
             self.disk.fill_ahead();
-            // A flush wakes this thread three times, and a halted CPU is slow to run it.
-            host.keep_cpu_awake();
         }
     }
 

@@ -25,11 +25,6 @@ impl Messenger {
         self.0.lanes()
     }
 
-    /// See [`oncue_host::Messenger::keep_cpu_awake`].
-    pub fn keep_cpu_awake(&self) {
-        self.0.keep_cpu_awake();
-    }
-
     /// See [`oncue_host::Messenger::listen`].
     pub fn listen(&self, listener: Listener) {
         self.0.listen(listener);
