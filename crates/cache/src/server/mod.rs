@@ -142,16 +142,6 @@ impl Server {
             turn_huge_pages_off();
         }
 
-        let (saves, save_queue) = mpsc::channel();
-        let (snapshots, snapshot_queue) = mpsc::channel();
-        let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
-        let links = Links::new(own_server, &client, &shared)?;
-        let queues = Queues { saves, snapshots, retired };
-        let engines = Vec::from_iter(vec![queues; engines].into_iter().enumerate().map(
-            |(number, queues)| {
-                Engine::new((Arc::clone(&shared), number), queues, &config, client.core_wait_max())
-            },
-        ));
         let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk));
         let scrubber = Scrubber {
             shared: Arc::clone(&shared),
@@ -166,8 +156,6 @@ impl Server {
             wanted: held.clone(),
             held,
         };
-        let worker = Worker { shared: Arc::clone(&shared), disk };
-        let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
 
         let mut server = Self {
             shared: Arc::clone(&shared),
@@ -178,23 +166,39 @@ impl Server {
             threads: Vec::new(),
         };
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
-        server.start_recorder(Arc::clone(&tidier.disk))?;
-        server.start_roll_call(Arc::clone(&tidier.disk))?;
-        server.drive("store-links", shared.links_machine(), Box::new(links))?;
-        for (number, engine) in engines.into_iter().enumerate() {
-            server.drive("store-engine", number, Box::new(engine))?;
-        }
-        server.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
-        server.spawn("store-log", move || flusher.flush_log(&save_queue))?;
-        server.spawn("store-stamp", move || stamper.keep_stamping())?;
-        server.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
-        server.spawn("store-tidy", move || tidier.tidy(&retired_queue))?;
+        server.start_engines(own_server, Arc::clone(&disk))?;
+        server.start_recorder(Arc::clone(&disk))?;
+        server.start_roll_call(disk)?;
         server.spawn("store-space", move || housekeeper.run())?;
         server.spawn("store-revive", move || holdings::watch_for_panics(&watcher, &keeper))?;
-        let shared = Arc::clone(&server.shared);
         server.spawn("store-map", move || saver.run(&shared))?;
         server.spawn("store-scrub", move || scrubber.run(scrub_interval))?;
         Ok(server)
+    }
+
+    /// Starts the engines, the links, and the threads that work for them.
+    fn start_engines(&mut self, own_server: u32, disk: Arc<Disk>) -> Result<(), Error> {
+        let (shared, wait_max) = (Arc::clone(&self.shared), self.client.core_wait_max());
+        let (saves, save_queue) = mpsc::channel();
+        let (snapshots, snapshot_queue) = mpsc::channel();
+        let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
+        let queues = Queues { saves, snapshots, retired };
+        let links = Links::new(own_server, &self.client, &shared)?;
+        // All are made before any runs, so that each knows what memory the others take.
+        let engines = Vec::from_iter((0..shared.inboxes.len()).map(|number| {
+            Engine::new((Arc::clone(&shared), number), queues.clone(), &self.config, wait_max)
+        }));
+        self.drive("store-links", shared.links_machine(), Box::new(links))?;
+        for (number, engine) in engines.into_iter().enumerate() {
+            self.drive("store-engine", number, Box::new(engine))?;
+        }
+        let worker = Worker { shared: Arc::clone(&shared), disk };
+        let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
+        self.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
+        self.spawn("store-log", move || flusher.flush_log(&save_queue))?;
+        self.spawn("store-stamp", move || stamper.keep_stamping())?;
+        self.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
+        self.spawn("store-tidy", move || tidier.tidy(&retired_queue))
     }
 
     fn drive(&mut self, name: &str, number: usize, machine: Box<dyn Driven>) -> Result<(), Error> {
