@@ -7,7 +7,6 @@
 
 mod notice;
 mod pace;
-mod slope;
 mod spacing;
 mod stuck;
 mod usher;
@@ -62,6 +61,8 @@ pub enum Verdict {
         places: u16,
         /// A write that came while it waited, and needs an answer this soon, is not to be sent.
         needed: Duration,
+        /// The writes that come during its attempt are to gather, and not to pass it.
+        is_busy: bool,
     },
     /// Its writes that must end by then are not to be sent.
     Refuse {
@@ -73,7 +74,7 @@ pub enum Verdict {
 impl Verdict {
     /// For a writer that has no gate.
     pub const UNHINDERED: Self =
-        Self::Go { patience: Duration::ZERO, places: 1, needed: Duration::ZERO };
+        Self::Go { patience: Duration::ZERO, places: 1, needed: Duration::ZERO, is_busy: false };
 }
 
 /// Large attempts may have to wait while small ones go, so a shard has a line for each.
@@ -102,6 +103,8 @@ pub struct Gate<Waiter> {
     /// Until then its process counts as too slow to refuse a full crowd in time.
     behind_until: Time,
     is_away: bool,
+    /// As of the last writer that came.
+    is_busy: bool,
 }
 
 impl<Waiter> Default for Gate<Waiter> {
@@ -117,6 +120,7 @@ impl<Waiter> Default for Gate<Waiter> {
             overloaded_until,
             behind_until: Time::ZERO,
             is_away,
+            is_busy: false,
         }
     }
 }
@@ -130,20 +134,21 @@ impl<Waiter> Gate<Waiter> {
         waiter: impl FnOnce() -> Waiter,
     ) -> Option<Verdict> {
         let kind = Kind { shard: want.shard, is_large: is_large(want.size_time) };
-        let needed = self.pace.time_needed(want.timeout);
+        let needed = self.pace.time_needed(want.timeout, now);
         let send_by = want.deadline.saturating_sub(needed);
         let may_go = self.lines.iter().all(|line| !self.has_room(line.kind, now))
             && self.has_room(kind, now);
         let is_exempt = self.pace.exempts(want.shard, now) && self.is_due(kind, now);
         // A writer has one attempt open at a time, so the rest of a pipeline would wait a whole
         // attempt for the first write. Where that is long, a moment in line lets them go together.
-        let gathers = self.pace.is_slow(want.timeout) && now + 2 * PAUSE < send_by;
-        // An idle gate always tries, or it would never learn that attempts are quick again.
-        if (may_go && !gathers || is_exempt) && (now < send_by || self.pace.is_idle(now)) {
+        self.is_busy = self.pace.is_busy(want.timeout);
+        let gathers =
+            (self.is_busy || self.pace.is_slow(want.timeout)) && now + 2 * PAUSE < send_by;
+        if (may_go && !gathers || is_exempt) && now < send_by {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }
         if send_by <= now {
-            self.pace.heed(None);
+            self.pace.note_late(want.deadline.saturating_sub(now), now);
             return Some(Verdict::Refuse { until: now + needed });
         }
         let place = self.lines.iter().position(|line| line.kind == kind);
@@ -151,7 +156,7 @@ impl<Waiter> Gate<Waiter> {
         let crowd = want.crowd as u32 * if now < self.behind_until { CROWD_CUT } else { 1 };
         if is_long && TIMEOUT_A_WAITING_WRITER * crowd > want.timeout {
             self.overloaded_until = now + OVERLOAD_MEMORY;
-            self.pace.heed(None);
+            self.pace.count_writer(true, now);
             return Some(Verdict::Refuse { until: want.deadline });
         }
         let place = place.unwrap_or_else(|| {
@@ -200,7 +205,7 @@ impl<Waiter> Gate<Waiter> {
                 if self.review_at + REFUSAL_DELAY_MAX < now {
                     self.behind_until = self.overloaded_until;
                 }
-                self.pace.heed(None);
+                self.pace.count_writer(true, now);
                 let (_, (until, waiter)) = self.take(place, false);
                 return Some((waiter, Verdict::Refuse { until }));
             }
@@ -248,6 +253,7 @@ impl<Waiter> Gate<Waiter> {
             patience: self.pace.patience().max(self.pace.patience_with(time_left)),
             places,
             needed,
+            is_busy: self.is_busy,
         }
     }
 }
