@@ -86,12 +86,18 @@ fn a_burst_that_can_be_saved_by_its_deadline_is_saved() {
 
 #[test]
 fn a_stall_that_holds_up_many_small_rounds_costs_no_write_after_it() {
-    let (mut shard, stall_ms) = (Shard::start(FAST), 40);
-    let from = shard.now + SECOND / 2;
-    for follower in &mut shard.servers[1..] {
-        follower.disk_stall = from..from + Duration::from_millis(stall_ms.into());
+    let (mut shard, mut timeouts) = (Shard::start(FAST), 0);
+    for _ in 0..5 {
+        let from = shard.now + SECOND / 10;
+        for follower in &mut shard.servers[1..] {
+            follower.disk_stall = from..from + Duration::from_millis(40);
+        }
+        // The writes stop half way through it, so that each of their rounds is long.
+        let (during, after) = (SECOND / 10 + Duration::from_millis(20), SECOND / 10);
+        let tally =
+            shard.run_in_parts(&[(400, during), (0, Duration::from_millis(21)), (400, after)]);
+        assert_eq!(tally.busy, 0, "{tally:?}");
+        timeouts += tally.timeouts;
     }
-    let tally = shard.run(2_000, SECOND);
-    assert!(tally.timeouts > 0, "nothing was held up: {tally:?}");
-    assert!(tally.offered - tally.saved < 2 * stall_ms, "{tally:?}");
+    assert!(timeouts > 0, "nothing was held up");
 }

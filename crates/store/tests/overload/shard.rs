@@ -62,9 +62,30 @@ impl Shard {
     /// Offers writes for a while, and checks that those which ran are those that may have, and
     /// that there was no election.
     pub(crate) fn run(&mut self, writes_a_second: u32, time: Duration) -> Tally {
-        let (end, (count, term)) = (self.now + time, self.count_and_term());
+        self.run_in_parts(&[(writes_a_second, time)])
+    }
+
+    /// The same at one rate after another.
+    pub(crate) fn run_in_parts(&mut self, parts: &[(u32, Duration)]) -> Tally {
+        let (count, term) = self.count_and_term();
         self.tally = Tally::default();
-        let mut next_at = self.now;
+        for &(writes_a_second, time) in parts {
+            match writes_a_second {
+                0 => self.idle(time),
+                _ => self.offer(writes_a_second, time),
+            }
+        }
+        self.idle(4 * TIMEOUT);
+        let tally @ Tally { offered, saved, busy, timeouts, .. } = std::mem::take(&mut self.tally);
+        let (ran, last_term) = (self.count_and_term().0 - count, self.count_and_term().1);
+        assert_eq!(offered, saved + busy + timeouts);
+        assert!((saved..=saved + timeouts).contains(&ran), "{ran} ran of {tally:?}");
+        assert_eq!(last_term, term, "there was an election");
+        tally
+    }
+
+    fn offer(&mut self, writes_a_second: u32, time: Duration) {
+        let (mut next_at, end) = (self.now, self.now + time);
         while self.now < end {
             while next_at <= self.now {
                 let gap = -self.random.random::<f64>().ln() / f64::from(writes_a_second);
@@ -74,13 +95,6 @@ impl Shard {
             }
             self.step();
         }
-        self.idle(4 * TIMEOUT);
-        let tally @ Tally { offered, saved, busy, timeouts, .. } = std::mem::take(&mut self.tally);
-        let (ran, last_term) = (self.count_and_term().0 - count, self.count_and_term().1);
-        assert_eq!(offered, saved + busy + timeouts);
-        assert!((saved..=saved + timeouts).contains(&ran), "{ran} ran of {tally:?}");
-        assert_eq!(last_term, term, "there was an election");
-        tally
     }
 
     fn count_and_term(&self) -> (u32, u64) {
