@@ -442,7 +442,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     fn steps_in(&self, command: &Command) -> usize {
         match command {
             Command::Get { keys, .. } => keys.count(),
-            Command::Write(_) | Command::MetaGet { .. } | Command::MetaWrite { .. } => 1,
+            Command::Write(_)
+            | Command::Oversized(_)
+            | Command::MetaGet { .. }
+            | Command::MetaWrite { .. } => 1,
             Command::FlushAll(_) => self.calls.session.shards(),
             _ => 0,
         }

@@ -82,10 +82,12 @@ impl Replica {
                 self.handle_raft(from, message, &sender, arrived_at, latest_date)
             }
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
+            Body::RecoveryVoteRequest { is_forced: true, .. } if self.declines_renewal(from) => {}
             Body::RecoveryVoteRequest { term, log_end, formers, .. } => {
                 self.handle_recovery_vote_request(from, term, log_end, formers)
             }
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
+            Body::Usage(report) => self.handle_usage(from, &report),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
             Body::Chunk(chunk) => self.handle_chunk(from, &sender, chunk),
             Body::ChunkTaken { transfer, next, wants } => {
@@ -234,7 +236,10 @@ impl Replica {
 
     /// Whether an envelope only tells of a commit, as an append among the next outputs does too.
     pub(crate) fn is_about_to_repeat(&self, to: Member, envelope: &Envelope) -> bool {
-        let repeats = |it: &Output| matches!(it, Output::Send(member, next) if *member == to && next.is_append());
+        let repeats = |output: &Output| match output {
+            Output::Send(member, next) => *member == to && next.is_append(),
+            _ => false,
+        };
         envelope.can_wait() && self.outputs.iter().any(repeats)
     }
 
