@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use oncue_proto::{Call, Caller, Downlink, Ending, Origin, Refusal, Settings, Time};
 use oncue_sync::atomic::AtomicBool;
+use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
 use crate::Sink;
 use crate::awake::Awake;
 use crate::call_stats::ThreadTallies;
-use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
+use crate::executor::Tasks;
+use crate::lane::{Command, Duties, HostCaller, MakeRequest, Piece, Station, finish_at_once};
 use crate::notes::Notes;
 use crate::os::RouteMtus;
 use crate::sleep::Sleep;
@@ -27,6 +29,9 @@ const PIECE_CALLS_MAX: usize = 256;
 const TIMEOUT_A_WAITING_CALL: Duration = Duration::from_micros(4);
 
 const IDS_A_BLOCK: u64 = 1 << 20;
+
+/// The requests that a page leaves for the host's cores to make, by their calls' tokens.
+pub type Unmade = FxHashMap<u64, MakeRequest>;
 
 /// Names a call, a timer, or a page's calls on one lane, for [`Dialer::cancel`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,6 +58,7 @@ pub struct Dialer {
     pub(crate) sleep: Sleep,
     pub(crate) awake: Awake,
     pub(crate) notes: Notes,
+    pub(crate) tasks: Tasks,
     settings: Settings,
     address: SocketAddr,
     route_mtus: RouteMtus,
@@ -81,6 +87,7 @@ impl Dialer {
             sleep,
             awake: Awake::default(),
             notes: Notes::default(),
+            tasks: Tasks::new(),
             settings,
             address,
             route_mtus,
@@ -156,7 +163,7 @@ impl Dialer {
     /// a ticket for each piece to `tickets`, and leaves `calls` empty.
     pub fn start_page(
         &self,
-        calls: &mut Vec<(Call, u64)>,
+        (calls, unmade): (&mut Vec<(Call, u64)>, &mut Unmade),
         sink: &Arc<dyn Sink>,
         tickets: &mut Vec<Ticket>,
     ) {
@@ -166,7 +173,11 @@ impl Dialer {
         let mut calls_left = vec![0; self.lanes()];
         lanes.iter().for_each(|&lane| calls_left[lane] += 1);
         let started_at = latest.started_at;
-        if (0..self.lanes()).any(|lane| calls_left[lane] > 0 && self.is_flooded(lane, latest)) {
+        let used_lanes = || (0..self.lanes()).filter(|&lane| calls_left[lane] > 0);
+        // Each lane's part is ten cache misses, which its locked instructions would take in a row.
+        used_lanes().for_each(|lane| self.callers[lane].prefetch_mail(thread_stripe()));
+        used_lanes().for_each(|lane| self.duties[lane].prefetch());
+        if used_lanes().any(|lane| self.is_flooded(lane, latest)) {
             self.note_shed(calls.len());
             let ending = || Ending::Busy(Refusal::CallerOverloaded);
             self.count_unsent(calls.iter().map(|(call, _)| call.method), &ending());
@@ -188,6 +199,7 @@ impl Dialer {
                     Piece::new(Arc::clone(sink), Some(cancel_id), capacity)
                 });
                 piece.push(call, token);
+                unmade.remove(&token).into_iter().for_each(|make| piece.leave_request(make));
             }
             calls_left[lane] -= 1;
             let is_ready = |it: &mut Piece| calls_left[lane] == 0 || it.len() == PIECE_CALLS_MAX;
@@ -207,6 +219,9 @@ impl Dialer {
 
     fn lane_of(&self, call: &Call) -> usize {
         let (usual, stuck) = (call.lane() % self.lanes(), self.stuck_lanes.load(Relaxed));
+        if stuck == 0 {
+            return usual;
+        }
         let mut lanes = (usual..self.lanes()).chain(0..usual);
         lanes.find(|lane| stuck >> lane & 1 == 0).unwrap_or(usual)
     }

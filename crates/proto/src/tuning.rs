@@ -16,6 +16,14 @@ pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 /// prediction's error. A host of under four cores trusts its prediction less.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
+/// The queue that the rest of a batch is recalled to fill. At 0.75 a leaf makes a tenth fewer
+/// sends, and four times as many of its calls are admitted and then late. See `journal/runs.md`.
+pub(crate) const RECALL_SHARE: f32 = 0.625;
+
+/// The most work that is queued as one job. A neighbour may wait this long for the core, and a core
+/// that stalls holds this much. Between two jobs a core spends a few microseconds.
+pub(crate) const RUN_TIME_MAX: Duration = Duration::from_micros(150);
+
 /// In an overload a deferred request is refused when only one part in this many of its timeout is
 /// left, so that the refusal reaches its caller before the deadline.
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
@@ -89,6 +97,10 @@ pub(crate) const STEERING_POWER: i32 = 8;
 /// The most of a page's calls to one server that go by one lane: as cache reads, about 100 µs of
 /// a core.
 pub(crate) const STRIPE_CALLS: u32 = 20;
+
+/// A server spreads many calls of one service over its cores by itself, and a further lane costs a
+/// send and a wake-up at each end. So beyond the first of these, one in the second of them counts.
+pub(crate) const STRIPED_OF_A_SERVICE: (u16, u16) = (16, 40);
 
 // What a caller sends unasked.
 

@@ -1,10 +1,11 @@
 //! A core's turn at the lanes: read, run the protocol, send.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, BriefRead, Buffer, Direction, Note, RequestHandle, Time, packet_header_bytes,
+    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, Transmit, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -17,8 +18,8 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Buffers and timers that a core keeps between its turns at the lanes.
 #[derive(Default)]
 pub(super) struct Network {
-    pub(super) reads: Vec<BriefRead>,
-    /// For the next step of the lane whose reads those were.
+    pub(super) reads: Vec<Ready>,
+    /// What has become of the requests of this turn, until their lane is told.
     pub(super) ends: Vec<JobEnd>,
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,
@@ -55,6 +56,8 @@ impl Core<'_> {
         for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
             had_work |= self.attend(lane);
         }
+        had_work |= self.cover_for_others(had_work);
+        had_work |= self.share_sends(now, had_work);
         self.stand_in(now, had_work) || had_work
     }
 
@@ -192,8 +195,9 @@ impl Core<'_> {
         had_work
     }
 
-    fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
+    pub(super) fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
         let shared = self.shared;
+        self.note_calling();
         let mut endings = std::mem::take(&mut self.network.endings);
         let end = |core: &mut Self, ended: &mut Vec<Ended>| {
             shared.presences[core.index].calls.add(ended.len() as u64);
@@ -209,7 +213,12 @@ impl Core<'_> {
             shared.dialer.duties[lane].deliver(ended, &mut core.network.outcomes);
         };
         let (station, turn) = (&shared.dialer.callers[lane], (os::now(), lane, sends_max));
-        let had_work = self.drive_station(turn, station, (&mut Vec::new(), &mut endings), end);
+        let mut prepared = Vec::new();
+        let had_work = self.drive_station(turn, station, (&mut prepared, &mut endings), end);
+        for command in prepared {
+            station.insist(self.index, command);
+            self.urgent_lanes |= 1 << lane;
+        }
         self.network.endings = endings;
         shared.dialer.note_stuck(lane, had_work.is_none() && station.is_stuck());
         had_work == Some(true)
@@ -219,26 +228,24 @@ impl Core<'_> {
     /// Says whether there was work, unless the lock was busy from the start.
     fn drive_station<M: Half>(
         &mut self,
-        (mut now, lane, sends_max): (Time, usize, usize),
+        (mut now, lane, mut sends_left): (Time, usize, usize),
         station: &Station<M>,
         (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> Option<bool> {
         let mut had_work = None;
-        for _ in 0..sends_max {
+        while sends_left > 0 {
             self.keep_home(now);
-            let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
-            else {
-                break;
-            };
-            had_work = had_work.max(Some(is_sending || !outputs.is_empty()));
+            let transmits = &mut self.transmits[..sends_left.min(M::SENDS_A_STEP)];
+            let Some(sends) = station.step_with(now, inputs, outputs, transmits) else { break };
+            sends_left -= sends.max(1);
+            had_work = had_work.max(Some(sends + outputs.len() + inputs.len() > 0));
             if !outputs.is_empty() {
                 take(self, outputs);
             }
-            if is_sending {
-                self.send(now, lane);
-            }
-            if station.due_at() > now {
+            (0..sends).for_each(|index| self.send(now, lane, index));
+            inputs.iter_mut().for_each(M::prepare);
+            if inputs.is_empty() && station.due_at() > now {
                 break;
             }
             now = os::now();
@@ -247,16 +254,16 @@ impl Core<'_> {
     }
 
     /// A send that fails is a loss, which the protocol recovers from.
-    fn send(&mut self, now: Time, lane: usize) {
+    fn send(&mut self, now: Time, lane: usize, index: usize) {
         self.figures.sends.add(1);
-        self.cipher.seal(&mut self.transmit);
+        self.cipher.seal(&mut self.transmits[index]);
         self.restore.exit_if_restored();
-        if let Err(error) = self.port.send(now, lane, &self.transmit) {
-            self.note_send_error(now, &error);
+        let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmits[index];
+        if let Err(error) = self.port.send(now, lane, &self.transmits[index]) {
+            self.note_send_error(now, to, &error);
         }
-        if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
-            let to = self.transmit.remote;
-            let mtu = self.transmit.datagram_bytes + packet_header_bytes(to);
+        if is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
+            let mtu = datagram_bytes + packet_header_bytes(to);
             tracing::warn!(
                 %to, mtu,
                 "a path drops large packets, so it now gets smaller ones; check its links' MTUs"
@@ -264,14 +271,13 @@ impl Core<'_> {
         }
     }
 
-    fn note_send_error(&mut self, now: Time, error: &io::Error) {
+    fn note_send_error(&mut self, now: Time, to: SocketAddr, error: &io::Error) {
         if os::is_too_large(error) {
             // The protocol finds the size that fits, and its probes for a larger one end here.
             return self.figures.sends_over_mtu.add(1);
         }
         self.figures.send_errors.add(1);
         if is_due(&mut self.network.warn_at, now) {
-            let to = self.transmit.remote;
             let advice = match os::is_queue_full(error) {
                 true => "the link is overloaded, or slower than link_gbit says",
                 false => "check the route, the firewall and the listen address",
