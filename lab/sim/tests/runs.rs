@@ -102,6 +102,17 @@ fn uplinks_drop_packets_only_past_their_rate_and_repeat_on_any_number_of_threads
 }
 
 #[test]
+#[ignore = "known bug: full-uplinks-collapse"]
+fn load_beyond_the_uplinks_is_refused_and_the_rest_stays_in_time() {
+    let mut workload = workload("oversubscribed", 2.0, 0.2);
+    workload.fleet.rack_servers = 333;
+    let report = run(&workload, &on(12));
+    // The uplinks can carry two thirds of this load.
+    assert!(report.calls.within_slo > 0.5, "{report}");
+    assert!(report.calls.timeouts * 1000 < report.calls.offered, "{report}");
+}
+
+#[test]
 fn shards_that_lose_several_replicas_at_once_answer_nothing_wrong_and_recover() {
     let event =
         "[[event]]\nkind = 'kill'\nat = 0.1\nfor_ms = 100\nservers = 750\nmay_overlap = true";
