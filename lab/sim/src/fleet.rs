@@ -218,7 +218,7 @@ fn window_ns(world: &World) -> u64 {
 }
 
 fn useful_threads(world: &World) -> usize {
-    let calls_per_second = world.plan.pages_per_second() * world.plan.workload.calls_per_page();
+    let calls_per_second = world.plan.pages_per_second_max() * world.plan.workload.calls_per_page();
     let calls_a_window = calls_per_second * window_ns(world) as f64 / 1e9;
     let available = std::thread::available_parallelism().map_or(1, usize::from);
     ((calls_a_window / CALLS_A_THREAD_MIN) as usize).clamp(1, available)

@@ -197,8 +197,7 @@ impl ShardWriter {
     }
 
     fn decide(self: &Arc<Self>, mut number: usize, input: Input) -> Decision {
-        let place = self.routes.place(self.shard);
-        let crowd = &self.routes.cache.gates.crowd;
+        let (shard, crowd) = (self.shard, &self.routes.cache.gates.crowd);
         let mut writers = self.writers.lock();
         let writer = writers.writer(number);
         let (now, mut passed, mut queue) = (crate::now(), None, None);
@@ -222,7 +221,7 @@ impl ShardWriter {
             }
             Input::Error(_) => {
                 writer.handle_answer(Answer::Refused(Refusal::Invalid));
-                place.share(writer.hints());
+                self.routes.place(shard).share(writer.hints());
             }
             Input::Verdict(verdict, gate) => {
                 crowd.fetch_sub(1, Relaxed);
@@ -234,10 +233,9 @@ impl ShardWriter {
             Input::Stir => {}
         }
         let writer = writers.writer(number);
-        writer.pass_over(|rank| self.routes.is_away(self.shard, rank));
+        writer.pass_over(|rank| self.routes.is_away(shard, rank));
         let step = writer.poll_through(now, |rank, deadline, size_time| {
-            let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
-            let timeout = self.timeout();
+            let (timeout, gate) = (self.timeout(), self.routes.gate(shard, rank));
             let want = Want { shard, deadline, timeout, crowd: crowd.load(Relaxed), size_time };
             let waiter = || -> Waiter {
                 let this = Arc::clone(self);

@@ -95,6 +95,11 @@ impl Plan {
         self.workload.pages_per_server_per_second * self.shrink() * self.size.servers as f64
     }
 
+    /// The same, when every surge is.
+    pub fn pages_per_second_max(&self) -> f64 {
+        self.pages_per_second() * self.surge_bound(None)
+    }
+
     /// When the warm-up ends.
     pub fn measure_from_ns(&self) -> u64 {
         self.measure_from_ns
