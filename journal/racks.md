@@ -26,9 +26,10 @@ A writer now starts at another replica in that case, which names the leader. It 
 
 | `rack-recovery` | worst service, % | pages whole from 20 ms before the death to 80 after, % | from 80 to 105 ms, % | longest gap in writes, ms |
 |---|---|---|---|---|
-@ROWS@
+| 200 servers, `f7a83ed5` | 99.984 | 97.7 | 97.5 | 32 |
+| 200 servers, with the change | 99.984 | 98.8 | 100 | 33 |
 
-The runs on 200 servers killed 8 drawn at random, which the older commit could do too.
+The runs on 200 servers killed 8 drawn at random, which the older commit could do too. The newer one also has other changes, so the gain is not of this one alone.
 
 In the first 24 ms on 1,000 servers, the worst service had 99.895% in time at `f7a83ed5` and 99.906% now, against 99.970% with no fault. That margin is within what seeds differ by, and this change does not touch reads.
 In the run on 100 servers with the change, `profiles` fell to 99.87% in a burst of late reads 130 ms after the death. We did not trace it.
