@@ -28,6 +28,7 @@ A writer now starts at another replica in that case, which names the leader. It 
 |---|---|---|---|---|
 | 200 servers, `f7a83ed5` | 99.984 | 97.7 | 97.5 | 32 |
 | 200 servers, with the change | 99.984 | 98.8 | 100 | 33 |
+| 1,000 servers, with the change | 99.947 | 98.6 | 100 | 33 |
 
 The runs on 200 servers killed 8 drawn at random, which the older commit could do too. The newer one also has other changes, so the gain is not of this one alone.
 
