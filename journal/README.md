@@ -19,6 +19,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.
 - [at-most-once](at-most-once.md): running a write once, with bounded memory.
 - [encryption](encryption.md): one key, no handshake, and no repeated nonce.
+- [identity](identity.md): a key for each pair of workloads, with no handshake and no longer header.
 - [restored-images](restored-images.md): a virtual machine that goes back in time.
 - [page-latency](page-latency.md): what a burst of pages costs, and the waves that pages were once sent in.
 - [awake-callers](awake-callers.md): starting a page without waking a CPU.

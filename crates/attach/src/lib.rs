@@ -25,5 +25,5 @@ mod os;
 mod seat;
 mod service;
 
-pub use host::{AttachConfig, Attachable, Door, Resolve, STORE_SERVICE};
+pub use host::{AttachConfig, Attachable, Door, Resolve};
 pub use service::Uplink;

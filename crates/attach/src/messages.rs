@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use oncue_host::{ErrorKind, Outcome};
+use oncue_host::{Access, ErrorKind, Outcome};
 use oncue_proto::{Answer, Buffer, Ending, ErrorCode, REPLICAS_MAX, Refusal, Status};
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,9 @@ pub(crate) struct Incoming<'a> {
     pub(crate) request: u64,
     pub(crate) arrived_at_ns: u64,
     pub(crate) start_by_ns: u64,
+    /// Its workload and what that may do, unless all hosts share one secret.
+    #[serde(borrow)]
+    pub(crate) caller: Option<(&'a str, Option<Access>)>,
     pub(crate) method: u32,
     #[serde(borrow)]
     pub(crate) content: Content<'a>,
@@ -149,6 +152,7 @@ enum StatusCode {
     Panicked,
     TooLarge,
     Undecodable,
+    Denied,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -198,6 +202,7 @@ impl<'a> From<&'a Outcome<Buffer>> for Verdict<'a> {
             ErrorKind::Panicked => Status::Panicked,
             ErrorKind::TooLarge => Status::TooLarge,
             ErrorKind::Undecodable => Status::Undecodable,
+            ErrorKind::Denied => Status::Denied,
             _ => Status::Failed,
         };
         // Replacing what was not UTF-8 can have made the text longer than any message.

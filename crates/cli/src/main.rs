@@ -48,7 +48,7 @@ enum Command {
     /// Checks a server's configuration file, or makes a shard map.
     #[command(subcommand)]
     Config(config::Command),
-    /// Makes and rotates a cluster's secret.
+    /// Makes and rotates a cluster's secret, and issues credentials.
     #[command(subcommand)]
     Secret(secret::Command),
     /// Runs a gateway that speaks memcached's protocols.

@@ -50,6 +50,12 @@ pub(crate) fn on_unheard_server(now: Time, server: SocketAddr, secret: &Secret) 
              can hear it. Make one with `oncue secret new FILE`, and on both sides use `Config {{ \
              secret: Secret::follow(FILE)?, ..config }}`"
         )
+    } else if let Some(workload) = secret.workload() {
+        format!(
+            "{server} has never answered. If it is running, check that the policy lets {workload} \
+             call it, and that `oncue secret show` there gives {}",
+            secret.fingerprints().join(" or ")
+        )
     } else {
         format!(
             "{server} has never answered. If it is running, it most likely has another secret: \

@@ -126,8 +126,16 @@ pub struct Config {
 impl Config {
     /// The shipped defaults, on two floating cores.
     pub fn new(listen: SocketAddr) -> Self {
-        let Settings { grants, prefix, mtu, link_gbit, port_buffer_bytes, core_wait_max, versions } =
-            Settings::default();
+        let Settings {
+            grants,
+            prefix,
+            mtu,
+            link_gbit,
+            port_buffer_bytes,
+            core_wait_max,
+            versions,
+            ..
+        } = Settings::default();
         let (cores, lending) = (Cores::Floating(2), Lending::default());
         Self {
             listen,
@@ -159,6 +167,7 @@ impl Config {
             port_buffer_bytes,
             core_wait_max,
             versions: self.wire_versions,
+            marks: self.secret.marks(),
         }
     }
 

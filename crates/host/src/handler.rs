@@ -7,7 +7,7 @@ use std::sync::Arc;
 use oncue_proto::{Answer, Buffer, Status, Time};
 use oncue_sched::ServiceSpec;
 
-use crate::{Cancellation, Guest};
+use crate::{Cancellation, Guest, Principal};
 
 const PANIC_TEXT_BYTES_MAX: usize = 4096;
 
@@ -26,6 +26,8 @@ pub struct Request {
     pub priority: u8,
     /// Whether its caller has given it up since.
     pub cancellation: Cancellation,
+    /// Who sent it, unless all hosts share one secret.
+    pub caller: Option<&'static Principal>,
 }
 
 /// How far a handler got in its first turn.

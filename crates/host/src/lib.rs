@@ -9,12 +9,14 @@
 //!
 //! Users want the `oncue` crate, which puts types and futures on top of this one.
 
+mod access;
 mod advice;
 mod awake;
 mod call_stats;
 mod cancellation;
 mod config;
 mod core;
+mod credential;
 mod dialer;
 mod direct;
 mod error;
@@ -22,6 +24,7 @@ mod guest;
 mod handler;
 #[cfg(all(test, shuttle))]
 mod interleavings;
+mod keyring;
 mod lane;
 mod method_names;
 mod notes;
@@ -41,6 +44,7 @@ mod stats;
 mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
+pub use access::{Access, Principal, STORE_SERVICE};
 pub use call_stats::CallStats;
 pub use cancellation::Cancellation;
 pub use config::{Config, Cores, Datapath};

@@ -61,10 +61,11 @@ impl Messenger {
         });
         is_packed && {
             let keys = self.keys.get_or_insert_with(|| host.config.secret.view());
-            let salt = os::fresh_salt(self.transmit.remote, self.transmit.bytes());
-            keys.load().seal(&mut self.transmit, salt);
-            RestoreWatch::get().exit_if_restored();
-            os::send(&host.lanes[lane].socket, &self.transmit).is_ok()
+            let send = |sealed: &Transmit| {
+                RestoreWatch::get().exit_if_restored();
+                os::send(&host.lanes[lane].socket, sealed)
+            };
+            keys.load().send(&mut self.transmit, send).is_ok()
         }
     }
 }

@@ -66,6 +66,7 @@ impl From<Ending> for Outcome<Buffer> {
             Status::Panicked => ErrorKind::Panicked,
             Status::TooLarge => ErrorKind::TooLarge,
             Status::Undecodable => ErrorKind::Undecodable,
+            Status::Denied => ErrorKind::Denied,
         };
         Self::Response(Err(CallError { kind, message: String::from_utf8_lossy(&body).into() }))
     }
@@ -95,6 +96,8 @@ pub enum ErrorKind {
     TooLarge,
     /// The request or the response was not of the method's type.
     Undecodable,
+    /// The server's credential does not let this workload call the method, which has not run.
+    Denied,
 }
 
 /// Any [`Outcome`] but a value.

@@ -60,8 +60,6 @@ impl Sealer {
 
     /// Seals what a machine has packed, and sends it.
     pub fn send(&mut self, on: &SealedSocket, transmit: &mut Transmit) -> io::Result<()> {
-        let salt = os::fresh_salt(transmit.remote, transmit.bytes());
-        self.keys.load().seal(transmit, salt);
-        os::send(&on.socket, transmit)
+        self.keys.load().send(transmit, |sealed| os::send(&on.socket, sealed))
     }
 }

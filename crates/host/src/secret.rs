@@ -1,4 +1,4 @@
-//! The cluster's secret: its file, and how a change to that reaches the cores.
+//! The cluster's secret or a workload's credential: its file, and how a change reaches the cores.
 
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -7,23 +7,28 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Cache};
-use oncue_proto::{KEYS_MAX, Key, Keys};
+use oncue_proto::{Key, Keys, Marks};
 
 use crate::Error;
+use crate::keyring::Keyring;
 use crate::runtime::fresh_seed;
 
-const FILE_BYTES_MAX: u64 = 4096;
+pub(crate) const ADVICE: &str = "copy the cluster's there, or make one with `oncue secret new`";
+
+/// A credential with several thousand callers.
+const FILE_BYTES_MAX: usize = 1 << 20;
 const PREAMBLE: &str = "# An oncue cluster's secret. The first key seals, and any opens.\n";
 /// Two keys do not show which is the new one, so the file says when that has come first.
 const SWITCHED: &str = "# The first key is the new one.";
 
 /// One core's view of a secret. Reading it costs one load while the keys stay the same.
-pub(crate) type KeysView = Cache<Arc<ArcSwap<Keys>>, Arc<Keys>>;
+pub(crate) type KeysView = Cache<Arc<ArcSwap<Keyring>>, Arc<Keyring>>;
 
-/// What hosts must share to talk to each other. Clones follow the same keys.
+/// What a host needs to talk to others: a secret that they all share, or the credential of its own
+/// workload. A file may hold either. Clones follow the same keys.
 #[derive(Clone, Debug)]
 pub struct Secret {
-    keys: Arc<ArcSwap<Keys>>,
+    keys: Arc<ArcSwap<Keyring>>,
     /// Whether a rotation is between its last two steps.
     has_switched: Arc<AtomicBool>,
 }
@@ -46,7 +51,7 @@ impl Secret {
 
     /// A new secret, which nobody else has.
     pub fn generate() -> Self {
-        Self::new(Keys::new(&[fresh_seed()]).expect("one key is enough"), false)
+        Self::new(Keyring::Shared(Keys::new(&[fresh_seed()]).expect("one key is enough")), false)
     }
 
     /// A random secret that is the same throughout this process. It is every host's default.
@@ -72,8 +77,8 @@ impl Secret {
 
     /// Writes the secret to a file that is closed to other users. Readers see all of it or none.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), Error> {
-        let (path, keys) = (path.as_ref(), self.keys.load());
-        let lines: String = keys.expose().iter().map(|key| hex::encode(key) + "\n").collect();
+        let (path, keys) = (path.as_ref(), self.expose()?);
+        let lines: String = keys.iter().map(|key| hex::encode(key) + "\n").collect();
         let step =
             if self.has_switched.load(Relaxed) { format!("{SWITCHED}\n") } else { "".into() };
         oncue_files::replace_private(path, |file| write!(file, "{PREAMBLE}{step}{lines}"))
@@ -84,7 +89,7 @@ impl Secret {
     pub fn rotate(&self, step: Rotation) -> Result<(), Error> {
         let refuse = |advice: &str| Err(Error::Invalid(advice.into()));
         let has_switched = self.has_switched.load(Relaxed);
-        let keys = match (step, self.keys.load().expose()) {
+        let keys = match (step, &self.expose()?[..]) {
             (Rotation::Add, &[old]) => vec![old, fresh_seed()],
             (Rotation::Switch, &[new, old]) if has_switched => vec![new, old],
             (Rotation::Switch, &[old, new]) => vec![new, old],
@@ -95,14 +100,42 @@ impl Secret {
             }
             _ => return refuse("the secret has one key; add another first"),
         };
-        self.keys.store(Keys::new(&keys).expect("there are one or two").into());
+        self.keys.store(Keyring::Shared(Keys::new(&keys).expect("there are one or two")).into());
         self.has_switched.store(step == Rotation::Switch, Relaxed);
         Ok(())
     }
 
     /// A public name for each key, the one that seals first. Hosts that agree show the same.
+    /// A credential shows its authority's.
     pub fn fingerprints(&self) -> Vec<String> {
-        self.keys.load().fingerprints().map(|fingerprint| format!("{fingerprint:08x}")).collect()
+        self.keys.load().fingerprints()
+    }
+
+    /// The workload that it names, if it is a credential.
+    pub fn workload(&self) -> Option<String> {
+        self.keys.load().workload().map(String::from)
+    }
+
+    /// The keys themselves, for issuing credentials. It fails if this is one.
+    #[doc(hidden)]
+    pub fn expose(&self) -> Result<Vec<Key>, Error> {
+        match &**self.keys.load() {
+            Keyring::Shared(keys) => Ok(keys.expose().to_vec()),
+            Keyring::Own(credential) => Err(Error::Invalid(format!(
+                "this is the credential of {}; use the secret that it was issued from",
+                credential.workload
+            ))),
+        }
+    }
+
+    /// Says what is wrong, if a file with this text could not be loaded.
+    #[doc(hidden)]
+    pub fn check(text: &str) -> Result<(), Error> {
+        parse(text).map(drop).map_err(Error::Invalid)
+    }
+
+    pub(crate) fn marks(&self) -> Option<Marks> {
+        self.keys.load().credential().map(|it| it.keys.marks())
     }
 
     pub(crate) fn is_of_this_process(&self) -> bool {
@@ -113,20 +146,24 @@ impl Secret {
         Cache::new(Arc::clone(&self.keys))
     }
 
-    fn new(keys: Keys, has_switched: bool) -> Self {
+    fn new(keys: Keyring, has_switched: bool) -> Self {
         let keys = Arc::new(ArcSwap::from_pointee(keys));
         Self { keys, has_switched: Arc::new(has_switched.into()) }
     }
 }
 
 /// A file that has become unusable leaves the keys as they were.
-fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>, has_switched: &AtomicBool) {
+fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keyring>>, has_switched: &AtomicBool) {
     let mut was_usable = true;
     while let Some(keys) = keys.upgrade() {
-        let latest = read(path);
+        // Every session has its workload's mark.
+        let latest = read(path).and_then(|it| match it.0.workload() == keys.load().workload() {
+            true => Ok(it),
+            false => Err(unusable(path, "it is another workload's now; restart to use it")),
+        });
         match &latest {
             Ok((latest, is_new_first)) if *latest != **keys.load() => {
-                tracing::info!(keys = ?latest, "the secret has changed");
+                tracing::info!(keys = ?latest.fingerprints(), "the secret has changed");
                 keys.store(latest.clone().into());
                 has_switched.store(*is_new_first, Relaxed);
             }
@@ -139,25 +176,25 @@ fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keys>>, has_switched: &AtomicBool) {
 }
 
 /// The keys, and whether a rotation has switched to the first.
-fn read(path: &Path) -> Result<(Keys, bool), Error> {
-    let open = || io::read_to_string(oncue_files::open_secret(path)?.take(FILE_BYTES_MAX));
-    let copy = "copy the cluster's there, or make one with `oncue secret new`";
+fn read(path: &Path) -> Result<(Keyring, bool), Error> {
+    let open =
+        || io::read_to_string(oncue_files::open_secret(path)?.take(FILE_BYTES_MAX as u64 + 1));
     let text = open().map_err(|error| match error.raw_os_error() {
         // A refusal has advice of its own.
         None if error.kind() == io::ErrorKind::PermissionDenied => {
             unusable(path, &error.to_string())
         }
-        _ => unusable(path, &format!("{error}; {copy}")),
+        _ => unusable(path, &format!("{error}; {ADVICE}")),
     })?;
-    let problem = format!("it is not 1 to {KEYS_MAX} lines of 64 hexadecimal digits; {copy}");
-    let keys = parse(&text).ok_or_else(|| unusable(path, &problem))?;
+    let keys = parse(&text).map_err(|problem| unusable(path, &problem))?;
     Ok((keys, text.lines().any(|line| line.trim() == SWITCHED)))
 }
 
-fn parse(text: &str) -> Option<Keys> {
-    let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
-    let keys: Option<Vec<Key>> = lines.map(|line| hex::FromHex::from_hex(line).ok()).collect();
-    Keys::new(&keys?)
+fn parse(text: &str) -> Result<Keyring, String> {
+    if text.len() > FILE_BYTES_MAX {
+        return Err(format!("a secret or a credential has at most {FILE_BYTES_MAX} bytes"));
+    }
+    Keyring::parse(text)
 }
 
 fn unusable(path: &Path, problem: &str) -> Error {

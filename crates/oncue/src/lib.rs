@@ -4,7 +4,8 @@
 //! of other hosts. Every call ends in exactly one [`Outcome`]: a response, `Busy` or `Timeout`.
 //! Calls that belong together, as those of one page view do, are best made as a [`Page`].
 //!
-//! Every datagram is encrypted. Hosts in different processes need the same [`Secret`].
+//! Every datagram is encrypted. Hosts in different processes need the same [`Secret`], or each a
+//! credential from one.
 //!
 //! ```
 //! use oncue::{Config, Host, Method, Service};
@@ -45,11 +46,11 @@ pub use client::{
 };
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
-pub use oncue_attach::{AttachConfig, Attachable, STORE_SERVICE};
+pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
-    CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller,
-    Rotation, Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation,
-    now,
+    Access, CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome,
+    Poller, Rotation, STORE_SERVICE, Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered,
+    machine_generation, now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,

@@ -1,12 +1,15 @@
 //! Services and their handlers.
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use oncue_host::{Cancellation, Handler, Hosted, Request as RawRequest, Started};
+use oncue_host::{
+    Access, Cancellation, Handler, Hosted, Principal, Request as RawRequest, Started,
+};
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
@@ -52,6 +55,7 @@ pub struct Context {
     priority: u8,
     trace: Option<Arc<Trace>>,
     cancellation: Cancellation,
+    caller: Option<&'static Principal>,
 }
 
 impl Context {
@@ -64,6 +68,12 @@ impl Context {
     /// When the caller stops waiting.
     pub fn deadline(&self) -> Time {
         self.deadline
+    }
+
+    /// The workload that made the call, as its credential proves. `None` if all hosts share one
+    /// secret.
+    pub fn caller(&self) -> Option<&'static str> {
+        self.caller.map(|it| it.name)
     }
 
     /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for
@@ -123,6 +133,8 @@ type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
 pub struct Service {
     spec: ServiceSpec,
     handlers: Vec<Unbound>,
+    /// By the method's name, where that is not what its kind needs.
+    required: HashMap<&'static str, Access>,
     /// A method that was declared for another service, to report at the start.
     stray: Option<String>,
 }
@@ -131,7 +143,7 @@ impl Service {
     /// A service with no methods, and an even share of whatever cores are not guaranteed.
     pub fn new(name: &'static str) -> Self {
         let spec = ServiceSpec { name, guaranteed_cores: 0.0, methods: Vec::new() };
-        Self { spec, handlers: Vec::new(), stray: None }
+        Self { spec, handlers: Vec::new(), required: HashMap::new(), stray: None }
     }
 
     // None by default. A guarantee keeps cores from a neighbour's long handlers: in simulation a
@@ -142,6 +154,20 @@ impl Service {
     /// idle. If a host's guarantees add up to more than its cores, they shrink in proportion.
     pub fn guaranteed_cores(mut self, cores: f64) -> Self {
         self.spec.guaranteed_cores = cores;
+        self
+    }
+
+    /// Lets only the workloads that have `access` call `method`. Otherwise a read needs
+    /// [`Access::Read`] and a write [`Access::Write`]. Under a shared secret all may call it.
+    pub fn requiring<Request, Response>(
+        mut self,
+        method: Method<Request, Response>,
+        access: Access,
+    ) -> Self {
+        if method.service != self.spec.name {
+            self.stray = Some(format!("{method:?}"));
+        }
+        self.required.insert(method.name, access);
         self
     }
 
@@ -236,14 +262,31 @@ impl Service {
                 "{method} was added to {name}; make the names agree"
             )));
         }
+        let is_handled = |name| self.spec.methods.iter().any(|it| it.name == name);
+        if let Some(name) = self.required.keys().find(|&&name| !is_handled(name)) {
+            let service = self.spec.name;
+            return Err(Error::Invalid(format!(
+                "{service} restricts {name}, and has no such method; make the names agree"
+            )));
+        }
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
         let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
             let (client, addressee) = (client.clone(), Arc::clone(&addressee));
             let name = [self.spec.name, method.name];
+            let needed = match self.required.get(method.name) {
+                Some(&access) => access,
+                None if self.spec.name == crate::STORE_SERVICE => Access::Admin,
+                None if method.is_write => Access::Write,
+                None => Access::Read,
+            };
             Box::new(move |request: RawRequest| {
                 let RawRequest {
                     mut payload, arrived_at, deadline, priority, cancellation, ..
                 } = request;
+                let caller = request.caller;
+                if let Some(caller) = caller.filter(|it| it.access < Some(needed)) {
+                    return denied(caller.name, name, needed);
+                }
                 let trailer = request.is_traced.then(|| trailer::split(&mut payload));
                 let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
                     return undecodable("the request's trailer is malformed".into());
@@ -255,8 +298,15 @@ impl Service {
                     CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
                 crate::spans::handle(name, trace, |trace| {
                     let trace = trace.map(Arc::new);
-                    let context =
-                        Context { client, arrived_at, deadline, priority, trace, cancellation };
+                    let context = Context {
+                        client,
+                        arrived_at,
+                        deadline,
+                        priority,
+                        trace,
+                        cancellation,
+                        caller,
+                    };
                     handler(context, payload)
                 })
             })
@@ -264,6 +314,15 @@ impl Service {
         let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
         Ok(Hosted { spec: self.spec, handlers, guest: None })
     }
+}
+
+#[cold]
+fn denied(caller: &str, [service, method]: [&str; 2], needed: Access) -> Started {
+    let list = needed.name();
+    let text = format!(
+        "{caller} may not call {service}/{method}; add it to that service's `{list}` in the policy"
+    );
+    Started::Done(Answer::Response(Status::Denied, text.into_bytes().into()))
 }
 
 fn undecodable(text: String) -> Started {

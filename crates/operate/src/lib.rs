@@ -13,6 +13,8 @@
 mod endpoints;
 pub mod metrics;
 mod operator;
+#[cfg(feature = "policy")]
+mod policy;
 mod report;
 #[cfg(feature = "opentelemetry")]
 mod spans;
@@ -24,6 +26,8 @@ use std::net::SocketAddr;
 
 use oncue::{Error, Host};
 pub use operator::{Operated, Operator};
+#[cfg(feature = "policy")]
+pub use policy::Policy;
 pub use report::{Report, Usage};
 #[cfg(feature = "opentelemetry")]
 pub use spans::record_spans;

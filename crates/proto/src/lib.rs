@@ -37,9 +37,9 @@ pub use settings::{
 };
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{
-    Address, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Rejection, Status,
-    Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of, frame_table, header_bytes,
-    is_version_query, split_frames,
+    Address, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Mark, Marks, PairKeys,
+    Rejection, Status, Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of, frame_table,
+    header_bytes, is_version_query, split_frames,
 };
 
 /// Where and when a datagram came in.

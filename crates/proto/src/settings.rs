@@ -63,6 +63,8 @@ pub struct Settings {
     pub core_wait_max: Duration,
     /// The versions of the wire format that it speaks. Only tests change this.
     pub versions: Versions,
+    /// Those of its workload, if it has a credential and not a shared secret.
+    pub marks: Option<crate::Marks>,
 }
 
 impl Default for Settings {
@@ -75,6 +77,7 @@ impl Default for Settings {
             port_buffer_bytes: 512 << 10,
             core_wait_max: Duration::from_millis(1),
             versions: Versions::default(),
+            marks: None,
         }
     }
 }

@@ -73,6 +73,7 @@ pub(crate) fn of_unanswered(unanswered: Unanswered) -> Status {
         Unanswered::Error(error) => match error.kind {
             ErrorKind::UnknownMethod => Code::Unimplemented,
             ErrorKind::TooLarge => Code::ResourceExhausted,
+            ErrorKind::Denied => Code::PermissionDenied,
             _ => Code::Internal,
         },
     };

@@ -154,7 +154,7 @@ fn until<Message>(deadline: Time, mut request: Request<Message>) -> Request<Mess
 pub(crate) async fn run(Arguments { place, pages, calls, deadline_ms }: Arguments) -> Result<()> {
     let spans = crate::spans::record(&place)?;
     let tracer = spans.tracer("frontend");
-    let host = Host::bind(place.config()?)?.start()?;
+    let host = Host::bind(place.config("frontend")?)?.start()?;
     let frontend = Frontend::connect(&place, &host.client())?;
     frontend.save_profiles().await?;
 

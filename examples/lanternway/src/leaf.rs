@@ -73,7 +73,7 @@ pub(crate) fn run(Arguments { place, shards }: Arguments) -> Result<()> {
     let index = Index(users.map(|user| (user, content::posts(user))).collect());
 
     let (schema, operator) = (Schema::new(DESCRIPTORS)?, Operator::bind(place.http())?);
-    let host = Host::bind(place.config()?)?
+    let host = Host::bind(place.config("leaf")?)?
         .service(schema.service(PostsServer::new(index))?)
         .service(schema.service(RankerServer::new(Model))?)
         .start()?;

@@ -11,7 +11,8 @@
 //! Kubernetes: it starts the processes, kills a leaf, adds another and drains a third.
 //!
 //! One page in 100 also starts a slow search in the background, and cancels it when the page is
-//! done. One in 1,000 is traced through all the processes.
+//! done. One in 1,000 is traced through all the processes. Each has its own workload's credential,
+//! and `policy.toml` says what that may call.
 
 mod content;
 mod frontend;

@@ -29,7 +29,7 @@ pub(crate) struct Arguments {
 pub(crate) fn run(Arguments { place, name, memory_dir }: Arguments) -> Result<()> {
     let _spans = crate::spans::record(&place)?;
     let source = MapSource::open(&place.folder.join(MAP_FILE), None)?;
-    let (map, binding) = (ShardMap::clone(&source.latest()), Host::bind(place.config()?)?);
+    let (map, binding) = (ShardMap::clone(&source.latest()), Host::bind(place.config("store")?)?);
     let config =
         ServerConfig { memory_dir, ..ServerConfig::new(map, &name, place.folder.join(&name)) };
     let server = Arc::new(Server::start(config, binding.client())?);

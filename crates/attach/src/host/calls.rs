@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use oncue_host::{Error, Outcome, Sink, Ticket, new_cancel_id, now};
+use oncue_host::{Error, Outcome, STORE_SERVICE, Sink, Ticket, new_cancel_id, now};
 use oncue_proto::{Buffer, Call, MethodId, Refusal, Replicas, Status, TIMEOUT_MAX, Time};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -25,9 +25,6 @@ const SHARDS_MAX: usize = 1 << 14;
 /// Cancels wait in the lanes' mail with the neighbours' calls, so they must not fill it.
 const CANCELS_A_MILLISECOND: usize = 128;
 
-/// The service by which the store's servers replicate, and operators direct them. A lie to it can
-/// lose data, so no host calls it for an attached service.
-pub const STORE_SERVICE: &str = "store";
 const NOT_FOR_SERVICES: &[u8] = b"an attached service may not call `store`, which is for servers \
     and operators; call a cache by its name, or rename a service of your own";
 

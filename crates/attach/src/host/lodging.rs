@@ -95,7 +95,9 @@ impl Guest for Lodging {
         let copying = Duration::from_nanos(COPYING_NS_A_BYTE * request.payload.len() as u64);
         let arrived_at_ns = request.arrived_at.as_nanos();
         let start_by_ns = (start_by + copying).min(request.deadline).as_nanos();
-        let incoming = Incoming { request: visit.id, arrived_at_ns, start_by_ns, method, content };
+        let caller = request.caller.map(|it| (it.name, it.access));
+        let incoming =
+            Incoming { request: visit.id, caller, arrived_at_ns, start_by_ns, method, content };
         let start = ToService::Start(incoming);
         let lent_at = now();
         loans.lend(&visit, |messages| append(messages, &start));

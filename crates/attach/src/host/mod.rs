@@ -38,7 +38,6 @@ use oncue_host::{Cores, Dialer, Error, Hosted};
 use oncue_proto::Replicas;
 use oncue_sched::ServiceSpec;
 
-pub use self::calls::STORE_SERVICE;
 pub use self::config::{AttachConfig, Attachable};
 use self::lodging::Lodging;
 use self::warden::Warden;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 
-use oncue_host::{Cancellation, Hosted, Request, Started, now, panicked};
+use oncue_host::{Cancellation, Hosted, Principal, Request, Started, now, panicked};
 use oncue_proto::{Answer, MESSAGE_BYTES_MAX, MethodId, Status, Time};
 use oncue_sched::list_methods;
 use parking_lot::Mutex;
@@ -84,6 +84,7 @@ impl Requests {
             deadline,
             priority,
             cancellation,
+            caller: incoming.caller.map(|(name, access)| Principal::get(name, access)),
         };
         // The host looked before it lent the core, but this process may have been stopped since.
         let now = now();

@@ -76,7 +76,7 @@ impl Pulses {
 
     fn hear(&self, notes: impl Iterator<Item = Note>) {
         let (peers, now, mut has_news) = (self.peers.load(), crate::now(), false);
-        for Note { bytes, arrived_at } in notes {
+        for Note { bytes, arrived_at, .. } in notes {
             let Some((pulse, rest)) = Pulse::split(&bytes) else { continue };
             if let Ok(found) = peers.binary_search_by_key(&pulse.server(), |peer| peer.server) {
                 peers[found].health.hear(pulse, now);

@@ -56,6 +56,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
                 Ok(Input::Write { slot, header, payload, arrived_at, deadline, answer })
             })
         })
+        .requiring(methods.stage, oncue::Access::Write)
         .handle(methods.stage, move |_, payload| match payload.len() {
             ..=STAGED_BYTES_MAX => for_stage.submit(Input::Stage(payload)).map(|()| Buffer::new()),
             _ => Err(malformed(())),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use oncue::{Rotation, Secret};
+use oncue_operate::Policy;
 
 /// How many times every process should have read the file before the next step.
 const READINGS_A_STEP: u32 = 6;
@@ -24,6 +25,16 @@ pub(crate) enum Command {
     Switch(SecretFile),
     /// Step 3: stops accepting the old key.
     Retire(SecretFile),
+    /// Writes a credential for each workload of a policy, to use in place of a shared secret.
+    Issue {
+        /// A secret from `oncue secret new`, which no host may have.
+        authority: PathBuf,
+        /// A TOML file of tables like [WORKLOAD.SERVICE], with the lists `read`, `write` and
+        /// `admin`.
+        policy: PathBuf,
+        /// Where each NAME.credential goes. It is closed to other users.
+        folder: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -45,7 +56,16 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Add(SecretFile { file }) => take(&file, Rotation::Add),
         Command::Switch(SecretFile { file }) => take(&file, Rotation::Switch),
         Command::Retire(SecretFile { file }) => take(&file, Rotation::Retire),
+        Command::Issue { authority, policy, folder } => issue(&authority, &policy, &folder),
     }
+}
+
+fn issue(authority: &Path, policy: &Path, folder: &Path) -> Result<()> {
+    let text = std::fs::read_to_string(policy);
+    let policy: Policy =
+        text.with_context(|| format!("cannot read {}", policy.display()))?.parse()?;
+    let workloads = policy.issue(&Secret::load(authority)?, folder)?;
+    Ok(writeln!(stdout(), "{} has credentials for: {}", folder.display(), workloads.join(", "))?)
 }
 
 fn rotate(file: &Path) -> Result<()> {
@@ -78,6 +98,8 @@ fn take(file: &Path, step: Rotation) -> Result<()> {
 }
 
 fn show(file: &Path) -> Result<()> {
-    let keys = Secret::load(file)?.fingerprints();
-    Ok(writeln!(stdout(), "seals with {}; accepts {}", keys[0], keys.join(" and "))?)
+    let secret = Secret::load(file)?;
+    let keys = secret.fingerprints();
+    let whose = secret.workload().map(|name| format!("is {name}'s; ")).unwrap_or_default();
+    Ok(writeln!(stdout(), "{whose}seals with {}; accepts {}", keys[0], keys.join(" and "))?)
 }

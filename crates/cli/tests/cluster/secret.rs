@@ -154,3 +154,27 @@ fn a_rotation_through_a_link_waits_for_one_of_the_file_itself() {
     let refusal = oncue(&["secret", "rotate", &link]);
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("under way"), "{refusal:?}");
 }
+
+#[test]
+fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_for() {
+    let (folder, office) = (Scratch::new().unwrap(), Scratch::new().unwrap());
+    let path = |name: &str| office.path().join(name).display().to_string();
+    let policy =
+        "store.'*'.admin = ['store']\nstore.default = { read = ['leaf'], write = ['web'] }";
+    fs::write(path("policy"), policy).unwrap();
+    printed(oncue(&["secret", "new", &path("authority")]));
+    let issued = oncue(&["secret", "issue", &path("authority"), &path("policy"), &path("out")]);
+    assert!(printed(issued).ends_with("leaf, store, web\n"));
+    fs::copy(path("out/store.credential"), folder.path().join("secret")).unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let run = |workload: &str, words: &[&str]| {
+        let credential = path(&format!("out/{workload}.credential"));
+        let flags = ["--map", &cluster.map, "--secret-file", &credential, "--timeout-ms=20000"];
+        oncue(&[words, &flags].concat())
+    };
+
+    printed(run("web", &["set", "key", "kept"]));
+    let refusal = String::from_utf8(run("leaf", &["set", "key", "lost"]).stderr).unwrap();
+    assert!(refusal.contains("leaf may not call default/write"), "{refusal}");
+    assert_eq!(printed(run("leaf", &["get", "key"])).trim(), "kept");
+}

@@ -4,15 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
-    Address, Arrival, Direction, Rejection, Time, Transmit, VERSION_OFFSET, Versions,
-    is_version_query,
+    Address, Arrival, Direction, Mark, Rejection, Time, VERSION_OFFSET, Versions, is_version_query,
 };
 
 use super::Shared;
-use crate::os::fresh_salt;
+use crate::keyring::Keyring;
 use crate::secret::KeysView;
-use crate::silence;
 use crate::stats::CoreFigures;
+use crate::{Access, Principal, STORE_SERVICE, silence};
 
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
@@ -20,6 +19,7 @@ pub(super) struct Cipher {
     keys: KeysView,
     /// The address that the host is bound to, and then its aliases.
     names: Vec<SocketAddr>,
+    services: Vec<&'static str>,
     room: Vec<u8>,
     warnings: Warnings,
 }
@@ -28,12 +28,25 @@ impl Cipher {
     pub(super) fn new(shared: &Shared) -> Self {
         let names = [&[shared.dialer.address()], &*shared.config.aliases].concat();
         let warnings = Warnings { versions: shared.config.wire_versions, warn_at: [Time::ZERO; 2] };
-        Self { keys: shared.config.secret.view(), names, room: Vec::new(), warnings }
+        let services = shared.scheduler.loads().map(|it| it.name).collect();
+        Self { keys: shared.config.secret.view(), names, services, room: Vec::new(), warnings }
     }
 
-    pub(super) fn seal(&mut self, transmit: &mut Transmit) {
-        let salt = fresh_salt(transmit.remote, transmit.bytes());
-        self.keys.load().seal(transmit, salt);
+    pub(super) fn keys(&mut self) -> &Keyring {
+        self.keys.load()
+    }
+
+    /// Who has sent a request to the service with this index.
+    #[inline]
+    pub(super) fn principal(&mut self, caller: Mark, service: usize) -> Option<&'static Principal> {
+        self.keys.load().principal(caller, self.services[service])
+    }
+
+    /// Notes pass no handler, and carry the store's replication.
+    pub(super) fn may_replicate(&mut self, sender: Mark) -> bool {
+        self.keys()
+            .principal(sender, STORE_SERVICE)
+            .is_none_or(|it| it.access == Some(Access::Admin))
     }
 
     /// Says who a datagram is for, and gives it in clear. One that fails is only counted.
@@ -74,6 +87,7 @@ impl Warnings {
     fn note(&mut self, arrival: Arrival, rejection: Rejection, figures: &CoreFigures) {
         let (figure, warn_at) = match rejection {
             Rejection::Version(_) => (&figures.wrong_version, &mut self.warn_at[0]),
+            Rejection::SpareCopy => return,
             Rejection::Unauthentic => (&figures.unauthentic, &mut self.warn_at[1]),
         };
         figure.add(1);
@@ -91,10 +105,11 @@ fn warn(from: SocketAddr, rejection: Rejection, ours: Versions) {
             "dropping datagrams of another wire version; if that goes on, run the same release on \
              both hosts"
         ),
-        Rejection::Unauthentic => tracing::warn!(
+        Rejection::Unauthentic | Rejection::SpareCopy => tracing::warn!(
             %from,
             "dropping datagrams that fail authentication; if the sender is yours, give it the same \
-             secret, and if it calls through a NAT, give this host that address as an alias"
+             secret or list it in the policy, and if it calls through a NAT, give this host that \
+             address as an alias"
         ),
     }
 }

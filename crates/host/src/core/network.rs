@@ -166,6 +166,7 @@ impl Core<'_> {
                 match news {
                     JobNews::Admitted(job) => core.queue_job(lane, job),
                     JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+                    JobNews::Note(note) if !core.cipher.may_replicate(note.sender) => {}
                     JobNews::Note(note) => core.network.notes.push(note),
                 }
             }
@@ -249,9 +250,11 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
-        self.cipher.seal(&mut self.transmit);
-        self.restore.exit_if_restored();
-        if let Err(error) = self.port.send(now, lane, &self.transmit) {
+        let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
+            self.restore.exit_if_restored();
+            self.port.send(now, lane, sealed)
+        });
+        if let Err(error) = sent {
             self.note_send_error(now, &error);
         }
         if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {

@@ -139,12 +139,23 @@ impl Core<'_> {
     }
 
     fn run_handler(&mut self, lane: usize, ready: Ready, start_by: Time) {
-        let Ready { handle, target, method, payload, is_traced, arrived_at, deadline, priority } =
-            ready;
+        let Ready {
+            handle,
+            target,
+            method,
+            payload,
+            is_traced,
+            arrived_at,
+            deadline,
+            priority,
+            ..
+        } = ready;
         let (shared, now) = (self.shared, self.meter.now());
         let (Target { service, is_write, .. }, mut waited) = (target, now - arrived_at);
         let cancellation = shared.cancellations.of(lane, handle);
-        let request = Request { payload, is_traced, arrived_at, deadline, priority, cancellation };
+        let caller = self.cipher.principal(ready.caller, service);
+        let request =
+            Request { payload, is_traced, arrived_at, deadline, priority, cancellation, caller };
         let started = if let Some(guest) = &shared.guests[service] {
             let (started, at) =
                 guest.start(self.index, Order { method, is_write, start_by, request });

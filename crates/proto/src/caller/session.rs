@@ -17,9 +17,9 @@ use super::{Origin, Route};
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::{
-    PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
+    GONE_AFTER, PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
 };
-use crate::wire::{Header, Incarnation, Report, new_incarnation};
+use crate::wire::{Header, Incarnation, Report, caller_incarnation};
 use crate::{Settings, Time};
 
 /// Shorter than a server keeps an idle session.
@@ -83,6 +83,15 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
+    }
+
+    /// Whether its address may have passed to another workload. That one could not open its
+    /// datagrams, and so would never send a `Reset`.
+    pub(super) fn may_have_lost_its_key(&self, now: Time, settings: &Settings) -> bool {
+        settings.marks.is_some()
+            && self.is_bound()
+            && self.route.is_silent()
+            && self.route.silent_for(now) > GONE_AFTER
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
@@ -205,7 +214,8 @@ impl Sessions {
         *self.key_of_route.entry(name_of(route, is_detour)).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane) ^ u8::from(is_detour);
-            let mut header = Header::first(new_incarnation(random), lane, reply_lane);
+            let mut header =
+                Header::first(caller_incarnation(settings.marks, random), lane, reply_lane);
             header.version = settings.versions.nearest_to(route.version.load(Relaxed));
             let known_bytes = route.datagram_bytes.load(Relaxed);
             let key = self.slab.insert(Session {

@@ -14,6 +14,10 @@ use crate::{Time, Transmit};
 impl<T> Caller<T> {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         while let Some(session) = self.sessions.ready.next() {
+            if self.sessions[session].may_have_lost_its_key(now, &self.settings) {
+                self.on_reset(now, session);
+                continue;
+            }
             self.hold_back_granted_bytes(now, session);
             if self.sessions[session].has_something_to_say() {
                 self.pack_session(now, session, transmit);

@@ -219,8 +219,13 @@ impl Server {
         (request.wait, request.was_let_in) = (request.wait + wait, true);
         let (handle, announce) = (RequestHandle { key, serial: request.serial }, request.announce);
         let payload = request.arriving().inbound.take_bytes();
-        let ready =
-            Ready::new((handle, target), (&announce, request.announced_at), payload, arrived_at);
+        let caller = self.sessions[request.session].caller();
+        let ready = Ready::new(
+            (handle, target, caller),
+            (&announce, request.announced_at),
+            payload,
+            arrived_at,
+        );
         self.enter(key, Stage::Running { has_handler: true });
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         self.jobs.push_back(Job { claim, requests: [ready].into() });

@@ -30,6 +30,7 @@ impl ErrorCode {
     pub const COUNT: usize = 16;
 
     const UNKNOWN: Self = Self(2);
+    const PERMISSION_DENIED: Self = Self(7);
     const RESOURCE_EXHAUSTED: Self = Self(8);
     const UNIMPLEMENTED: Self = Self(12);
     const INTERNAL: Self = Self(13);
@@ -63,6 +64,7 @@ impl ErrorCode {
         match status {
             Status::Ok => None,
             Status::UnknownMethod => Some(Self::UNIMPLEMENTED),
+            Status::Denied => Some(Self::PERMISSION_DENIED),
             Status::TooLarge => Some(Self::RESOURCE_EXHAUSTED),
             Status::Failed | Status::Panicked | Status::Undecodable => Some(Self::INTERNAL),
         }

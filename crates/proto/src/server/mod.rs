@@ -120,7 +120,7 @@ impl Server {
             workers,
             link,
             random: StdRng::from_seed(seed),
-            sessions: Sessions::default(),
+            sessions: Sessions::new(settings.marks),
             requests: Slab::new(),
             timers: Timers::default(),
             line: Line::default(),

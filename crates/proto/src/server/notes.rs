@@ -2,7 +2,7 @@
 
 use super::Server;
 use crate::wire::Header;
-use crate::{Buffer, Time};
+use crate::{Buffer, Mark, Time};
 
 /// The largest note. It fits in one send on any path.
 pub const NOTE_BYTES_MAX: usize = 16 << 10;
@@ -18,6 +18,8 @@ pub struct Note {
     pub bytes: Buffer,
     /// When its last byte reached the host's kernel.
     pub arrived_at: Time,
+    /// The workload that sent it.
+    pub sender: Mark,
 }
 
 /// The start of a note, whose rest is in the datagrams that follow.
@@ -58,7 +60,11 @@ impl Server {
             let next_datagram = header.number.wrapping_add(1);
             *partial = Some(Box::new(PartialNote { bytes, next_datagram }));
         } else if bytes.len() == size && self.notes.len() < WAITING_MAX {
-            self.notes.push_back(Note { bytes, arrived_at });
+            self.notes.push_back(Note {
+                bytes,
+                arrived_at,
+                sender: self.sessions[session].caller(),
+            });
         }
         Some(())
     }

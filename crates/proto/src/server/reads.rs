@@ -227,7 +227,8 @@ impl Server {
         self.sessions[session].running += 1;
         self.next_serial += 1;
         let handle = RequestHandle { key: self.reads.open.vacant_key(), serial: self.next_serial };
-        let ready = Ready::new((handle, target), (&announce, announced_at), payload, at);
+        let caller = self.sessions[session].caller();
+        let ready = Ready::new((handle, target, caller), (&announce, announced_at), payload, at);
         read.wait += now - at;
         match place {
             Place::AtOnce => {

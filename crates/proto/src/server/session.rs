@@ -18,7 +18,7 @@ use super::peers::{Peer, Peers, is_within_share};
 use super::replies::Replied;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
-use crate::wire::{Frame, Header, Incarnation, new_incarnation};
+use crate::wire::{Frame, Header, Incarnation, Mark, Marks, server_incarnation};
 use crate::{Arrival, Time};
 
 const SESSIONS_MAX: usize = 1 << 16;
@@ -67,6 +67,10 @@ pub(super) struct Session {
 }
 
 impl Session {
+    pub(super) fn caller(&self) -> Mark {
+        Mark::of(self.header.caller)
+    }
+
     /// Whether an attempt that has no record may have had one.
     pub(super) fn has_forgotten(&self, attempt: u64) -> bool {
         attempt < self.forgotten_before && !self.gaps.contains(attempt)
@@ -100,6 +104,7 @@ impl Session {
 #[derive(Default)]
 pub(super) struct Sessions {
     slab: Slab<Session>,
+    marks: Option<Marks>,
     key_of_caller: FxHashMap<Incarnation, usize>,
     /// By our own incarnation, which is all that a short header names.
     key_of_server: FxHashMap<Incarnation, usize>,
@@ -125,6 +130,10 @@ pub(super) enum Lookup {
 }
 
 impl Sessions {
+    pub(super) fn new(marks: Option<Marks>) -> Self {
+        Self { marks, ..Self::default() }
+    }
+
     /// Finds a datagram's session. Only a first contact, which names no server, makes a new one.
     pub(super) fn look_up(
         &mut self,
@@ -154,7 +163,8 @@ impl Sessions {
             }
             _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
             _ => {
-                let key = self.open(now, header.answer(new_incarnation(random), lanes), path);
+                let own = server_incarnation(self.marks, header, random);
+                let key = self.open(now, header.answer(own, lanes), path);
                 self[key].seen.is_first(header.number);
                 Lookup::Found(key)
             }
@@ -182,7 +192,7 @@ impl Sessions {
         let has_room = self.resets.len() < RESETS_MAX;
         if has_room {
             // Under the incarnation that was asked for, it would repeat that one's nonce.
-            let answer = header.answer(new_incarnation(random), lanes);
+            let answer = header.answer(server_incarnation(self.marks, header, random), lanes);
             self.resets.push_back((answer, (arrival.remote, arrival.local), frame));
         }
         has_room

@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::wire::Announce;
-use crate::{Buffer, ErrorCode, MethodId, Status, Time};
+use crate::{Buffer, ErrorCode, Mark, MethodId, Status, Time};
 
 /// A method that this host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,18 +137,20 @@ pub struct Ready {
     pub deadline: Time,
     /// Its page's priority, for any calls that it makes.
     pub priority: u8,
+    /// The workload that sent it.
+    pub caller: Mark,
 }
 
 impl Ready {
     pub(super) fn new(
-        (handle, target): (RequestHandle, Target),
+        (handle, target, caller): (RequestHandle, Target, Mark),
         (announce, announced_at): (&Announce, Time),
         payload: Buffer,
         arrived_at: Time,
     ) -> Self {
         let &Announce { method: MethodId { method, .. }, is_traced, priority, .. } = announce;
         let deadline = announced_at + announce.timeout;
-        Self { handle, target, method, payload, is_traced, arrived_at, deadline, priority }
+        Self { handle, target, method, payload, is_traced, arrived_at, deadline, priority, caller }
     }
 }
 

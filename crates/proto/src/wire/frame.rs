@@ -21,6 +21,8 @@ code! {
         TooLarge = 4,
         /// The request or the response was not of the method's type.
         Undecodable = 5,
+        /// Its caller may not call the method.
+        Denied = 6,
     }
 }
 

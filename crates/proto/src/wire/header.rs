@@ -41,7 +41,7 @@ pub(super) fn salt_places(header_bytes: usize) -> [Range<usize>; 2] {
     if header_bytes == SHORT_HEADER_BYTES { [20..24, 24..28] } else { [24..28, 40..44] }
 }
 
-pub(crate) fn new_incarnation(random: &mut impl Rng) -> Incarnation {
+pub(super) fn new_incarnation(random: &mut impl Rng) -> Incarnation {
     (random.random::<Incarnation>() >> 32).max(1)
 }
 

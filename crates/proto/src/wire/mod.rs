@@ -5,6 +5,7 @@ mod frame;
 mod header;
 mod heads;
 mod packer;
+mod pairs;
 mod seal;
 mod version;
 
@@ -14,9 +15,11 @@ pub use frame::{Status, frame_table};
 pub use header::{
     Address, DIRECTION_OFFSET, Direction, LANE_OFFSET, VERSION_OFFSET, address_of, header_bytes,
 };
-pub(crate) use header::{Header, Incarnation, new_incarnation};
+pub(crate) use header::{Header, Incarnation};
 pub(crate) use packer::Packer;
 pub use packer::{Transmit, split_frames};
+pub use pairs::{Mark, Marks, PairKeys};
+pub(crate) use pairs::{caller_incarnation, server_incarnation};
 pub use seal::{KEYS_MAX, Key, Keys, Rejection};
 pub(crate) use version::LAST_SILENT_VERSION;
 pub use version::{Versions, WIRE_VERSION, is_version_query};

@@ -37,6 +37,8 @@ pub enum Rejection {
     Version(u8),
     /// It was not sealed with one of these keys for this host, or has been changed since.
     Unauthentic,
+    /// It looks like a known caller's first contact, in the copy for another workload.
+    SpareCopy,
 }
 
 impl Keys {

@@ -10,10 +10,11 @@ use nix::unistd::Pid;
 use oncue::{Config, Host, Secret};
 use oncue_cache::{ServerEntry, ShardMap};
 use oncue_fleet::{MapSource, Terms};
+use oncue_operate::Policy;
 use oncue_rig::{Launch, Process, Scratch};
 
 use crate::leaf::SHARD_COUNT;
-use crate::place::{CALL_PORT, HTTP_PORT, MAP_FILE, NAMES_FILE, SECRET_FILE, SPANS_FILE};
+use crate::place::{CALL_PORT, HTTP_PORT, MAP_FILE, NAMES_FILE, SPANS_FILE};
 use crate::store::CACHE;
 
 const STORE_SERVERS: usize = 3;
@@ -43,7 +44,9 @@ impl Cluster {
     /// Returns once the leaves and the store are ready.
     pub(super) fn start(has_etcd: bool) -> Result<Self> {
         let (folder, memory) = (Scratch::new()?, Scratch::in_memory()?);
-        Secret::generate().save(folder.path().join(SECRET_FILE))?;
+        // As `oncue secret issue` does.
+        let policy: Policy = include_str!("../../policy.toml").parse()?;
+        policy.issue(&Secret::generate(), folder.path())?;
         let subnet = [rand::random_range(1..255), rand::random()];
         let mut cluster =
             Self { leaves: vec![], stores: vec![], etcd: None, subnet, folder, memory };
@@ -99,7 +102,7 @@ impl Cluster {
 
     /// Does what `oncue cluster found` does.
     fn found_store(&self) -> Result<()> {
-        let secret = Secret::follow(self.folder.path().join(SECRET_FILE))?;
+        let secret = Secret::follow(self.folder.path().join("operator.credential"))?;
         let host = Host::bind(Config { secret, ..Config::new((self.ip(3), 0).into()) })?.start()?;
         let source = MapSource::open(&self.folder.path().join(MAP_FILE), None)?;
         oncue_fleet::found(&source, &host.client(), Terms::default())?;

@@ -1,0 +1,212 @@
+//! Real hosts, each with the credential of its own workload.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use futures_lite::future::block_on;
+use oncue::{
+    Access, AttachConfig, Attachable, Attachment, Config, Context, ErrorKind, Host, Method,
+    Outcome, Rotation, Secret, Service,
+};
+use oncue_operate::Policy;
+use oncue_testing::wait_until;
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const GET: Method<(), String> = Method::read("shop", "get");
+const PUT: Method<(), String> = Method::write("shop", "put");
+const WIPE: Method<(), String> = Method::write("shop", "wipe");
+
+const POLICY: &str = r#"
+    back.shop = { read = ["leaf"], write = ["web"] }
+    back.other.admin = ["ads"]
+    back."*".admin = ["boss"]
+    leaf."*".read = ["web", "stranger"]
+"#;
+
+fn shop() -> Service {
+    let name = |context: &Context, ()| Ok(context.caller().unwrap_or("nobody").to_owned());
+    let shop = Service::new("shop").handle(GET, name).handle(PUT, name).handle(WIPE, name);
+    shop.requiring(WIPE, Access::Admin)
+}
+
+struct Authority {
+    secret: Secret,
+    folder: TempDir,
+}
+
+impl Authority {
+    fn new() -> Self {
+        let this = Self { secret: Secret::generate(), folder: TempDir::new().unwrap() };
+        this.issue(POLICY).unwrap();
+        this
+    }
+
+    fn issue(&self, policy: &str) -> Result<Vec<String>, oncue::Error> {
+        policy.parse::<Policy>()?.issue(&self.secret, self.folder.path())
+    }
+
+    fn path(&self, workload: &str) -> PathBuf {
+        self.folder.path().join(format!("{workload}.credential"))
+    }
+
+    fn config(&self, workload: &str) -> Config {
+        let secret = Secret::follow(self.path(workload)).unwrap();
+        Config { secret, core_wait_max: PATIENCE, ..Config::new(([127, 0, 0, 1], 0).into()) }
+    }
+
+    fn start(&self, workload: &str) -> Host {
+        Host::bind(self.config(workload)).unwrap().service(shop()).start().unwrap()
+    }
+}
+
+/// The name that each method's handler sees, or `-` where the call is denied.
+fn names_seen(caller: &Host, server: SocketAddr) -> [String; 3] {
+    let client = caller.client().with_timeout(PATIENCE);
+    let shard = client.shard(&[server]).unwrap();
+    [GET, PUT, WIPE].map(|method| match block_on(client.call(&shard, method, ())) {
+        Outcome::Response(Err(error)) if error.kind == ErrorKind::Denied => "-".into(),
+        outcome => outcome.into_result().unwrap(),
+    })
+}
+
+fn is_shut_out(caller: &Host, server: &Host) -> bool {
+    let client = caller.client().with_timeout(Duration::from_millis(200));
+    let (shard, before) = (client.shard(&[server.address()]).unwrap(), server.stats().unauthentic);
+    let outcome = block_on(client.call(&shard, GET, ()));
+    !matches!(outcome, Outcome::Response(_)) && server.stats().unauthentic > before
+}
+
+fn check_rights(authority: &Authority, back: &Host) {
+    for (workload, expected) in [
+        ("ads", ["-", "-", "-"]),
+        ("leaf", ["leaf", "-", "-"]),
+        ("web", ["web", "web", "-"]),
+        ("boss", ["boss", "boss", "boss"]),
+    ] {
+        assert_eq!(names_seen(&authority.start(workload), back.address()), expected);
+    }
+    assert_eq!(back.stats().unauthentic, 0);
+    assert!(back.stats().services[0].errors["PERMISSION_DENIED"] >= 6);
+}
+
+#[test]
+fn a_handler_knows_its_caller_and_runs_only_for_those_that_are_listed() {
+    let authority = Authority::new();
+    check_rights(&authority, &authority.start("back"));
+
+    let shared = Config { secret: Secret::generate(), ..authority.config("back") };
+    let shared = Host::bind(shared).unwrap().service(shop()).start().unwrap();
+    assert_eq!(names_seen(&shared, shared.address()), ["nobody"; 3]);
+}
+
+#[test]
+fn an_attached_service_has_the_same_names_and_lists() {
+    let authority = Authority::new();
+    let socket = authority.folder.path().join("socket");
+    let attachments = AttachConfig::new(&socket, [Attachable::new("shop")]);
+    let attachments = AttachConfig { hang_limit: PATIENCE, ..attachments };
+    let back = Host::bind(authority.config("back")).unwrap().attachments(attachments);
+    let (back, attachment) = (back.start().unwrap(), Attachment::to(socket));
+    let serving = attachment.clone();
+    let serving = std::thread::spawn(move || serving.serve(shop()));
+    wait_until("it has attached", || attachment.is_attached());
+    check_rights(&authority, &back);
+    attachment.stop();
+    serving.join().unwrap().unwrap();
+}
+
+#[test]
+fn an_unlisted_or_renamed_credential_runs_no_handler() {
+    let authority = Authority::new();
+    let text = std::fs::read_to_string(authority.path("leaf")).unwrap();
+    std::fs::write(authority.path("leaf"), text.replace("workload leaf", "workload boss")).unwrap();
+    let unissued = Config { secret: authority.secret.clone(), ..authority.config("web") };
+    let (back, unissued) =
+        (authority.start("back"), Host::bind(unissued).unwrap().start().unwrap());
+    let foreign = Authority::new().start("boss");
+    for caller in [authority.start("stranger"), authority.start("leaf"), foreign, unissued] {
+        wait_until("its datagrams are dropped", || is_shut_out(&caller, &back));
+    }
+    assert_eq!(back.stats().calls_answered, 0);
+}
+
+#[test]
+fn a_rotation_fails_no_call_and_a_caller_that_is_removed_is_shut_out() {
+    let authority = Authority::new();
+    let (back, web) = (authority.start("back"), authority.start("web"));
+    let old = Secret::load(authority.path("web")).unwrap();
+    let old =
+        Host::bind(Config { secret: old, ..authority.config("web") }).unwrap().start().unwrap();
+    for step in [Rotation::Add, Rotation::Switch, Rotation::Retire] {
+        authority.secret.rotate(step).unwrap();
+        authority.issue(POLICY).unwrap();
+        wait_until("both have taken the step", || {
+            assert_eq!(names_seen(&web, back.address()), ["web", "web", "-"]);
+            let latest = authority.secret.fingerprints();
+            [&back, &web].iter().all(|host| host.config().secret.fingerprints() == latest)
+        });
+    }
+    wait_until("the old key is useless", || is_shut_out(&old, &back));
+    authority.issue("").unwrap();
+    let elsewhere = Authority { secret: authority.secret.clone(), folder: TempDir::new().unwrap() };
+    elsewhere.issue(POLICY).unwrap();
+    let kept = elsewhere.start("web");
+    wait_until("a copy that it has kept is useless", || is_shut_out(&kept, &back));
+}
+
+#[test]
+fn a_caller_goes_on_when_an_address_restarts_or_passes_to_another_workload() {
+    let authority = Authority::new();
+    let (web, mut server) = (authority.start("web"), authority.start("back"));
+    let listen = server.address();
+    let _sessions = web.client().shard(&[listen]).unwrap();
+    assert_eq!(names_seen(&web, listen), ["web", "web", "-"]);
+    for (workload, expected) in [("back", ["web", "web", "-"]), ("leaf", ["web", "-", "-"])] {
+        drop(server);
+        let binding =
+            oncue_testing::rebind(|| Host::bind(Config { listen, ..authority.config(workload) }));
+        server = binding.service(shop()).start().unwrap();
+        assert_eq!(names_seen(&web, listen), expected);
+    }
+}
+
+#[test]
+fn notes_are_taken_only_from_those_who_administer_the_store() {
+    let (authority, (sender, heard)) = (Authority::new(), mpsc::channel());
+    let back = authority.start("back");
+    back.client().messenger().unwrap().listen(Box::new(move |notes| {
+        notes.for_each(|note| sender.send(note.bytes.to_vec()).unwrap());
+    }));
+    for workload in ["web", "boss"] {
+        let caller = authority.start(workload);
+        let shard = caller.client().shard(&[back.address()]).unwrap();
+        names_seen(&caller, back.address());
+        let mut messenger = caller.client().messenger().unwrap();
+        wait_until("it is sent", || messenger.send(&shard, workload.as_bytes()));
+        names_seen(&caller, back.address());
+    }
+    assert_eq!(heard.recv_timeout(PATIENCE).unwrap(), b"boss");
+}
+
+#[test]
+fn a_bad_policy_is_refused_and_changes_no_file() {
+    let authority = Authority::new();
+    let before = std::fs::read(authority.path("back")).unwrap();
+    let many = String::from_iter((0..65).map(|it| format!("w{it}.shop.read = ['web']\n")));
+    for (policy, advice) in [
+        ("back.shop.own = ['web']", "lists read, write and admin"),
+        ("back.shop.read = ['a/b']", "cannot name a workload"),
+        ("back.'a b'.read = ['web']", "without spaces"),
+        (&many, "over 64 workloads"),
+    ] {
+        let error = authority.issue(policy).unwrap_err().to_string();
+        assert!(error.contains(advice), "{error}");
+    }
+    assert_eq!(std::fs::read(authority.path("back")).unwrap(), before);
+    let credential = Secret::load(authority.path("web")).unwrap();
+    assert!(POLICY.parse::<Policy>().unwrap().issue(&credential, authority.folder.path()).is_err());
+    assert!(credential.rotate(Rotation::Add).is_err());
+}

@@ -1,0 +1,49 @@
+# A credential for each workload
+
+**The problem.** One secret made every host equal. With the secret that every leaf needs, `flush_all` emptied the store, and no handler could tell who had called it.
+
+A cure has to keep what [the one key](encryption.md) bought. A read's first datagram carries its request. A datagram is opened with no session, outside any lock. And a caller knows only an address, not who runs there.
+
+## Which keys
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| Certificates, and a handshake for each session, as in TLS or Noise | A round trip before the first read, and public-key work on a polling core for each lane of each caller, all at once after a restart. Keys would live in sessions. |
+| The shared secret for sealing, and a signed name at first contact | A session's incarnation is in clear. Any workload that sees one datagram could send the next under that name. |
+| A server holds one key, and derives each caller's from its name | The name must be in every datagram, a stranger can make a server derive, and nobody can be revoked. |
+| **A key for each pair of a calling and a called workload, listed in both credentials** | A new caller changes its servers' files. But so does the list of what it may do, and removing it revokes it. |
+
+Each key is HKDF-SHA-256 of an authority's secret and both names, from `ring`. No host has that secret, or derives anything. Issuing keeps no state, so a rotation is the usual three steps of that secret, each followed by issuing again.
+
+## How a datagram names its key
+
+Directions 3 and 4 [had been kept](lean-wire.md#what-is-kept-for-later) for a longer header. That would have touched the packer, the search for a path's MTU and the direct path's filter, and cost bytes on every call. Trying each key costs a stranger's datagram as many decryptions.
+
+**The top 24 bits of an incarnation name the key instead.** A caller's has a hash of its workload's name, and a server's has that, exclusive-or a hash of its own. Both headers have the server's incarnation, so nothing grows.
+It also ties a session to one key with no further check in the protocol: sessions are found by incarnation, and a datagram with that incarnation opens under that key alone. The hashes need no strength, since the issuer refuses names that collide.
+
+The price is 72 random bits in place of 96. With the salt, 2³² sessions of one pair, of 2²⁰ datagrams each, repeat a nonce with a chance of about 2⁻⁵³.
+
+## Not knowing who is at an address
+
+| option | |
+|---|---|
+| Names and the map say which workload each host is | Every source of addresses would need it, DNS and bare addresses included. |
+| The server says, in answer to a first contact | That is a handshake, and a reply to a stranger. |
+| **A first contact is sent once for each workload that the caller may call** | Only one copy opens, and its answer settles the key. A caller has few such workloads, and at most 64. |
+
+This authenticates a server only as *one of* those workloads. One of them that can also see the caller's traffic can read a first contact that was meant for another, and answer it. Listing each workload's networks in the policy would close that.
+
+## What the first design had missed
+
+- **A first contact has no server's incarnation,** so the sealing writes the pair's mark in its place and the opening takes it out, as with the salt.
+- **A first contact finds its session by the caller's incarnation.** Unless that one's mark is checked against the key, a workload could join another's session.
+- **An address can pass to another workload.** That one cannot open the old session's datagrams, so it sends no `Reset`, and looked dead for as long as it was called. A session that has been silent for two seconds now starts again.
+- **Notes have no handler,** and carry the store's replication. They are taken only from those who may administer `store`.
+- **The store's `stage` is declared a read,** but is half of a write. So a method can ask for more than its kind.
+
+Access is checked where a handler is called, which is the same code for linked and attached services, and knows how the method is declared. So a caller with any access can fill a queue with calls that will be denied.
+
+Nobody but its author has yet examined this design.
