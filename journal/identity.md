@@ -42,6 +42,7 @@ This authenticates a server only as *one of* those workloads. One of them that c
 - **A first contact finds its session by the caller's incarnation.** Unless that one's mark is checked against the key, a workload could join another's session.
 - **An address can pass to another workload.** That one cannot open the old session's datagrams, so it sends no `Reset`, and looked dead for as long as it was called. A session that has been silent for two seconds now starts again.
 - **Notes have no handler,** and carry the store's replication. They are taken only from those who may administer `store`.
+- **A request to a cache names its shard by an id,** which a server looked up among all its caches. Rights to one would have been rights to all.
 - **The store's `stage` is declared a read,** but is half of a write. So a method can ask for more than its kind.
 
 Access is checked where a handler is called, which is the same code for linked and attached services, and knows how the method is declared. So a caller with any access can fill a queue with calls that will be denied.

@@ -37,18 +37,18 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
     let [for_batch, for_large] = [(); 2].map(|()| {
         let (shared, hook) = (Arc::clone(shared), hook.clone());
         move |context: &Context, request: &[u8]| {
-            get_batch(&shared, first_slot, hook.as_ref(), context, request)
+            get_batch(&shared, (first_slot, methods.service), hook.as_ref(), context, request)
         }
     });
     Service::new(methods.service)
         .handle(methods.get, move |context, request| {
-            get(&for_get, first_slot, hook.as_ref(), context, &request)
+            get(&for_get, (first_slot, methods.service), hook.as_ref(), context, &request)
         })
         .handle(methods.get_batch, move |context, request| for_batch(context, &request))
         .handle(methods.get_large, move |context, request| for_large(context, &request))
         .handle_async(methods.write, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_write, payload, &|slot, header, payload, answer| {
+            ask_engine(&for_write, methods.service, payload, &|slot, header, payload, answer| {
                 if for_write.with_slot(slot, |it| it.admits(payload.len())) == Some(false) {
                     for_write.turned_away.add(Bound::Shed, 1);
                     return Err(Refusal::Shed);
@@ -63,7 +63,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
         })
         .handle_async(methods.barrier, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_barrier, payload, &|slot, header, _, answer| {
+            ask_engine(&for_barrier, methods.service, payload, &|slot, header, _, answer| {
                 Ok(Input::Barrier { slot, header, arrived_at, deadline, answer })
             })
         })
@@ -133,13 +133,13 @@ fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Resul
 /// The read path: no lock, no allocation, and no write to memory that another core reads.
 fn get(
     shared: &Shared,
-    first_slot: usize,
+    (first_slot, cache): (usize, &str),
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let get = Get::parse(request).map_err(malformed)?;
-    read(shared, first_slot, (&get, &[get.key]), |slot, view| {
+    read(shared, (first_slot, cache), (&get, &[get.key]), |slot, view| {
         if let Some(hook) = hook {
             hook(context, get.key);
         }
@@ -150,13 +150,13 @@ fn get(
 
 fn get_batch(
     shared: &Shared,
-    first_slot: usize,
+    (first_slot, cache): (usize, &str),
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let (get, room, keys) = batch::parse_request(request).map_err(malformed)?;
-    read(shared, first_slot, (&get, &keys), |slot, view| {
+    read(shared, (first_slot, cache), (&get, &keys), |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
@@ -170,12 +170,18 @@ fn get_batch(
 #[inline]
 fn read(
     shared: &Shared,
-    first_slot: usize,
+    (first_slot, cache): (usize, &str),
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
     let index = first_slot + request.shard.get() as usize;
-    let answer = shared.with_slot(index, |slot| read_slot(shared, slot, (get, keys), respond));
+    let answer = shared.with_slot(index, |slot| {
+        // A caller has rights for one cache, and could name a shard of another.
+        if slot.cache != cache {
+            return Err(not_here());
+        }
+        read_slot(shared, slot, (get, keys), respond)
+    });
     answer.unwrap_or_else(|| Err(not_here()))
 }
 
@@ -243,6 +249,7 @@ fn whereabouts(shared: &Shared, slot: &Slot, known: Known) -> Vec<u8> {
 /// engine has the input, so a failure means that nothing was done.
 fn ask_engine(
     shared: &Arc<Shared>,
+    cache: &str,
     payload: Buffer,
     input: &dyn Fn(usize, Addressed, Buffer, Waiter) -> Result<Input, Refusal>,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
@@ -250,8 +257,9 @@ fn ask_engine(
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
         let slot = shared.find(header.shard_id.get());
-        let may_be_here =
-            |&slot: &usize| shared.with_slot(slot, Slot::was_never_here) == Some(false);
+        let may_be_here = |&slot: &usize| {
+            shared.with_slot(slot, |it| it.cache == cache && !it.was_never_here()) == Some(true)
+        };
         let slot = slot.filter(may_be_here).ok_or_else(not_here)?;
         match input(slot, header, payload, waiter) {
             Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),

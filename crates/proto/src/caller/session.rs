@@ -58,6 +58,8 @@ pub(super) struct Session {
     /// Whether its timer is set for that.
     has_long_attempts: bool,
     pub(super) heard_at: Time,
+    /// When an attempt was last found to have stayed overdue.
+    overdue_at: Time,
     /// The highest attempt that the server has said anything about, or may have.
     pub(super) newest_heard: u64,
     pub(super) credit: Credit,
@@ -88,10 +90,12 @@ impl Session {
     /// Whether its address may have passed to another workload. That one could not open its
     /// datagrams, and so would never send a `Reset`.
     pub(super) fn may_have_lost_its_key(&self, now: Time, settings: &Settings) -> bool {
+        // One that is draining counts as silent too, and may be at work on a long write.
         settings.marks.is_some()
             && self.is_bound()
             && self.route.is_silent()
             && self.route.silent_for(now) > GONE_AFTER
+            && (self.is_idle() || self.overdue_at > self.heard_at)
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
@@ -125,6 +129,7 @@ impl Session {
     /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
     pub(super) fn note_stall(&mut self, now: Time) {
         self.mtu.note_stall(now);
+        self.overdue_at = now;
         if !self.route.has_answered() && now >= self.next_version_query_at {
             (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);
         }
@@ -237,6 +242,7 @@ impl Sessions {
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,
+                overdue_at: Time::ZERO,
                 newest_heard: 0,
                 credit: Credit::default(),
                 throttled: Window::default(),
