@@ -169,7 +169,7 @@ fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_f
     let cluster = Cluster::start(folder.path(), &[]);
     let run = |workload: &str, words: &[&str]| {
         let credential = path(&format!("out/{workload}.credential"));
-        let flags = ["--map", &cluster.map, "--secret-file", &credential, "--timeout-ms=20000"];
+        let flags = ["--map", &cluster.map, "--secret-file", &credential, "--timeout-ms=5000"];
         oncue(&[words, &flags].concat())
     };
 
