@@ -47,4 +47,4 @@ This authenticates a server only as *one of* those workloads. One of them that c
 
 Access is checked where a handler is called, which is the same code for linked and attached services, and knows how the method is declared. So a caller with any access can fill a queue with calls that will be denied.
 
-Nobody but its author has yet examined this design.
+Nobody but its author has yet examined this design. Its cost was not timed. With a shared secret it adds a branch to each datagram and each handler, and with a credential a lookup in a small table.
