@@ -176,11 +176,14 @@ impl PairKeys {
                 let is_copy = is_first && self.callers.contains_key(&ours);
                 return Err(if is_copy { Rejection::SpareCopy } else { Rejection::Unauthentic });
             }
+        } else if is_first {
+            // No server draws such an incarnation, and its session would be taken for a new one.
+            return Err(Rejection::Unauthentic);
         }
         let peers = if is_to_server(sealed) { &self.callers } else { &self.servers };
         let (address, _) =
             peers.get(&pair).ok_or(Rejection::Unauthentic)?.open(sealed, names, room)?;
-        if names_caller && is_first {
+        if is_first {
             Mark(0).write_in_first_contact(room);
         }
         Ok((address, room))
@@ -256,6 +259,19 @@ mod tests {
             assert_eq!(pass(from, header, to), [Ok(header)]);
             assert_eq!(pass(from, header, &leaf), [Err(Rejection::Unauthentic)]);
         }
+    }
+
+    #[test]
+    fn an_answer_whose_incarnation_is_only_a_mark_is_rejected() {
+        let [store, web, _] = workloads();
+        let answer = session(&web, &store)[1];
+        let mut header = Header { server: answer.server >> 72 << 72, ..answer };
+        let (mut transmit, address) = (Transmit::default(), ([10, 0, 0, 1], 7400).into());
+        let mut packer = Packer::new(&mut transmit, &mut header, (address, None), 1472);
+        packer.data(0, 0, b"bytes");
+        packer.finish();
+        keys(1).seal(&mut transmit, 7);
+        assert!(web.open(transmit.bytes(), [address].into_iter(), &mut Vec::new()).is_err());
     }
 
     #[test]
