@@ -25,7 +25,6 @@ A handler that waits must also be woken. It leaves its waker in one of 1,024 str
 - **One `Floor` can give up more than 4,096 requests,** which was all that a lane would report at once.
 - **tonic's handlers were dropped at their deadlines, writes too,** by a tokio timer for each. That could leave a write half done. The timer is gone.
 - **An attached service's future is in another process.** The host's stand-in is woken and not dropped, and says one word on the line. The future is dropped in a turn, since a destructor is the service's own code.
+- **The gRPC gateway kept every call open when its client reset the stream,** to bound the work that one connection can start. It now does so only for writes, and for methods that it has no descriptors of.
 
-## Not done
-
-The gRPC gateway keeps a call open when its client resets the stream, since that is what bounds the work that one connection can start. It could now give up reads. The C library cannot ask.
+A service on the C library cannot yet ask.

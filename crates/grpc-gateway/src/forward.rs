@@ -59,6 +59,14 @@ pub(crate) struct Client {
     pub(crate) takes_no_frames: AtomicBool,
 }
 
+struct AbortOnDrop(tokio::task::AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 impl Client {
     pub(crate) fn new(gateway: &Shared, peer: SocketAddr) -> Self {
         Self {
@@ -97,8 +105,8 @@ impl Client {
 
     /// The call, or its refusal, is charged for before this returns, and so before another is read.
     ///
-    /// A handler goes on when its call is given up. So the call stays open too, in a task of its
-    /// own, and counts against its client until the server has answered.
+    /// A write's handler goes on when its call is given up. So the call stays open too, in a task
+    /// of its own, and counts against its client until the server has answered. A read does not.
     pub(crate) fn forward(
         self: &Arc<Self>,
         request: Request<Incoming>,
@@ -119,10 +127,12 @@ impl Client {
                 Err(refusal) => return refusal,
             };
             let caller = Arc::clone(&client);
+            let is_read = client.channel.is_read(request.uri().path());
             let call = tokio::spawn(async move {
                 let outcome = caller.call(request, charge).await;
                 outcome.and_then(|it| caller.charge_for(it)).unwrap_or_else(|it| caller.fail(&it))
             });
+            let _read = is_read.then(|| AbortOnDrop(call.abort_handle()));
             tokio::select! {
                 biased;
                 ended = call => {

@@ -60,6 +60,13 @@ impl Channel {
     pub fn with_default_timeout(self, timeout: Duration) -> Self {
         Self { default_timeout: timeout.min(TIMEOUT_MAX), ..self }
     }
+
+    /// Whether it calls `/package.Service/Method` as a read, whose handler stops if its call is
+    /// dropped.
+    pub fn is_read(&self, path: &str) -> bool {
+        split_path(path).and_then(|(service, method)| self.inner.schema.kind(service, method))
+            == Some(Kind::Read)
+    }
 }
 
 impl Inner {
