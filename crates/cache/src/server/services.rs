@@ -58,6 +58,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
                 Ok(Input::Write { slot, header, payload, arrived_at, deadline, answer })
             })
         })
+        .requiring(methods.stage, oncue::Access::Write)
         .handle(methods.stage, move |_, payload| stage(&for_stage, payload))
         .handle_async(methods.barrier, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, BriefRead, Buffer, Direction, Note, RequestHandle, Time, packet_header_bytes,
+    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -17,8 +17,8 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Buffers and timers that a core keeps between its turns at the lanes.
 #[derive(Default)]
 pub(super) struct Network {
-    pub(super) reads: Vec<BriefRead>,
-    /// For the next step of the lane whose reads those were.
+    pub(super) reads: Vec<Ready>,
+    /// What has become of the requests of this turn, until their lane is told.
     pub(super) ends: Vec<JobEnd>,
     jobs: Vec<JobNews>,
     abandoned: Vec<RequestHandle>,
@@ -166,6 +166,7 @@ impl Core<'_> {
                 match news {
                     JobNews::Admitted(job) => core.queue_job(lane, job),
                     JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+                    JobNews::Note(note) if !core.cipher.may_replicate(note.sender) => {}
                     JobNews::Note(note) => core.network.notes.push(note),
                 }
             }
@@ -194,6 +195,7 @@ impl Core<'_> {
 
     fn drive_caller(&mut self, lane: usize, sends_max: usize) -> bool {
         let shared = self.shared;
+        self.note_calling();
         let mut endings = std::mem::take(&mut self.network.endings);
         let end = |core: &mut Self, ended: &mut Vec<Ended>| {
             shared.presences[core.index].calls.add(ended.len() as u64);
@@ -249,9 +251,11 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
-        self.cipher.seal(&mut self.transmit);
-        self.restore.exit_if_restored();
-        if let Err(error) = self.port.send(now, lane, &self.transmit) {
+        let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
+            self.restore.exit_if_restored();
+            self.port.send(now, lane, sealed)
+        });
+        if let Err(error) = sent {
             self.note_send_error(now, &error);
         }
         if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {

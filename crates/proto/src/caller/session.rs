@@ -17,9 +17,9 @@ use super::{Origin, Route};
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::{
-    PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
+    GONE_AFTER, PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
 };
-use crate::wire::{Header, Incarnation, Report, new_incarnation};
+use crate::wire::{Header, Incarnation, Report, caller_incarnation};
 use crate::{Settings, Time};
 
 /// Shorter than a server keeps an idle session.
@@ -58,6 +58,8 @@ pub(super) struct Session {
     /// Whether its timer is set for that.
     has_long_attempts: bool,
     pub(super) heard_at: Time,
+    /// When an attempt was last found to have stayed overdue.
+    overdue_at: Time,
     /// The highest attempt that the server has said anything about, or may have.
     pub(super) newest_heard: u64,
     pub(super) credit: Credit,
@@ -83,6 +85,17 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
+    }
+
+    /// Whether its address may have passed to another workload. That one could not open its
+    /// datagrams, and so would never send a `Reset`.
+    pub(super) fn may_have_lost_its_key(&self, now: Time, settings: &Settings) -> bool {
+        // One that is draining counts as silent too, and may be at work on a long write.
+        settings.marks.is_some()
+            && self.is_bound()
+            && self.route.is_silent()
+            && self.route.silent_for(now) > GONE_AFTER
+            && (self.is_idle() || self.overdue_at > self.heard_at)
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
@@ -116,6 +129,7 @@ impl Session {
     /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
     pub(super) fn note_stall(&mut self, now: Time) {
         self.mtu.note_stall(now);
+        self.overdue_at = now;
         if !self.route.has_answered() && now >= self.next_version_query_at {
             (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);
         }
@@ -205,7 +219,8 @@ impl Sessions {
         *self.key_of_route.entry(name_of(route, is_detour)).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane) ^ u8::from(is_detour);
-            let mut header = Header::first(new_incarnation(random), lane, reply_lane);
+            let mut header =
+                Header::first(caller_incarnation(settings.marks, random), lane, reply_lane);
             header.version = settings.versions.nearest_to(route.version.load(Relaxed));
             let known_bytes = route.datagram_bytes.load(Relaxed);
             let key = self.slab.insert(Session {
@@ -227,6 +242,7 @@ impl Sessions {
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,
+                overdue_at: Time::ZERO,
                 newest_heard: 0,
                 credit: Credit::default(),
                 throttled: Window::default(),
