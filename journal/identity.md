@@ -34,8 +34,6 @@ The price is 72 random bits in place of 96. With the salt, 2³² sessions of one
 | The server says, in answer to a first contact | That is a handshake, and a reply to a stranger. |
 | **A first contact is sent once for each workload that the caller may call** | Only one copy opens, and its answer settles the key. A caller has few such workloads, and at most 64. |
 
-This authenticates a server only as *one of* those workloads. One of them that can also see the caller's traffic can read a first contact that was meant for another, and answer it. Listing each workload's networks in the policy would close that.
-
 ## What the first design had missed
 
 - **A first contact has no server's incarnation,** so the sealing writes the pair's mark in its place and the opening takes it out, as with the salt.
@@ -47,4 +45,18 @@ This authenticates a server only as *one of* those workloads. One of them that c
 
 Access is checked where a handler is called, which is the same code for linked and attached services, and knows how the method is declared. So a caller with any access can fill a queue with calls that will be denied.
 
-Nobody but its author has yet examined this design. Its cost was not timed. With a shared secret it adds a branch to each datagram and each handler, and with a credential a lookup in a small table.
+## The review
+
+A model that had not written the design then read it, with the sealing, the sessions on both sides and the policy. It found no way for a caller to take another's name, and nothing wrong in how keys are derived. It sent no forged datagrams. These were mended:
+
+| finding | change |
+|---|---|
+| Any workload that a caller may call could read a first contact that was meant for another, and answer it. It needed to see the traffic, or to have the service's name point at it. | A credential lists each callee's services. Sessions are kept apart by the set of workloads that may serve their calls, and no other is sent or believed anything. |
+| Such a workload could reset any session whose incarnation it saw, and set its route's version. | A session that has been answered hears only that pair's key. |
+| A cache that shares another's service had that one's rights, and `stage` looked at no cache. | A cache's handlers check the rights for the cache of the shard that is named. |
+| A writer could flush. | The engine refuses a flush without `admin`. A method of its own would have lost the order between a flush and the writes around it. |
+| A backup needed `admin` on `store`, which can destroy the cluster. | It needs `read` there and on the cache. |
+
+One session that checked each call's service was weighed first. A call to a service that the address does not have would then have kept the session from ever being answered.
+
+The cost was not timed. With a shared secret it is a branch for each datagram, attempt and handler. With a credential it is a lookup in a small table for each.

@@ -11,6 +11,7 @@
 //! To add one, write its module, list it in [`TARGETS`], and put a first input in `inputs/NAME/`.
 //! Words that help the search go in `dictionaries/NAME.txt`.
 
+mod credentials;
 mod disk;
 mod gateway_binary;
 mod gateway_connection;
@@ -29,6 +30,9 @@ pub const TARGETS: &[(&str, Target)] = &[
     // Datagrams, and the machines behind the encryption.
     ("packet", protocol::run_one_datagram),
     ("protocol", protocol::run),
+    // A credential's file, and datagrams that are sealed with one pair's key.
+    ("credential", credentials::run_file),
+    ("pair_keys", credentials::run_datagram),
     // The store's frames and requests, from a peer that has the secret.
     ("store_messages", store_messages::run),
     // A data folder's files, after any harm.

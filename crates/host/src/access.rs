@@ -1,9 +1,12 @@
 //! Who has sent a request, and what it may do.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::sync::LazyLock;
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 /// The service by which the store's servers replicate, and operators direct them. A lie to it can
@@ -11,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub const STORE_SERVICE: &str = "store";
 
 /// What a workload may do with a service. Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Access {
     /// Call its reads.
@@ -36,15 +39,43 @@ impl Access {
 }
 
 /// The workload that has sent a request, as its credential proves.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Principal {
     /// Its name.
     pub name: &'static str,
     /// What it may do with the request's service, if anything.
     pub access: Option<Access>,
+    pub(crate) rights: &'static [(String, Access)],
+}
+
+/// What `rights` allow with the service or the cache of this name.
+pub(crate) fn access_to(rights: &[(String, Access)], name: &str) -> Option<Access> {
+    rights.iter().filter(|(listed, _)| listed == name || listed == "*").map(|it| it.1).max()
+}
+
+/// Values that are kept for good, each once. Only an operator adds any.
+pub(crate) struct Kept<T: 'static>(Mutex<FxHashSet<&'static T>>);
+
+impl<T: Eq + Hash> Kept<T> {
+    pub(crate) const fn new() -> Self {
+        Self(Mutex::new(FxHashSet::with_hasher(FxBuildHasher)))
+    }
+
+    pub(crate) fn keep(&self, value: T) -> &'static T {
+        let mut all = self.0.lock();
+        let kept = all.get(&value).copied().unwrap_or_else(|| Box::leak(Box::new(value)));
+        all.insert(kept);
+        kept
+    }
 }
 
 impl Principal {
+    /// What it may do with what the policy lists under another name. An attached service is not
+    /// told.
+    pub fn access_to(&self, name: &str) -> Option<Access> {
+        access_to(self.rights, name)
+    }
+
     /// Each is kept for good, so that a request counts no references. Only an operator adds names.
     pub fn get(name: &str, access: Option<Access>) -> &'static Self {
         type Kept = HashMap<&'static str, &'static [Principal]>;
@@ -52,7 +83,8 @@ impl Principal {
         let all = KEPT.load().get(name).copied().unwrap_or_else(|| {
             let name: &str = name.to_owned().leak();
             let kinds = Access::ALL.map(Some).into_iter().chain([None]);
-            let all: &[_] = Vec::from_iter(kinds.map(|access| Self { name, access })).leak();
+            let all: &[_] =
+                Vec::from_iter(kinds.map(|access| Self { name, access, rights: &[] })).leak();
             KEPT.rcu(|kept| Kept::from_iter(Kept::clone(kept).into_iter().chain([(name, all)])));
             all
         });

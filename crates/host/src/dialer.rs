@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use oncue_proto::{Call, Caller, Downlink, Ending, Origin, Refusal, Settings, Time};
+use oncue_proto::{Call, Caller, Downlink, Ending, FindCallees, Origin, Refusal, Settings, Time};
 use oncue_sync::atomic::AtomicBool;
 use smallvec::smallvec;
 
@@ -54,6 +54,7 @@ pub struct Dialer {
     pub(crate) awake: Awake,
     pub(crate) notes: Notes,
     settings: Settings,
+    callees: Option<FindCallees>,
     address: SocketAddr,
     route_mtus: RouteMtus,
     is_stopped: AtomicBool,
@@ -66,14 +67,14 @@ pub struct Dialer {
 
 impl Dialer {
     pub(crate) fn new(
-        settings: Settings,
+        (settings, callees): (Settings, Option<FindCallees>),
         address: SocketAddr,
         lanes: usize,
         sleep: Sleep,
         route_mtus: RouteMtus,
     ) -> Self {
         let duties: Box<[_]> = (0..lanes).map(|_| Arc::new(Duties::new())).collect();
-        let station = |lane| Station::new(new_caller(settings, lane, &duties[lane]));
+        let station = |lane| Station::new(new_caller((settings, &callees), lane, &duties[lane]));
         Self {
             callers: (0..lanes).map(station).collect(),
             duties,
@@ -82,6 +83,7 @@ impl Dialer {
             awake: Awake::default(),
             notes: Notes::default(),
             settings,
+            callees,
             address,
             route_mtus,
             is_stopped: AtomicBool::new(false),
@@ -298,15 +300,19 @@ impl Dialer {
     /// Ends every open call as a timeout.
     pub(crate) fn end_all(&self) {
         for (lane, caller) in self.callers.iter().enumerate() {
-            caller.clear(new_caller(self.settings, lane, &self.duties[lane]));
+            caller.clear(new_caller((self.settings, &self.callees), lane, &self.duties[lane]));
             self.duties[lane].end_all();
         }
     }
 }
 
-fn new_caller(settings: Settings, lane: usize, duties: &Arc<Duties>) -> HostCaller {
+fn new_caller(
+    (settings, callees): (Settings, &Option<FindCallees>),
+    lane: usize,
+    duties: &Arc<Duties>,
+) -> HostCaller {
     let calls = Caller::new(settings, lane as u8, crate::runtime::fresh_seed());
-    HostCaller::new(calls, Arc::clone(duties))
+    HostCaller::new(calls.with_callees(callees.clone()), Arc::clone(duties))
 }
 
 /// A number that no other call of this process has, and that is not zero. Threads take them in

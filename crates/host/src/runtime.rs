@@ -49,7 +49,8 @@ impl Runtime {
         let sleep = Sleep::new().map_err(|error| Error::System("make an epoll", error))?;
         let mtus =
             os::RouteMtus::new(address).map_err(|error| Error::System("open a socket", error))?;
-        let mut dialer = Dialer::new(config.settings(), address, lanes, sleep, mtus);
+        let calling = (config.settings(), config.secret.find_callees());
+        let mut dialer = Dialer::new(calling, address, lanes, sleep, mtus);
         dialer.awake = Awake::new(&config);
         Ok(Self { config, dialer: Arc::new(dialer), sockets, shared: None, threads: Vec::new() })
     }

@@ -138,6 +138,11 @@ impl Secret {
         self.keys.load().credential().map(|it| it.keys.marks())
     }
 
+    pub(crate) fn find_callees(&self) -> Option<oncue_proto::FindCallees> {
+        let keys = self.marks().map(|_| Arc::clone(&self.keys))?;
+        Some(Arc::new(move |service| Some(keys.load().credential()?.callees(service))))
+    }
+
     pub(crate) fn is_of_this_process(&self) -> bool {
         Arc::ptr_eq(&self.keys, &Self::of_this_process().keys)
     }

@@ -28,6 +28,8 @@ pub enum Failure {
     /// an [unknown method](crate::ErrorKind::UnknownMethod) is: the caller reads this only once
     /// every replica has said so.
     NotHere(String),
+    /// The handler has changed nothing, since [its caller may not](Context::check_access) do that.
+    Denied(String),
 }
 
 /// A nested call's failure is an error, even when it was `Busy`: the handler that made it may
@@ -74,6 +76,24 @@ impl Context {
     /// secret.
     pub fn caller(&self) -> Option<&'static str> {
         self.caller.map(|it| it.name)
+    }
+
+    /// Fails unless the policy's table of this `name` gives the caller that access. It is for a
+    /// linked service that [guards several things](Service::checking_its_own_access).
+    #[inline]
+    pub fn check_access(&self, name: &str, needed: Access) -> Result<(), Failure> {
+        if self.has_access(name, needed) {
+            return Ok(());
+        }
+        let (caller, list) = (self.caller().unwrap_or_default(), needed.name());
+        let advice = "add it to that list in the policy";
+        Err(Failure::Denied(format!("{caller} lacks `{list}` access to {name}; {advice}")))
+    }
+
+    /// Whether [`Self::check_access`] would pass.
+    #[inline]
+    pub fn has_access(&self, name: &str, needed: Access) -> bool {
+        self.caller.is_none_or(|caller| caller.access_to(name) >= Some(needed))
     }
 
     /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for
@@ -135,6 +155,7 @@ pub struct Service {
     handlers: Vec<Unbound>,
     /// By the method's name, where that is not what its kind needs.
     required: HashMap<&'static str, Access>,
+    checks_own_access: bool,
     /// A method that was declared for another service, to report at the start.
     stray: Option<String>,
 }
@@ -143,7 +164,13 @@ impl Service {
     /// A service with no methods, and an even share of whatever cores are not guaranteed.
     pub fn new(name: &'static str) -> Self {
         let spec = ServiceSpec { name, guaranteed_cores: 0.0, methods: Vec::new() };
-        Self { spec, handlers: Vec::new(), required: HashMap::new(), stray: None }
+        Self {
+            spec,
+            handlers: Vec::new(),
+            required: HashMap::new(),
+            checks_own_access: false,
+            stray: None,
+        }
     }
 
     // None by default. A guarantee keeps cores from a neighbour's long handlers: in simulation a
@@ -155,6 +182,12 @@ impl Service {
     pub fn guaranteed_cores(mut self, cores: f64) -> Self {
         self.spec.guaranteed_cores = cores;
         self
+    }
+
+    /// Runs its handlers for every workload that may call this host. Each handler must then use
+    /// [`Context::check_access`], with the name of what its request is about.
+    pub fn checking_its_own_access(self) -> Self {
+        Self { checks_own_access: true, ..self }
     }
 
     /// Lets only the workloads that have `access` call `method`. Otherwise a read needs
@@ -279,12 +312,13 @@ impl Service {
                 None if method.is_write => Access::Write,
                 None => Access::Read,
             };
+            let is_checked = !self.checks_own_access;
             Box::new(move |request: RawRequest| {
                 let RawRequest {
                     mut payload, arrived_at, deadline, priority, cancellation, ..
                 } = request;
                 let caller = request.caller;
-                if let Some(caller) = caller.filter(|it| it.access < Some(needed)) {
+                if let Some(caller) = caller.filter(|it| is_checked && it.access < Some(needed)) {
                     return denied(caller.name, name, needed);
                 }
                 let trailer = request.is_traced.then(|| trailer::split(&mut payload));
@@ -336,6 +370,7 @@ fn answer<T>(result: Result<T, Failure>, codec: Codec<T>) -> Answer {
         Err(Failure::NotHere(text)) => {
             Answer::Response(Status::UnknownMethod, text.into_bytes().into())
         }
+        Err(Failure::Denied(text)) => Answer::Response(Status::Denied, text.into_bytes().into()),
         Err(Failure::Error(text)) => Answer::Response(Status::Failed, text.into_bytes().into()),
     }
 }

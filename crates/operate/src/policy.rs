@@ -20,7 +20,11 @@ const NAME_BYTES_MAX: usize = 63;
 /// # Ok::<(), oncue::Error>(())
 /// ```
 #[derive(Clone, Debug)]
-pub struct Policy(BTreeMap<Pair, Vec<(String, Access)>>);
+pub struct Policy {
+    pairs: BTreeMap<Pair, Vec<(String, Access)>>,
+    /// By workload, those that it has tables for.
+    services: BTreeMap<String, Vec<String>>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Pair {
@@ -39,6 +43,9 @@ impl FromStr for Policy {
                 Error::Invalid(format!("cannot read the policy; {form}: {error}"))
             })?;
         let mut pairs = BTreeMap::<_, Vec<_>>::new();
+        let services =
+            workloads.iter().map(|(name, it)| (name.clone(), it.keys().cloned().collect()));
+        let services = services.collect();
         for (server, services) in workloads {
             for (service, lists) in services {
                 if service.is_empty() || service.contains(char::is_whitespace) {
@@ -53,7 +60,7 @@ impl FromStr for Policy {
                 }
             }
         }
-        Ok(Self(pairs))
+        Ok(Self { pairs, services })
     }
 }
 
@@ -83,9 +90,13 @@ impl Policy {
             let name = name.to_str().and_then(|it| checked(it.strip_suffix(".credential")?).ok());
             texts.extend(name.map(|name| (name, String::new())));
         }
-        for (pair @ Pair { caller, server }, rights) in &self.0 {
+        for (pair @ Pair { caller, server }, rights) in &self.pairs {
             let keys = Vec::from_iter(roots.iter().map(|root| pair.key(root))).join(" ");
-            *texts.entry(caller.clone()).or_default() += &format!("calls {server} {keys}\n");
+            let has_all = rights.iter().any(|(service, _)| service == "*");
+            let served = self.services[server].iter().filter(|it| has_all || *it != "*");
+            let served = Vec::from_iter(served.map(String::as_str)).join(" ");
+            *texts.entry(caller.clone()).or_default() +=
+                &format!("calls {server} {keys}\nserves {server} {served}\n");
             let text = texts.entry(server.clone()).or_default();
             *text += &format!("caller {caller} {keys}\n");
             for (service, access) in rights {

@@ -22,6 +22,7 @@ const WIPE: Method<(), String> = Method::write("shop", "wipe");
 const POLICY: &str = r#"
     back.shop = { read = ["leaf"], write = ["web"] }
     back.other.admin = ["ads"]
+    back.store = {}
     back."*".admin = ["boss"]
     leaf."*".read = ["web", "stranger"]
 "#;
@@ -171,6 +172,25 @@ fn a_caller_goes_on_when_an_address_restarts_or_passes_to_another_workload() {
         server = binding.service(shop()).start().unwrap();
         assert_eq!(names_seen(&web, listen), expected);
     }
+}
+
+#[test]
+fn a_callee_is_sent_no_call_for_another_workloads_service() {
+    let authority = Authority::new();
+    authority.issue("back.shop.write = ['web']\nads.banners.read = ['web']").unwrap();
+    let show = Method::<(), ()>::read("banners", "show");
+    let banners = Service::new("banners").handle(show, |_, ()| Ok(()));
+    let ads = Host::bind(authority.config("ads")).unwrap().service(shop()).service(banners);
+    let (ads, web) = (ads.start().unwrap(), authority.start("web"));
+    let shard = web.client().shard(&[ads.address()]).unwrap();
+    for _before_and_after_they_have_a_session in 0..2 {
+        let client = web.client().with_timeout(Duration::from_millis(300));
+        assert!(!matches!(block_on(client.call(&shard, GET, ())), Outcome::Response(_)));
+        block_on(client.with_timeout(PATIENCE).call(&shard, show, ())).into_result().unwrap();
+    }
+    assert!(ads.stats().services[0].errors.is_empty());
+    let unlisted = block_on(web.client().call(&shard, Method::<(), ()>::read("other", "get"), ()));
+    assert!(matches!(unlisted, Outcome::Response(Err(it)) if it.kind == ErrorKind::Denied));
 }
 
 #[test]

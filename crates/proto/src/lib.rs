@@ -21,8 +21,8 @@ mod wire;
 use std::net::{IpAddr, SocketAddr};
 
 pub use caller::{
-    Call, CallKey, Caller, Ending, Origin, PageCutoffs, Proxy, REPLICAS_MAX, Refusal, Replicas,
-    Route, plan_page,
+    Call, CallKey, Caller, Ending, FindCallees, Origin, PageCutoffs, Proxy, REPLICAS_MAX, Refusal,
+    Replicas, Route, plan_page,
 };
 pub use class::PageClass;
 pub use counters::Counters;
@@ -37,9 +37,9 @@ pub use settings::{
 };
 pub use support::{Buffer, Time, UnknownChoice};
 pub use wire::{
-    Address, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Mark, Marks, PairKeys,
-    Rejection, Status, Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of, frame_table,
-    header_bytes, is_version_query, split_frames,
+    Address, Callees, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Mark, Marks,
+    PairKeys, Rejection, Status, Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of,
+    frame_table, header_bytes, is_version_query, split_frames,
 };
 
 /// Where and when a datagram came in.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Reply, Seen, Write};
+use crate::{Change, Reply, Seen, Write};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
@@ -22,6 +22,17 @@ pub struct WriteRequest {
     pub expires_ms: u64,
     /// The writes.
     pub writes: Vec<Write>,
+}
+
+impl WriteRequest {
+    /// Fails if it has a flush. That is first made a request of its own, so that it fails alone.
+    pub fn refuse_flushes(self) -> Result<Self, Refusal> {
+        match self.writes.iter().position(|write| matches!(write.change, Change::FlushAll(_))) {
+            None => Ok(self),
+            Some(_) if self.writes.len() == 1 => Err(Refusal::Denied),
+            Some(before) => Err(Refusal::TooHeavy(before.max(1))),
+        }
+    }
 }
 
 /// How far a shard's log has come. It is of committed entries, so it never falls.
@@ -79,4 +90,6 @@ pub enum Refusal {
     OtherHistory,
     /// A memory limit or a quota is reached.
     NoMemory,
+    /// It is a flush, and its client may only write.
+    Denied,
 }

@@ -187,7 +187,7 @@ impl Engine {
             Input::Write { slot, answer, .. } if self.awaits_founded_map(slot) => {
                 answer.answer(Answer::Refused(Refusal::Overloaded))
             }
-            Input::Write { slot, header, payload, arrived_at, deadline, answer } => {
+            Input::Write { slot, header, payload, arrived_at, deadline, may_flush, answer } => {
                 let visit =
                     Visit { places: header.places.get(), arrived_at, taken_at: now, deadline };
                 let answer = answer.taken(Kind::Write, visit);
@@ -197,7 +197,8 @@ impl Engine {
                     return self.outlets.ushers.send_all(once(refusal));
                 }
                 self.waits.record(now.saturating_sub(arrived_at));
-                match self.read_request(&payload) {
+                let check = if may_flush { Ok } else { WriteRequest::refuse_flushes };
+                match self.read_request(&payload).and_then(check) {
                     Ok(request) => {
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
@@ -338,7 +339,15 @@ mod tests {
             let (header, (answer, answered)) = (Addressed::new_zeroed(), answers::wait());
             let request = WriteRequest { client: 1, sequence: 1, expires_ms: 0, writes: vec![] };
             let payload = join(&[header.as_bytes(), &encode(&request)]);
-            let write = Input::Write { slot: 0, header, payload, arrived_at, deadline, answer };
+            let write = Input::Write {
+                slot: 0,
+                header,
+                payload,
+                arrived_at,
+                deadline,
+                may_flush: true,
+                answer,
+            };
             server.shared.submit(write).unwrap();
             block_on(answered).0
         };

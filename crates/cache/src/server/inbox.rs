@@ -37,6 +37,7 @@ pub(super) enum Input {
         payload: Buffer,
         arrived_at: Time,
         deadline: Time,
+        may_flush: bool,
         answer: Waiter,
     },
     Barrier {

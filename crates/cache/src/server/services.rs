@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::join_all;
-use oncue::{Buffer, Client, Context, Failure, Service};
+use oncue::{Access, Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
 use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, Known};
@@ -38,33 +38,55 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
     let [for_get, for_write, for_stage, for_barrier] = [(); 4].map(|()| Arc::clone(shared));
     let [for_batch, for_large] = [(); 2].map(|()| {
         let (shared, hook) = (Arc::clone(shared), hook.clone());
-        move |context: &Context, request: &[u8]| {
-            get_batch(&shared, methods.service, hook.as_ref(), context, request)
-        }
+        move |context: &Context, request: &[u8]| get_batch(&shared, hook.as_ref(), context, request)
     });
+    // A request may name a shard of any cache.
     Service::new(methods.service)
+        .checking_its_own_access()
         .handle(methods.get, move |context, request| {
-            get(&for_get, methods.service, hook.as_ref(), context, &request)
+            get(&for_get, hook.as_ref(), context, &request)
         })
         .handle(methods.get_batch, move |context, request| for_batch(context, &request))
         .handle(methods.get_large, move |context, request| for_large(context, &request))
         .handle_async(methods.write, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_write, methods.service, payload, &|slot, header, payload, answer| {
-                if for_write.with_slot(slot, |it| it.admits(payload.len())) == Some(false) {
-                    for_write.turned_away.add(Bound::Shed, 1);
-                    return Err(Refusal::Shed);
-                }
-                Ok(Input::Write { slot, header, payload, arrived_at, deadline, answer })
-            })
+            ask_engine(
+                &for_write,
+                (&context, Access::Write),
+                payload,
+                &|slot, header, payload, answer| {
+                    let look = |slot: &Slot| {
+                        (slot.admits(payload.len()), context.has_access(slot.cache, Access::Admin))
+                    };
+                    let (is_admitted, may_flush) =
+                        for_write.with_slot(slot, look).unwrap_or_default();
+                    if !is_admitted {
+                        for_write.turned_away.add(Bound::Shed, 1);
+                        return Err(Refusal::Shed);
+                    }
+                    Ok(Input::Write {
+                        slot,
+                        header,
+                        payload,
+                        arrived_at,
+                        deadline,
+                        may_flush,
+                        answer,
+                    })
+                },
+            )
         })
-        .requiring(methods.stage, oncue::Access::Write)
-        .handle(methods.stage, move |_, payload| stage(&for_stage, payload))
+        .handle(methods.stage, move |context, payload| stage(&for_stage, context, payload))
         .handle_async(methods.barrier, move |context, payload| {
             let (arrived_at, deadline) = times_of(&context);
-            ask_engine(&for_barrier, methods.service, payload, &|slot, header, _, answer| {
-                Ok(Input::Barrier { slot, header, arrived_at, deadline, answer })
-            })
+            ask_engine(
+                &for_barrier,
+                (&context, Access::Read),
+                payload,
+                &|slot, header, _, answer| {
+                    Ok(Input::Barrier { slot, header, arrived_at, deadline, answer })
+                },
+            )
         })
 }
 
@@ -104,9 +126,14 @@ pub(super) fn store_service(
                 }
             })
         })
-        .handle(SCAN, move |_, request| {
+        .requiring(STATUS, Access::Read)
+        .requiring(SCAN, Access::Read)
+        .handle(SCAN, move |context, request| {
             let asked: ScanRequest = decode(&request).map_err(malformed)?;
-            let answer = |slot: &Slot| for_scans.scans.answer(slot, asked);
+            let answer = |slot: &Slot| {
+                context.check_access(slot.cache, Access::Read)?;
+                for_scans.scans.answer(slot, asked)
+            };
             let part =
                 for_scans.slots.with_shard(asked.shard_id, answer).ok_or_else(not_here)??;
             Ok(encode(&part).into())
@@ -118,11 +145,11 @@ pub(super) fn store_service(
 }
 
 /// Leaves the end of a large request with the engine that its start will go to.
-fn stage(shared: &Shared, payload: Buffer) -> Result<Buffer, Failure> {
+fn stage(shared: &Shared, context: &Context, payload: Buffer) -> Result<Buffer, Failure> {
     let header = Addressed::ref_from_prefix(&payload).ok();
     let (header, _) =
         header.filter(|_| payload.len() <= STAGED_BYTES_MAX).ok_or_else(|| malformed(()))?;
-    let slot = shared.find(header.shard_id.get()).ok_or_else(not_here)?;
+    let slot = find_slot(shared, (context, Access::Write), header)?;
     shared.submit(Input::Stage { slot, payload }).map(|()| Buffer::new())
 }
 
@@ -151,13 +178,12 @@ fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Resul
 /// The read path: no lock, no allocation, and no write to memory that another core reads.
 fn get(
     shared: &Shared,
-    service: &str,
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let get = Get::parse(request).map_err(malformed)?;
-    read(shared, service, (&get, &[get.key]), |slot, view| {
+    read(shared, context, (&get, &[get.key]), |slot, view| {
         if let Some(hook) = hook {
             hook(context, get.key);
         }
@@ -168,13 +194,12 @@ fn get(
 
 fn get_batch(
     shared: &Shared,
-    service: &str,
     hook: Option<&ReadHook>,
     context: &Context,
     request: &[u8],
 ) -> Result<Buffer, Failure> {
     let (get, room, keys) = batch::parse_request(request).map_err(malformed)?;
-    read(shared, service, (&get, &keys), |slot, view| {
+    read(shared, context, (&get, &keys), |slot, view| {
         if let Some(hook) = hook {
             keys.iter().for_each(|key| hook(context, key));
         }
@@ -188,14 +213,15 @@ fn get_batch(
 #[inline]
 fn read(
     shared: &Shared,
-    service: &str,
+    context: &Context,
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
     let answer = shared.slots.with_shard(request.shard_id.get(), |slot| {
-        slot.is_served_by(service).then(|| read_slot(shared, slot, (get, keys), respond))
+        context.check_access(slot.cache, Access::Read)?;
+        read_slot(shared, slot, (get, keys), respond)
     });
-    answer.flatten().unwrap_or_else(|| Err(not_here()))
+    answer.unwrap_or_else(|| Err(not_here()))
 }
 
 #[inline]
@@ -259,19 +285,14 @@ fn whereabouts(shared: &Shared, slot: &Slot, known: Known) -> Vec<u8> {
 /// engine has the input, so a failure means that nothing was done.
 fn ask_engine(
     shared: &Arc<Shared>,
-    service: &str,
+    asker: (&Context, Access),
     payload: Buffer,
     input: &dyn Fn(usize, Addressed, Buffer, Waiter) -> Result<Input, Refusal>,
 ) -> impl Future<Output = Result<Buffer, Failure>> + use<> {
     let (waiter, answer) = answers::wait();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
-        let slot = shared.find(header.shard_id.get());
-        let may_be_here = |&slot: &usize| {
-            shared.with_slot(slot, |it| it.is_served_by(service) && !it.was_never_here())
-                == Some(true)
-        };
-        let slot = slot.filter(may_be_here).ok_or_else(not_here)?;
+        let slot = find_slot(shared, asker, &header)?;
         match input(slot, header, payload, waiter) {
             Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),
             Err(refusal) => Ok((slot, header.known, Some(refusal))),
@@ -287,6 +308,10 @@ fn ask_engine(
         if answer == Answer::Refused(Refusal::OtherHistory) {
             return Err(other_history());
         }
+        if answer == Answer::Refused(Refusal::Denied) {
+            let text = "only a workload in the cache's `admin` may flush it; add it in the policy";
+            return Err(Failure::Denied(text.into()));
+        }
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slot(slot), known));
@@ -296,6 +321,19 @@ fn ask_engine(
         notice.add_to(&mut response);
         Ok(response.into())
     }
+}
+
+/// The index of the shard that a request for the engine names, if its caller has this access.
+fn find_slot(
+    shared: &Shared,
+    (context, needed): (&Context, Access),
+    header: &Addressed,
+) -> Result<usize, Failure> {
+    let find = |slot: &Slot| {
+        context.check_access(slot.cache, needed)?;
+        if slot.was_never_here() { Err(not_here()) } else { Ok(slot.index) }
+    };
+    shared.slots.with_shard(header.shard_id.get(), find).unwrap_or_else(|| Err(not_here()))
 }
 
 async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Failure> {

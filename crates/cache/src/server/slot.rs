@@ -100,13 +100,6 @@ impl Slot {
         }
     }
 
-    /// A caller has rights for a service, and could name any shard.
-    #[inline]
-    pub(super) fn is_served_by(&self, service: &str) -> bool {
-        // Each name is leaked once, so the bytes need not be compared.
-        std::ptr::eq(self.service, service)
-    }
-
     pub(super) fn is_held(&self) -> bool {
         self.rank.load(Ordering::Relaxed) != NO_RANK
     }

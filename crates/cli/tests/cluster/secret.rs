@@ -159,22 +159,45 @@ fn a_rotation_through_a_link_waits_for_one_of_the_file_itself() {
 fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_for() {
     let (folder, office) = (Scratch::new().unwrap(), Scratch::new().unwrap());
     let path = |name: &str| office.path().join(name).display().to_string();
-    let policy =
-        "store.'*'.admin = ['store']\nstore.default = { read = ['leaf'], write = ['web'] }";
+    let policy = "store.'*'.admin = ['store']\nstore.store.read = ['saver', 'web']\n\
+                  store.default = { read = ['leaf', 'saver'], write = ['web'] }\n\
+                  store.added.write = ['leaf']";
     fs::write(path("policy"), policy).unwrap();
     printed(oncue(&["secret", "new", &path("authority")]));
     let issued = oncue(&["secret", "issue", &path("authority"), &path("policy"), &path("out")]);
-    assert!(printed(issued).ends_with("leaf, store, web\n"));
+    assert!(printed(issued).ends_with("leaf, saver, store, web\n"));
     fs::copy(path("out/store.credential"), folder.path().join("secret")).unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     let run = |workload: &str, words: &[&str]| {
         let credential = path(&format!("out/{workload}.credential"));
-        let flags = ["--map", &cluster.map, "--secret-file", &credential, "--timeout-ms=5000"];
-        oncue(&[words, &flags].concat())
+        let flags = ["--map", &cluster.map, "--secret-file", &credential];
+        let timeout = ["get", "set"].contains(&words[0]).then_some("--timeout-ms=5000");
+        oncue(&[words, &flags, timeout.as_slice()].concat())
+    };
+    let expect_refusal = |workload: &str, words: &[&str], reason: &str| {
+        let refusal = String::from_utf8(run(workload, words).stderr).unwrap();
+        assert!(refusal.contains(reason), "{refusal}");
     };
 
     printed(run("web", &["set", "key", "kept"]));
-    let refusal = String::from_utf8(run("leaf", &["set", "key", "lost"]).stderr).unwrap();
-    assert!(refusal.contains("leaf may not call default/write"), "{refusal}");
+    expect_refusal("leaf", &["set", "key", "lost"], "leaf lacks `write` access to default");
     assert_eq!(printed(run("leaf", &["get", "key"])).trim(), "kept");
+
+    printed(run("store", &["cache", "add", "added", "--shards=1"]));
+    printed(run("leaf", &["set", "key", "own", "--cache=added"]));
+    expect_refusal(
+        "web",
+        &["set", "key", "lost", "--cache=added"],
+        "lacks `write` access to added",
+    );
+    expect_refusal("web", &["get", "key", "--cache=added"], "web lacks `read` access to added");
+
+    let backup = path("backup");
+    expect_refusal("saver", &["backup", &backup], "saver lacks `read` access to added");
+    expect_refusal("leaf", &["backup", &backup], "leaf may not call store/scan");
+    printed(run("saver", &["backup", &backup, "--cache=default"]));
+    expect_refusal("web", &["restore", &backup, "--replace"], "`admin` may flush it");
+    assert_eq!(printed(run("leaf", &["get", "key"])).trim(), "kept");
+    cluster.connect(0).expect("flush_all\r\n", "OK\r\n");
+    wait_until("it is restored", || run("web", &["restore", &backup]).status.success());
 }

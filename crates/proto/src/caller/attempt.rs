@@ -146,7 +146,7 @@ impl<T> Caller<T> {
         let (call, origin) = (&open.call, &open.call.replicas.origin);
         let from = (origin, self.lane);
         let is_detour = open.attempts.iter().any(|&it| self.attempts[it].terms.replica == replica);
-        let route = (&call.replicas.routes[replica], is_detour);
+        let route = (&call.replicas.routes[replica], is_detour, call.method.service);
         let session_key =
             self.sessions.find_or_open(now, route, from, &self.settings, &mut self.random);
         let (round_trip, time_left) = (self.sessions.round_trip(session_key), call.deadline - now);

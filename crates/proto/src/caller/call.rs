@@ -99,6 +99,9 @@ impl<T> Caller<T> {
             self.counters.turned_away += 1;
             return self.endings.push_back((token, Ending::Busy(Refusal::CallerOverloaded)));
         }
+        if self.sessions.callees_of(call.method.service).is_some_and(|it| it.is_empty()) {
+            return self.endings.push_back((token, Ending::without_callee()));
+        }
         if let Some(why) = call.is_cut_off(now) {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
@@ -150,7 +153,7 @@ impl<T> Caller<T> {
         for (_, route) in routes.filter(|(it, route)| *it != asked && route.take_ping(now)) {
             let session = self.sessions.find_or_open(
                 now,
-                (route, false),
+                (route, false, call.method.service),
                 from,
                 &self.settings,
                 &mut self.random,

@@ -66,6 +66,7 @@ use self::session::Sessions;
 use crate::credit::{SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
 use crate::{Arrival, Buffer, Counters, Machine, MethodId, Settings, Status, Time, Transmit};
+pub use session::FindCallees;
 
 /// Of a request. The processor follows a longer copy by itself.
 const PREFETCHED_BYTES: usize = 128;
@@ -145,6 +146,12 @@ pub enum Refusal {
 }
 
 impl Ending {
+    fn without_callee() -> Self {
+        let message = "no workload that this one may call serves that service; give the policy a \
+                       table [WORKLOAD.SERVICE], if only an empty one";
+        Self::Response(Status::Denied, message.as_bytes().into())
+    }
+
     /// The end of a call whose request of `bytes` is over the limit.
     pub fn too_large(bytes: usize) -> Self {
         let limit = crate::MESSAGE_BYTES_MAX;
@@ -208,6 +215,13 @@ impl<T> Caller<T> {
         }
     }
 
+    /// Lets only a service's own callees read and answer its calls.
+    #[must_use]
+    pub fn with_callees(mut self, find: Option<FindCallees>) -> Self {
+        self.sessions.find_callees = find;
+        self
+    }
+
     /// Starts to fetch all that [starting](Self::start) these calls will read. They were made on
     /// another core, and a lane meets each server only now and then, so each is many cache misses.
     pub fn prefetch(&self, calls: &[Call]) {
@@ -216,9 +230,11 @@ impl<T> Caller<T> {
             call.replicas.prefetch();
             oncue_sync::prefetch(&call.payload[..call.payload.len().min(PREFETCHED_BYTES)]);
         }
-        for Call { replicas, first_replica, .. } in calls {
+        for Call { replicas, first_replica, method, .. } in calls {
             replicas.routes.iter().for_each(|route| oncue_sync::prefetch(&route.lane));
-            if let Some(session) = self.sessions.of_route(&replicas.routes[*first_replica]) {
+            if let Some(session) =
+                self.sessions.of_route(&replicas.routes[*first_replica], method.service)
+            {
                 oncue_sync::prefetch(&self.sessions[session]);
             }
         }

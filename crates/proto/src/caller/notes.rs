@@ -10,6 +10,9 @@ use crate::{NOTE_BYTES_MAX, Time, Transmit};
 /// Otherwise it would be dropped as idle.
 const PING_AFTER: Duration = Duration::from_secs(1);
 
+/// Notes carry the store's replication, and so use the sessions of its calls.
+const NOTES_SERVICE: u32 = crate::MethodId::new("store", "").service;
+
 impl<T> Caller<T> {
     /// Fills `transmit` with a note for the first of `replicas`. Returns false if the note is too
     /// large, or if no call has yet shown which incarnation of that server it would be for.
@@ -23,7 +26,7 @@ impl<T> Caller<T> {
         transmit: &mut Transmit,
     ) -> bool {
         let route = &replicas.routes[0];
-        let Some(key) = self.sessions.of_route(route) else { return false };
+        let Some(key) = self.sessions.of_route(route, NOTES_SERVICE) else { return false };
         let session = &mut self.sessions[key];
         if !session.is_bound() || note.len() > NOTE_BYTES_MAX {
             return false;

@@ -27,6 +27,10 @@ impl<T> Caller<T> {
         // goes for the server's that has answered it.
         let key = self.sessions.find(header.caller).filter(|_| header.server != 0)?;
         let session = &mut self.sessions[key];
+        // The nonce is in clear, so any workload that sees our datagrams could echo it.
+        if session.callees.is_some_and(|it| !it.admit(session.header.server, header.server)) {
+            return None;
+        }
         if session.is_bound() && session.header.server != header.server {
             // Anything else answers a first contact, and may be a recording from an earlier life.
             let is_aside = |frame: &Frame| matches!(frame, Frame::Reset {} | Frame::Stalled { .. });

@@ -20,13 +20,16 @@ use crate::tuning::{
     GONE_AFTER, PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
 };
 use crate::wire::{Header, Incarnation, Report, caller_incarnation};
-use crate::{Settings, Time};
+use crate::{Callees, Settings, Time};
 
 /// Shorter than a server keeps an idle session.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
 /// A server keeps no more records than this for one caller.
 const CANCELS_MAX: usize = 1 << 15;
+
+/// Gives the [`Callees`] of a service, by its hash. Equal sets must be at one address.
+pub type FindCallees = Arc<dyn Fn(u32) -> Option<&'static Callees> + Send + Sync>;
 
 /// What passes between this lane and one incarnation of one server.
 pub(super) struct Session {
@@ -45,6 +48,8 @@ pub(super) struct Session {
     pub(super) next_attempt: u64,
     /// Whether it goes to the lane beside the usual one, for reads that found that stalled.
     pub(super) is_detour: bool,
+    /// `None` under a shared secret.
+    pub(super) callees: Option<&'static Callees>,
     /// Word that a datagram before this one met a stalled lane is no news.
     pub(super) stalled_before: u64,
     /// Attempts with something to send.
@@ -155,7 +160,8 @@ impl Session {
 pub(super) struct Sessions {
     slab: Slab<Session>,
     /// By the route's address in memory, which the session's `Arc` keeps unique.
-    key_of_route: FxHashMap<usize, usize>,
+    key_of_route: FxHashMap<(usize, usize), usize>,
+    pub(super) find_callees: Option<FindCallees>,
     /// By its own, and by its server's too once its headers are short.
     key_of_incarnation: FxHashMap<Incarnation, usize>,
     expiries: Timers,
@@ -179,8 +185,13 @@ impl Sessions {
         self.key_of_incarnation.entry(server).or_insert(key);
     }
 
-    pub(super) fn of_route(&self, route: &Arc<Route>) -> Option<usize> {
-        self.key_of_route.get(&Arc::as_ptr(route).addr()).copied()
+    pub(super) fn of_route(&self, route: &Arc<Route>, service: u32) -> Option<usize> {
+        self.key_of_route.get(&name_of(route, false, self.callees_of(service))).copied()
+    }
+
+    #[inline]
+    pub(super) fn callees_of(&self, service: u32) -> Option<&'static Callees> {
+        self.find_callees.as_ref().and_then(|find| find(service))
     }
 
     /// The time from a send until its answer is read, less what the server held the call for.
@@ -211,12 +222,13 @@ impl Sessions {
     pub(super) fn find_or_open(
         &mut self,
         now: Time,
-        (route, is_detour): (&Arc<Route>, bool),
+        (route, is_detour, service): (&Arc<Route>, bool, u32),
         (origin, reply_lane): (&Arc<Origin>, u8),
         settings: &Settings,
         random: &mut impl Rng,
     ) -> usize {
-        *self.key_of_route.entry(name_of(route, is_detour)).or_insert_with(|| {
+        let callees = self.callees_of(service);
+        *self.key_of_route.entry(name_of(route, is_detour, callees)).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane) ^ u8::from(is_detour);
             let mut header =
@@ -233,6 +245,7 @@ impl Sessions {
                 attempts: Window::default(),
                 next_attempt: 0,
                 is_detour,
+                callees,
                 stalled_before: 0,
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
@@ -266,7 +279,7 @@ impl Sessions {
     pub(super) fn close(&mut self, key: usize) {
         let session = self.slab.remove(key);
         assert!(session.is_idle());
-        self.key_of_route.remove(&name_of(&session.route, session.is_detour));
+        self.key_of_route.remove(&name_of(&session.route, session.is_detour, session.callees));
         self.key_of_incarnation.remove(&session.header.caller);
         if session.header.is_short {
             self.key_of_incarnation.remove(&session.header.server);
@@ -304,8 +317,9 @@ impl Sessions {
 }
 
 /// A route is aligned, so its address has a bit to spare.
-fn name_of(route: &Arc<Route>, is_detour: bool) -> usize {
-    Arc::as_ptr(route).addr() | usize::from(is_detour)
+fn name_of(route: &Arc<Route>, is_detour: bool, callees: Option<&Callees>) -> (usize, usize) {
+    let callees = callees.map_or(0, |it| std::ptr::from_ref(it).addr());
+    (Arc::as_ptr(route).addr() | usize::from(is_detour), callees)
 }
 
 impl Index<usize> for Sessions {

@@ -18,6 +18,7 @@ impl<T> Caller<T> {
                 self.on_reset(now, session);
                 continue;
             }
+            transmit.callees = self.sessions[session].callees;
             self.hold_back_granted_bytes(now, session);
             if self.sessions[session].has_something_to_say() {
                 self.pack_session(now, session, transmit);

@@ -18,7 +18,7 @@ pub use header::{
 pub(crate) use header::{Header, Incarnation};
 pub(crate) use packer::Packer;
 pub use packer::{Transmit, split_frames};
-pub use pairs::{Mark, Marks, PairKeys};
+pub use pairs::{Callees, Mark, Marks, PairKeys};
 pub(crate) use pairs::{caller_incarnation, server_incarnation};
 pub use seal::{KEYS_MAX, Key, Keys, Rejection};
 pub(crate) use version::LAST_SILENT_VERSION;

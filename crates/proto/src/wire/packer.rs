@@ -31,6 +31,8 @@ pub struct Transmit {
     pub datagram_bytes: usize,
     /// Whether the path has just been found to drop larger ones, which is worth a line in a log.
     pub is_mtu_lowered: bool,
+    /// Those that a first contact is sealed for.
+    pub(crate) callees: Option<&'static crate::Callees>,
     storage: Box<[u8]>,
     len: usize,
 }
@@ -42,6 +44,7 @@ impl Default for Transmit {
             local: None,
             datagram_bytes: TRANSMIT_BYTES_MAX,
             is_mtu_lowered: false,
+            callees: None,
             storage: vec![0; TRANSMIT_BYTES_MAX].into(),
             len: 0,
         }

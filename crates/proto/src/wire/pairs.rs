@@ -3,6 +3,7 @@
 //! The top of each incarnation is a [`Mark`]. A caller's names its workload, and a server's names
 //! the pair. Sessions are found by their incarnations, so no other pair's key reaches one.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::BitXor;
 
@@ -23,7 +24,7 @@ const SERVER_OFFSET: usize = 28;
 const SHORT_SERVER_OFFSET: usize = 8;
 
 /// Stands for a workload, or a pair of them. Under a shared secret it is only random bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mark(u32);
 
 impl Mark {
@@ -73,6 +74,32 @@ pub struct Marks {
 impl Marks {
     fn of(workload: &str) -> Self {
         Self { caller: Mark::of_caller(workload), server: Mark::hash("server", workload) }
+    }
+}
+
+/// The workloads that may answer one caller's calls to some service, by the marks of their pairs.
+/// Each session is for one such set, and no other workload is sent its datagrams or believed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Callees(BTreeSet<Mark>);
+
+impl Callees {
+    /// Those of the workload `caller`.
+    pub fn of<'a>(caller: &str, workloads: impl IntoIterator<Item = &'a str>) -> Self {
+        Self(
+            workloads
+                .into_iter()
+                .map(|it| Mark::of_caller(caller) ^ Marks::of(it).server)
+                .collect(),
+        )
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether a session whose server is `known`, or zero, may hear from the server `sender`.
+    pub(crate) fn admit(&self, known: Incarnation, sender: Incarnation) -> bool {
+        self.0.contains(&Mark::of(sender)) && (known == 0 || Mark::of(known) == Mark::of(sender))
     }
 }
 
@@ -135,12 +162,14 @@ impl PairKeys {
     }
 
     /// As [`Keys::seal`], and gives the result to `send`. A caller does not know whose an address
-    /// is, so a first contact is sealed and sent once for each workload that it may call.
+    /// is, so a first contact is sealed and sent once for each of its session's [`Callees`].
     pub fn seal(&self, transmit: &mut Transmit, salt: u64, mut send: impl FnMut(&Transmit)) {
         let (pair, is_first) = pair_of(transmit.bytes()).expect("a machine has packed a header");
         if is_first {
             let (clear, datagram_bytes) = (transmit.bytes().to_vec(), transmit.datagram_bytes);
-            for (pair, keys) in &self.servers {
+            let callees = transmit.callees;
+            let may_answer = |(pair, _): &(&Mark, _)| callees.is_none_or(|it| it.0.contains(pair));
+            for (pair, keys) in self.servers.iter().filter(may_answer) {
                 for (datagram, clear) in transmit.datagrams_mut().zip(clear.chunks(datagram_bytes))
                 {
                     datagram.copy_from_slice(clear);
@@ -246,6 +275,16 @@ mod tests {
         let server = server_incarnation(Some(server.own), &first, random);
         let short = Header { is_short: true, caller: server, server, ..first };
         [first, first.answer(server, 1), Header { server, ..first }, short]
+    }
+
+    #[test]
+    fn a_session_hears_only_its_services_callees_and_then_only_the_one_that_answered() {
+        let [store, web, leaf] = workloads();
+        let [store, leaf] = [store, leaf].map(|it| session(&web, &it)[1].server);
+        let [one, both] =
+            [&["store"][..], &["store", "leaf"]].map(|it| Callees::of("web", it.to_vec()));
+        assert!(one.admit(0, store) && !one.admit(0, leaf) && both.admit(0, leaf));
+        assert!(both.admit(store, store + 1) && !both.admit(store, leaf));
     }
 
     #[test]

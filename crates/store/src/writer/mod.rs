@@ -518,7 +518,7 @@ impl<Tag> Writer<Tag> {
                 self.give_up();
                 self.waiting.bring_erasing_forward(&mut self.ended);
             }
-            Refusal::Invalid | Refusal::OtherHistory => {
+            Refusal::Invalid | Refusal::OtherHistory | Refusal::Denied => {
                 // The fault may be that one server's, so the next write starts with another.
                 self.leader = after(self.leader);
                 self.give_up();

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use oncue_history::{self as history, Event, Record, check_volatile};
-use oncue_store::{Answer, Ending, Holds, Problem, Reply, Seen, Step, Time, Write, Writer};
+use oncue_store::wire::Known;
+use oncue_store::{
+    Answer, Ending, Epoch, Holds, Latest, Problem, Reply, Seen, Step, Time, Write, Writer,
+};
 use rand::prelude::*;
 
 use crate::moves::Mover;
@@ -282,4 +285,28 @@ fn a_followers_quota_and_reads_count_as_the_leaders_do() {
     }
     assert!(!has(&trial, "unread") && trial.world.status(0).unwrap().leads);
     assert!(trial.ready().all(|it| (19_000..20_500).contains(&it.memory_bytes)));
+}
+
+#[test]
+#[ignore = "known bug: a-volatile-shard-runs-out-of-epochs"]
+fn a_shard_whose_epochs_are_used_up_still_begins_again() {
+    let mut trial = Trial::new(1, 3, u64::MAX);
+    trial.await_ready(3);
+    let last = Latest { epoch: Epoch { number: u16::MAX, ..Epoch::FIRST }, ..Latest::default() };
+    (0..3).for_each(|rank| trial.world.replica(rank).hear_of(last));
+    trial.await_ready(3);
+}
+
+#[test]
+#[ignore = "known bug: new-disks-repeat-a-volatile-epoch"]
+fn a_client_of_a_forgotten_epoch_with_the_same_number_is_served_again() {
+    let [mut forgotten, mut trial] = [1, 2].map(|seed| Trial::new(seed, 3, u64::MAX));
+    forgotten.run_ms(1_000);
+    let (known, seen) = (Known::new(Epoch::FIRST, 0), forgotten.clients[0].seen);
+    let is_served = |_| {
+        trial.run_ms(1_000);
+        trial.world.replica(0).hear_writer(known);
+        !trial.world.replica(0).turns_away(0, known, [seen; 2])
+    };
+    assert!((0..10).any(is_served));
 }

@@ -187,11 +187,14 @@ fn check_target(
 }
 
 fn empty(session: &Session) -> Result<()> {
-    let flush = |shard| {
-        let write = Write::new("*", Change::FlushAll(Duration::ZERO));
-        session.write_retrying(shard, write, Retry::Patiently)
+    let flush = |shard, retry| {
+        session.write_retrying(shard, Write::new("*", Change::FlushAll(Duration::ZERO)), retry)
     };
-    let flushes = Vec::from_iter((0..session.shard_count()).map(flush));
+    // A patient write would be tried for a minute even if it is not allowed.
+    if let Outcome::Response(result) = block_on(flush(0, Retry::Briefly)) {
+        result?;
+    }
+    let flushes = Vec::from_iter((0..session.shard_count()).map(|it| flush(it, Retry::Patiently)));
     flushes.into_iter().try_for_each(|flush| settle(block_on(flush)))
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use oncue::{Client, Config, Outcome};
+use oncue::{Client, Config, ErrorKind, Outcome, Unanswered};
 use oncue_cache::{Cache, Scan, Value};
 use oncue_fleet::MapSource;
 use parking_lot::Mutex;
@@ -135,7 +135,10 @@ impl Backup<'_> {
         let mut failing_since = None;
         for attempt in (0..).take_while(|_| !self.has_failed.load(Relaxed)) {
             let Err(why) = self.scan((cache, shard), attempt, pace)? else { break };
-            if failing_since.get_or_insert_with(Instant::now).elapsed() > SHARD_PATIENCE {
+            let is_denied = matches!(why.downcast_ref(), Some(Unanswered::Error(it)) if it.kind == ErrorKind::Denied);
+            if is_denied
+                || failing_since.get_or_insert_with(Instant::now).elapsed() > SHARD_PATIENCE
+            {
                 let (name, advice) = (&self.caches[cache].0, "see `oncue shard status`");
                 return Err(io::Error::other(format!(
                     "cannot read {name}/{shard} ({why}); {advice}"
