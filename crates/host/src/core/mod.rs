@@ -3,6 +3,7 @@
 mod backlog;
 mod cipher;
 mod guests;
+mod help;
 mod idle;
 mod meter;
 mod network;
@@ -10,6 +11,7 @@ mod overdue;
 mod port;
 mod review;
 mod shared;
+mod spawned;
 mod task;
 mod work;
 
@@ -17,7 +19,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use oncue_proto::{Time, Transmit};
-use oncue_sched::Planner;
+use oncue_sched::{Planner, SENDS_A_VISIT};
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
@@ -42,13 +44,15 @@ struct Core<'a> {
     port: Port<'a>,
     /// Asked at each turn, and before each batch is taken in, each handler and each send.
     restore: RestoreWatch,
-    transmit: Transmit,
+    transmits: [Transmit; SENDS_A_VISIT],
     planner: Planner,
     /// The guests that this core was taken back from in the middle of a handler.
     owed_guests: Vec<(usize, Unfinished)>,
     /// Lanes to look at on the next turn, whoever's they are.
     urgent_lanes: u64,
     pollers_due_at: Time,
+    /// Since when it has seen one of the application's tasks waiting, if it has.
+    saw_task_at: Time,
 }
 
 /// Runs core `index` until the host stops.
@@ -86,11 +90,12 @@ impl<'a> Core<'a> {
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
             restore: RestoreWatch::get(),
-            transmit: Transmit::default(),
+            transmits: Default::default(),
             planner: Planner::new(&shared.scheduler, index, shared.lanes.len()),
             owed_guests: Vec::new(),
             urgent_lanes: 0,
             pollers_due_at: Time::NEVER,
+            saw_task_at: Time::NEVER,
         }
     }
 
@@ -103,7 +108,8 @@ impl<'a> Core<'a> {
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
         self.end_overdue_calls();
-        let is_idle = !moved_datagrams && !ran_handler;
+        let is_busy = moved_datagrams || ran_handler;
+        let is_idle = !self.run_spawned(is_busy) && !is_busy;
         self.shared.presences[self.index].time.note_idle(began_at, is_idle);
         self.review();
         if is_idle {
