@@ -52,6 +52,20 @@ The table has hit ratios with room for 20,000 of a million keys, in `state/evict
 It loses where all keys change at once. The guess was that cooling faster would mend that, but four times the rate gained 0.4 points. New keys need room to be read twice, so only the cold share helps.
 A warmth of up to 2, 7 or 15 in place of 3, or evicting a quarter of the cold keys in place of half, moved no row by more than 0.8 points.
 
+## Beside memcached
+
+`lab/peers/hit_ratio.py ONCUE MIB`, with a development build on a 32-core EPYC VM, one run each. Each cell is the hit ratio, and how many MiB the process grew by.
+
+| quota | traffic | oncue | memcached, same quota | memcached, same growth |
+|---|---|---|---|---|
+| 64 | Zipf 0.99, 400 bytes | 79.6, 86 | 77.8, about 66 | |
+| 64 | the same, with scans | 62.4, 122 | 59.7, about 66 | |
+| 64 | Zipf 0.8, 50 to 250 bytes, scans | 43.2, 101 | 37.0, about 66 | |
+| 256 | Zipf 0.99, 400 bytes, scans | 63.5, 302 (342 in another run) | 61.3, 261 | 61.5, 307 |
+| 256 | Zipf 0.99, 100 to 4,000 bytes, scans | 62.3, 363 | 59.4, 259 | 60.6, 366 |
+
+What is over the quota is mostly the allocator's freed blocks. Slabs of our own would bound that, and were not tried.
+
 ## Quotas
 
 A quota for each server, like memcached's `-m`, would need a sum across engines in every turn, and would change with each move. An equal part for each shard needs neither.

@@ -2,8 +2,8 @@
 
 **How it showed.** By reading the design. No run has come near it.
 
-**Cause.** A position has 16 bits for its epoch's number, and a client refuses a lower one. Each renewal takes up to three numbers, after a first skip of up to 8,192. So a shard can begin again about 19,000 times.
-Two servers that crash together every ten seconds would use those up in two days.
+**Cause.** A position has 16 bits for its epoch's number, and a client refuses a lower one. Each renewal takes up to three numbers, after random skips that end at 24,576. So a shard can begin again about 13,000 times.
+Two servers that crash together every ten seconds would use those up in a day and a half.
 
 **Fix.** It is open. Numbers could wrap if clients compared them in a circle, but they keep their positions by an atomic maximum, on the path of every read. A wider position would add bytes to every read and every answer.
 

@@ -50,8 +50,7 @@ pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
     Access, CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, Executor, MethodStats,
     Outcome, Poller, Rotation, STORE_SERVICE, Secret, ServiceStats, Silence, Sink, Stats, Task,
-    Times, Unanswered,
-    machine_generation, now,
+    Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,

@@ -22,7 +22,10 @@ const DOUBLINGS_MAX: u32 = 3;
 /// A client's word raises the epoch's number no further, so that a wrong one cannot use them up.
 const CLAIMED_MAX: u16 = 1 << 15;
 /// The first renewal after the map's epoch skips up to so many numbers.
-const SKIP_MAX: u64 = 1 << 13;
+const FIRST_SKIP_MAX: u64 = 1 << 13;
+/// Later ones skip up to so many, while the number is below `SKIPS_END`.
+const SKIP_MAX: u64 = 192;
+const SKIPS_END: u16 = 3 << 13;
 
 #[derive(Default)]
 pub(super) struct Renewal {
@@ -101,15 +104,15 @@ impl Replica {
     }
 
     /// Each rank has numbers of its own, since a client's position has no room for the nonce.
-    /// Disks that know only the map's epoch may all be new, so chance keeps them from the numbers
-    /// that the old ones used.
+    /// The disks may all be new, or old copies, so chance keeps them from numbers that were used.
     fn own_next_epoch(&self) -> Option<Epoch> {
         let next = |epoch: &Epoch| epoch.next(self.life.incarnation.start_id as u32);
         let is_own =
             |it: &Epoch| usize::from(it.number) % self.settings.replicas == self.settings.rank;
         let mut last = self.latest_epoch();
-        if last == self.epoch_in_map {
-            let skipped = (self.life.incarnation.start_id >> u32::BITS) % SKIP_MAX;
+        if last == self.epoch_in_map || last.number < SKIPS_END {
+            let skip_max = if last == self.epoch_in_map { FIRST_SKIP_MAX } else { SKIP_MAX };
+            let skipped = (self.life.incarnation.start_id >> u32::BITS) % skip_max;
             last.number = last.number.checked_add(skipped as u16).unwrap_or(last.number);
         }
         std::iter::successors(next(&last), next).find(is_own)

@@ -78,14 +78,16 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     }
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let (mut sessions, mut total) = (BTreeMap::new(), Amount::default());
-    for (name, spread) in caches {
-        let target = arguments.into.as_ref().unwrap_or(&name);
-        check_target(&map, &host.client(), (target, &spread), arguments.replace)
+    let target_of = |name| arguments.into.as_ref().unwrap_or(name).as_str();
+    let targets = BTreeMap::from_iter(caches.iter().map(|(name, it)| (target_of(name), it)));
+    for (name, spread) in &caches {
+        let target = target_of(name);
+        check_target(&map, &host.client(), (target, &targets), arguments.replace)
             .context("nothing was changed")?;
         let cache = Cache::new(&map, target)?.with_timeouts(WRITE_TIME, WRITE_TIME);
         sessions.insert(name, cache.session(host.client()).shared_sibling());
         source.follow(move |map| cache.follow(map))?;
-        spread.into_values().for_each(|amount| total.add(amount));
+        spread.values().for_each(|&amount| total.add(amount));
     }
     if arguments.check {
         println!("{shown} is sound, and its {total} can be restored");
@@ -146,10 +148,11 @@ fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
     Ok(contents)
 }
 
+/// `targets` has every cache that is restored, since they share their servers' memory.
 fn check_target(
     map: &ShardMap,
     client: &Client,
-    (name, spread): (&str, &Spread),
+    (name, targets): (&str, &BTreeMap<&str, &Spread>),
     replaces: bool,
 ) -> Result<()> {
     let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
@@ -163,20 +166,21 @@ fn check_target(
     if cache.is_volatile() {
         return Ok(());
     }
-    let bytes_of =
-        |shard| spread.get(&shard).map_or(0, |it| it.bytes + it.keys * KEY_OVERHEAD_BYTES_MAX);
+    let need_of = |name: &str, shard| {
+        let amount = targets.get(name)?.get(&shard).copied().unwrap_or_default();
+        Some(amount.bytes + amount.keys * KEY_OVERHEAD_BYTES_MAX)
+    };
     let shards = cache.shards.len();
-    let needed_mib =
-        ((0..shards).map(bytes_of).fold(0, u64::max) * shards as u64).div_ceil(1 << 20);
+    let fullest = (0..shards).filter_map(|shard| need_of(name, shard)).fold(0, u64::max);
+    let needed_mib = (fullest * shards as u64).div_ceil(1 << 20);
     ensure!(
         cache.quota_mib.is_none_or(|mib| needed_mib <= mib.get().into()),
         "{name} needs up to {needed_mib} MiB; raise its quota with `oncue cache quota`"
     );
     for (server, capacity) in &survey.capacities {
         let held = survey.servers[server].iter().filter(|it| !it.is_volatile);
-        let bytes: u64 = held
-            .map(|it| if it.cache == name { bytes_of(it.shard) } else { it.memory_bytes })
-            .sum();
+        let bytes: u64 =
+            held.map(|it| need_of(&it.cache, it.shard).unwrap_or(it.memory_bytes)).sum();
         ensure!(
             bytes <= capacity.memory_limit_bytes,
             "{server} would need up to {} MiB; raise its memory limit, or add servers",
