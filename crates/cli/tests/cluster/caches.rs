@@ -158,3 +158,23 @@ fn a_volatile_cache_fills_the_servers_and_holds_up_neither_durable_writes_nor_mo
     pages.expect("mg k0\r\nmg k7999\r\n", "EN\r\nHD\r\n");
     assert_eq!(listed(&cluster, "default")[0], 3_000);
 }
+
+#[test]
+fn caches_that_fit_only_one_at_a_time_are_not_restored() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    printed(run(&cluster, "cache add pages --shards 1"));
+    let (_gateway, mut pages) = gateway(&cluster, "pages");
+    for client in [&mut pages, &mut cluster.connect(0)] {
+        assert!(load(client, 0..3_000).iter().all(|it| it == "STORED"));
+    }
+    printed(run(&cluster, &format!("backup {path}")));
+    let server = &cluster.nodes.servers[0];
+    kill(server.pid);
+    let _server = respawn(&[&server.command[..], &["--memory-limit-mib=4".into()]].concat());
+    wait_until("it is ready", || cluster.http(0, "/ready").contains("200 OK"));
+    printed(run(&cluster, &format!("restore {path} --replace --check --cache pages")));
+    let said = run(&cluster, &format!("restore {path} --replace")).stderr;
+    assert!(String::from_utf8_lossy(&said).contains("raise its memory limit"));
+}
