@@ -170,6 +170,10 @@ fn caches_that_fit_only_one_at_a_time_are_not_restored() {
         assert!(load(client, 0..3_000).iter().all(|it| it == "STORED"));
     }
     printed(run(&cluster, &format!("backup {path}")));
+    for (client, cache) in [(&mut pages, "pages"), (&mut cluster.connect(0), "default")] {
+        client.expect("flush_all\r\n", "OK\r\n");
+        wait_until("it is empty", || listed(&cluster, cache)[0] == 0);
+    }
     let server = &cluster.nodes.servers[0];
     kill(server.pid);
     let _server = respawn(&[&server.command[..], &["--memory-limit-mib=4".into()]].concat());
