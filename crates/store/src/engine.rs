@@ -60,6 +60,8 @@ pub struct Usage {
     pub log_bytes: u64,
     /// The snapshots that they are receiving.
     pub incoming_bytes: u64,
+    /// The part of those that is for durable ones.
+    pub durable_incoming_bytes: u64,
     /// How many of them are catching up.
     pub catching_up: u64,
     /// The servers to which they are sending a large snapshot, once for each.
@@ -72,6 +74,7 @@ impl Usage {
         memory_bytes: 0,
         log_bytes: 0,
         incoming_bytes: 0,
+        durable_incoming_bytes: 0,
         catching_up: 0,
         snapshot_recipients: Vec::new(),
     };
@@ -82,6 +85,11 @@ impl Usage {
             memory_bytes: replica.memory_bytes() - volatile_bytes,
             log_bytes: replica.log_bytes() + volatile_bytes,
             incoming_bytes: replica.incoming_bytes(),
+            durable_incoming_bytes: if replica.is_volatile() {
+                0
+            } else {
+                replica.incoming_bytes()
+            },
             catching_up: replica.is_catching_up().into(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
         }
@@ -92,6 +100,7 @@ impl Usage {
         self.memory_bytes += more.memory_bytes;
         self.log_bytes += more.log_bytes;
         self.incoming_bytes += more.incoming_bytes;
+        self.durable_incoming_bytes += more.durable_incoming_bytes;
         self.catching_up += more.catching_up;
         self.snapshot_recipients.extend(&more.snapshot_recipients);
     }
@@ -100,6 +109,7 @@ impl Usage {
         self.memory_bytes -= part.memory_bytes;
         self.log_bytes -= part.log_bytes;
         self.incoming_bytes -= part.incoming_bytes;
+        self.durable_incoming_bytes -= part.durable_incoming_bytes;
         self.catching_up -= part.catching_up;
         for server in &part.snapshot_recipients {
             let at = self.snapshot_recipients.iter().position(|it| it == server);

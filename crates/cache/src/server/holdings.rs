@@ -179,7 +179,9 @@ impl Keeper {
         let (volatile, durable): (Vec<&Holding>, Vec<_>) =
             self.held.iter().partition(|it| it.limits.is_volatile);
         let status = |it: &&Holding| self.shared.slot(it.slot).status.load_full();
-        let durable_bytes = durable.iter().filter_map(status).map(|it| it.memory_bytes).sum();
+        let coming = self.shared.inboxes.iter().map(|it| it.usage.load().durable_incoming_bytes);
+        let durable_bytes =
+            durable.iter().filter_map(status).map(|it| it.memory_bytes).chain(coming).sum();
         let quotas = volatile.iter().map(|it| it.quota_bytes).collect();
         let bytes = ceiling_bytes(self.memory_limit_bytes, durable_bytes, quotas);
         if std::mem::replace(&mut self.ceiling_bytes, bytes) != bytes {

@@ -13,6 +13,7 @@ pub(super) struct SharedUsage {
     memory_bytes: AtomicU64,
     log_bytes: AtomicU64,
     incoming_bytes: AtomicU64,
+    durable_incoming_bytes: AtomicU64,
     catching_up: AtomicU64,
     snapshot_recipients: ArcSwap<Vec<u32>>,
 }
@@ -22,6 +23,7 @@ impl SharedUsage {
         self.memory_bytes.store(usage.memory_bytes, Relaxed);
         self.log_bytes.store(usage.log_bytes, Relaxed);
         self.incoming_bytes.store(usage.incoming_bytes, Relaxed);
+        self.durable_incoming_bytes.store(usage.durable_incoming_bytes, Relaxed);
         self.catching_up.store(usage.catching_up, Relaxed);
         if **self.snapshot_recipients.load() != usage.snapshot_recipients {
             self.snapshot_recipients.store(Arc::new(usage.snapshot_recipients.clone()));
@@ -33,6 +35,7 @@ impl SharedUsage {
             memory_bytes: self.memory_bytes.load(Relaxed),
             log_bytes: self.log_bytes.load(Relaxed),
             incoming_bytes: self.incoming_bytes.load(Relaxed),
+            durable_incoming_bytes: self.durable_incoming_bytes.load(Relaxed),
             catching_up: self.catching_up.load(Relaxed),
             snapshot_recipients: self.snapshot_recipients.load().to_vec(),
         }
