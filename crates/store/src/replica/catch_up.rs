@@ -101,6 +101,8 @@ impl Replica {
     pub(super) fn tend_catch_up(&mut self, rank: usize) {
         let (matched, backlog_bytes) = (self.progress_of(rank).matched, self.backlog_bytes(rank));
         let (now, end, peer) = (self.now, self.log_end().index, &mut self.peers[rank]);
+        // The log was cut since an earlier term set that goal. An idle one stays short of it.
+        peer.round.take_if(|(goal, _)| *goal > end);
         let finished = peer.round.take_if(|(goal, _)| matched >= *goal);
         peer.round.get_or_insert((end, now));
         peer.has_caught_up = finished.is_some_and(|(_, began_at)| now <= began_at + PRESENCE);

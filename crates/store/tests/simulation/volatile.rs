@@ -232,6 +232,11 @@ pub(crate) fn run(seed: u64) -> [u64; 4] {
 }
 
 #[test]
+fn a_move_is_settled_by_a_leader_whose_log_was_cut_since_it_last_led() {
+    run(3160);
+}
+
+#[test]
 fn restarts_one_at_a_time_keep_the_keys_and_need_no_disk() {
     let mut trial = Trial::new(1, 3, u64::MAX);
     trial.run_ms(1_000);
