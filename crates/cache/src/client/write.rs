@@ -220,8 +220,8 @@ impl ShardWriter {
                 self.last_refusal.store(if is_full { oncue::Refusal::Overloaded } else { why });
                 self.hear(writer, Answer::Refused(as_if_by_replica(why)));
             }
-            Input::Error(_) => {
-                writer.handle_answer(Answer::Refused(Refusal::Invalid));
+            Input::Error(error) => {
+                writer.handle_answer(Answer::Refused(lasting_refusal(&error)));
                 place.share(writer.hints());
             }
             Input::Verdict(verdict, gate) => {
@@ -233,10 +233,9 @@ impl ShardWriter {
             Input::Timer => self.has_timer.store(false, Relaxed),
             Input::Stir => {}
         }
-        let writer = writers.writer(number);
+        let (writer, timeout) = (writers.writer(number), self.timeout());
         let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
-            let timeout = self.timeout();
             let want = Want { shard, deadline, timeout, crowd: crowd.load(Relaxed), size_time };
             let waiter = || -> Waiter {
                 let this = Arc::clone(self);
@@ -450,6 +449,10 @@ fn sign_of(input: &Input) -> Option<Sign> {
         }
         _ => None,
     }
+}
+
+fn lasting_refusal(error: &CallError) -> Refusal {
+    if error.kind == ErrorKind::Denied { Refusal::Denied } else { Refusal::Invalid }
 }
 
 /// Why a write is `Busy` if it is given up after this answer.

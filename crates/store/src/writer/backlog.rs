@@ -31,7 +31,7 @@ impl<Tag> Default for Backlog<Tag> {
     }
 }
 
-fn is_flush(write: &Write) -> bool {
+pub(super) fn is_flush(write: &Write) -> bool {
     matches!(write.change, Change::FlushAll(_))
 }
 

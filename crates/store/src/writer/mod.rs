@@ -519,6 +519,13 @@ impl<Tag> Writer<Tag> {
                 self.waiting.bring_erasing_forward(&mut self.ended);
             }
             Refusal::Invalid | Refusal::OtherHistory | Refusal::Denied => {
+                // No later write may pass a flush, so a patient one would hold them all up.
+                if refusal == Refusal::Denied
+                    && matches!(&flight.request.writes[..], [it] if backlog::is_flush(it))
+                    && flight.callers.len() == 1
+                {
+                    flight.end_due(Due { by: Time::MAX, patient_by: Time::MAX }, &mut self.ended);
+                }
                 // The fault may be that one server's, so the next write starts with another.
                 self.leader = after(self.leader);
                 self.give_up();
