@@ -169,6 +169,7 @@ impl Core<'_> {
                 match news {
                     JobNews::Admitted(job) => core.queue_job(lane, job),
                     JobNews::Abandoned(handle) => core.network.abandoned.push(handle),
+                    JobNews::Note(note) if !core.cipher.may_replicate(note.sender) => {}
                     JobNews::Note(note) => core.network.notes.push(note),
                 }
             }
@@ -256,10 +257,12 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize, index: usize) {
         self.figures.sends.add(1);
-        self.cipher.seal(&mut self.transmits[index]);
-        self.restore.exit_if_restored();
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmits[index];
-        if let Err(error) = self.port.send(now, lane, &self.transmits[index]) {
+        let sent = self.cipher.keys().send(&mut self.transmits[index], |sealed| {
+            self.restore.exit_if_restored();
+            self.port.send(now, lane, sealed)
+        });
+        if let Err(error) = sent {
             self.note_send_error(now, to, &error);
         }
         if is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {

@@ -17,16 +17,19 @@ use super::{Origin, Route};
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::{
-    PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
+    GONE_AFTER, PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
 };
-use crate::wire::{Header, Incarnation, Report, new_incarnation};
-use crate::{Settings, Time};
+use crate::wire::{Header, Incarnation, Report, caller_incarnation};
+use crate::{Callees, Settings, Time};
 
 /// Shorter than a server keeps an idle session.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
 /// A server keeps no more records than this for one caller.
 const CANCELS_MAX: usize = 1 << 15;
+
+/// Gives the [`Callees`] of a service, by its hash. Equal sets must be at one address.
+pub type FindCallees = Arc<dyn Fn(u32) -> Option<&'static Callees> + Send + Sync>;
 
 /// What passes between this lane and one incarnation of one server.
 pub(super) struct Session {
@@ -45,6 +48,8 @@ pub(super) struct Session {
     pub(super) next_attempt: u64,
     /// Whether it goes to the lane beside the usual one, for reads that found that stalled.
     pub(super) is_detour: bool,
+    /// `None` under a shared secret.
+    pub(super) callees: Option<&'static Callees>,
     /// Word that a datagram before this one met a stalled lane is no news.
     pub(super) stalled_before: u64,
     /// Attempts with something to send.
@@ -58,6 +63,8 @@ pub(super) struct Session {
     /// Whether its timer is set for that.
     has_long_attempts: bool,
     pub(super) heard_at: Time,
+    /// When an attempt was last found to have stayed overdue.
+    overdue_at: Time,
     /// The highest attempt that the server has said anything about, or may have.
     pub(super) newest_heard: u64,
     pub(super) credit: Credit,
@@ -83,6 +90,17 @@ pub(super) struct Session {
 impl Session {
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
+    }
+
+    /// Whether its address may have passed to another workload. That one could not open its
+    /// datagrams, and so would never send a `Reset`.
+    pub(super) fn may_have_lost_its_key(&self, now: Time, settings: &Settings) -> bool {
+        // One that is draining counts as silent too, and may be at work on a long write.
+        settings.marks.is_some()
+            && self.is_bound()
+            && self.route.is_silent()
+            && self.route.silent_for(now) > GONE_AFTER
+            && (self.is_idle() || self.overdue_at > self.heard_at)
     }
 
     pub(super) fn has_something_to_say(&self) -> bool {
@@ -116,6 +134,7 @@ impl Session {
     /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
     pub(super) fn note_stall(&mut self, now: Time) {
         self.mtu.note_stall(now);
+        self.overdue_at = now;
         if !self.route.has_answered() && now >= self.next_version_query_at {
             (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);
         }
@@ -141,7 +160,8 @@ impl Session {
 pub(super) struct Sessions {
     slab: Slab<Session>,
     /// By the route's address in memory, which the session's `Arc` keeps unique.
-    key_of_route: FxHashMap<usize, usize>,
+    key_of_route: FxHashMap<(usize, usize), usize>,
+    pub(super) find_callees: Option<FindCallees>,
     /// By its own, and by its server's too once its headers are short.
     key_of_incarnation: FxHashMap<Incarnation, usize>,
     expiries: Timers,
@@ -165,8 +185,13 @@ impl Sessions {
         self.key_of_incarnation.entry(server).or_insert(key);
     }
 
-    pub(super) fn of_route(&self, route: &Arc<Route>) -> Option<usize> {
-        self.key_of_route.get(&Arc::as_ptr(route).addr()).copied()
+    pub(super) fn of_route(&self, route: &Arc<Route>, service: u32) -> Option<usize> {
+        self.key_of_route.get(&name_of(route, false, self.callees_of(service))).copied()
+    }
+
+    #[inline]
+    pub(super) fn callees_of(&self, service: u32) -> Option<&'static Callees> {
+        self.find_callees.as_ref().and_then(|find| find(service))
     }
 
     /// The time from a send until its answer is read, less what the server held the call for.
@@ -197,15 +222,17 @@ impl Sessions {
     pub(super) fn find_or_open(
         &mut self,
         now: Time,
-        (route, is_detour): (&Arc<Route>, bool),
+        (route, is_detour, service): (&Arc<Route>, bool, u32),
         (origin, reply_lane): (&Arc<Origin>, u8),
         settings: &Settings,
         random: &mut impl Rng,
     ) -> usize {
-        *self.key_of_route.entry(name_of(route, is_detour)).or_insert_with(|| {
+        let callees = self.callees_of(service);
+        *self.key_of_route.entry(name_of(route, is_detour, callees)).or_insert_with(|| {
             // Sessions from different lanes arrive on different lanes.
             let lane = route.server_lane.wrapping_add(reply_lane) ^ u8::from(is_detour);
-            let mut header = Header::first(new_incarnation(random), lane, reply_lane);
+            let mut header =
+                Header::first(caller_incarnation(settings.marks, random), lane, reply_lane);
             header.version = settings.versions.nearest_to(route.version.load(Relaxed));
             let known_bytes = route.datagram_bytes.load(Relaxed);
             let key = self.slab.insert(Session {
@@ -218,6 +245,7 @@ impl Sessions {
                 attempts: Window::default(),
                 next_attempt: 0,
                 is_detour,
+                callees,
                 stalled_before: 0,
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
@@ -227,6 +255,7 @@ impl Sessions {
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,
+                overdue_at: Time::ZERO,
                 newest_heard: 0,
                 credit: Credit::default(),
                 throttled: Window::default(),
@@ -250,7 +279,7 @@ impl Sessions {
     pub(super) fn close(&mut self, key: usize) {
         let session = self.slab.remove(key);
         assert!(session.is_idle());
-        self.key_of_route.remove(&name_of(&session.route, session.is_detour));
+        self.key_of_route.remove(&name_of(&session.route, session.is_detour, session.callees));
         self.key_of_incarnation.remove(&session.header.caller);
         if session.header.is_short {
             self.key_of_incarnation.remove(&session.header.server);
@@ -288,8 +317,9 @@ impl Sessions {
 }
 
 /// A route is aligned, so its address has a bit to spare.
-fn name_of(route: &Arc<Route>, is_detour: bool) -> usize {
-    Arc::as_ptr(route).addr() | usize::from(is_detour)
+fn name_of(route: &Arc<Route>, is_detour: bool, callees: Option<&Callees>) -> (usize, usize) {
+    let callees = callees.map_or(0, |it| std::ptr::from_ref(it).addr());
+    (Arc::as_ptr(route).addr() | usize::from(is_detour), callees)
 }
 
 impl Index<usize> for Sessions {
