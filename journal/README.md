@@ -49,6 +49,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
+- [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
+- [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.

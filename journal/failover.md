@@ -55,7 +55,7 @@ A first attempt at a dead leader took all of a write's 22 ms, so probes 10 ms ap
 | the same once the gates were mended, in six runs | | 30, 35, 35, 55, 64, 110 |
 
 The target of 30 is missed. The longest gaps are no longer at the failures, but up to three seconds after a server has come back with an old or an empty disk. In the two that we logged, the probes were refused as overloaded, and no silence was reported.
-Who refused them was not found. A leader that slows writes for a replica that is catching up would, and so would a gate.
+[Their causes](bugs/stalls-became-long-gaps-in-writes.md) were found later.
 A failure itself costs 24 to 32 ms, unless pulses were late just before: after one that was 7 ms late, the silence was reported at 30 ms, and the gap was 42.
 
 An idle server of 30 shards took 3.7% of a core in a build without LTO.

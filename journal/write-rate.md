@@ -45,7 +45,7 @@ A run of 36 s, before the last change below, saved 98.9% within 10 ms. In it the
 A fifth of all that is the allocator's. The engine is full at about 100,000 writes a second.
 
 **What does not grow with cores.** There is still one engine. A slice leads its shards and follows none; a server of a fleet that leads 60,000 writes a second also follows 120,000, which by these figures needs 1.4 engines.
-So such a server saves about 40,000 of its own and refuses the rest. An engine for each group of shards would lift that, at the price of the frames and flushes that shards now share. It is not built.
+So such a server saves about 40,000 of its own and refuses the rest. An engine for each group of shards would lift that, at the price of the frames and flushes that shards now share. It was [built later](engines.md).
 
 ## The overload
 

@@ -302,6 +302,15 @@ mod tests {
     }
 
     #[test]
+    fn visitors_stay_away_from_short_turns_only_if_those_fill_much_of_the_time() {
+        for (took_us, is_busy) in [(50, false), (150, true)] {
+            let (machine, took) = (Machine::default(), Duration::from_micros(took_us));
+            let rest_after = |turn| machine.rest_after(took, Time::from_micros(200) * turn);
+            assert_eq!((1..1_000).map(rest_after).any(|rest| rest > LOAD_PERIOD), is_busy);
+        }
+    }
+
+    #[test]
     fn the_timekeeper_gives_each_machine_its_turns() {
         struct Ticker(Arc<AtomicU64>);
         impl Driven for Ticker {

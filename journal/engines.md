@@ -1,0 +1,45 @@
+# Engines that grow with cores
+
+**The problem.** One lock ran all of a server's replicas, so its saved writes stopped growing at about 90,000 a second, however many cores it had. Each turn also walked every replica four times.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Each engine has its own links | Not built. Both ends would have to group their shards alike, and heartbeats and notes would multiply with the engines. |
+| The engines share each link under a lock that they wait for | Not built. A polling core would wait for a thread that has lost its CPU. |
+| **The links are one more machine that visitors run, and engines pass them parcels of encoded envelopes** | **Chosen.** Nobody waits, servers need not agree on their groups, and one visitor's pass puts several engines' envelopes in one frame. It costs one more copy each way. |
+
+A replica's engine is dealt out by rank, and not by a hash, since three busy shards would often meet in one engine. One thread keeps all timers, so that the engines' heartbeats still leave together.
+An engine now keeps a queue of the replicas that have had an input, and running sums of their memory. Each has its own ushers, since each has its own queue.
+
+## What it gained
+
+Three servers with 30 shards, each kept to its own CPUs of one 32-vCPU guest, shared one disk. Four processes on eight other CPUs ran 512 writers of 100-byte values in a closed loop. Three runs of `94124d1f`, which has the rig:
+
+    ./scale.py oncue:2 oncue:4 oncue:8 oncue:8:ENG=1 etcd:8
+
+| CPUs a server | engines | thousands saved a second | the three servers' CPU for one write, µs |
+|---|---|---|---|
+| 2 | 1 | 93, 90, 100 | 55, 58, 51 |
+| 4 | 2 | 119, 128, 128 | 84, 78, 78 |
+| 8 | 3 | 132, 139, 141 | 139, 133, 130 |
+| 8 | 1 | 78, 84, 93 | 168, 158, 145 |
+| etcd on 8 | | 45, 47, 51 | 219, 197, 194 |
+
+So three engines save 1.65 times as much as one on the same CPUs, and three times as much as etcd. **The targets of five times, and of growth in step with the cores, are missed.**
+We did not find out whether the writers' four threads were the limit at 140,000. A write's cost follows the size of its batches, and spare cores make those smaller: one engine is slower on eight CPUs than on two.
+
+## What it cost
+
+COST
+
+## A loaded write's CPU
+
+With 128 writers the profile is flat. Copies have 7%, the allocator 7% and the kernel 21%, and no function of ours has 2%. The kernel and the transport alone cost what all of Redis does, 45 µs.
+
+| tried | result |
+|---|---|
+| One round at a time in each shard, so that rounds are larger (`8edd2cd9`) | 159, 150 and 144 µs, against 170, 148 and 138. Not kept. |
+| No notice of a commit that the next append repeats, and no `memcpy` for one-byte numbers | Kept. It was not timed by itself, and beside other changes no gain showed. The engine drops the notice and not the replica, so to Raft it is a lost message. |
+| A replica's standing sent as a difference | Not built. Encoding and decoding envelopes are a few percent of the profile. |
