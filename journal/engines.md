@@ -40,6 +40,6 @@ With 128 writers the profile is flat. Copies have 7%, the allocator 7% and the k
 
 | tried | result |
 |---|---|
-| One round at a time in each shard, so that rounds are larger (`8edd2cd9`) | 159, 150 and 144 µs, against 170, 148 and 138. Not kept. |
+| One round at a time in each shard, so that rounds are larger (`94124d1f`) | Not timed: its one run was of a commit that lacked the switch. It is the next thing to try. |
 | No notice of a commit that the next append repeats, and no `memcpy` for one-byte numbers | Kept. It was not timed by itself, and beside other changes no gain showed. The engine drops the notice and not the replica, so to Raft it is a lost message. |
-| A replica's standing sent as a difference | Not built. Encoding and decoding envelopes are a few percent of the profile. |
+| A replica's standing sent as a difference | Not built. Encoding and decoding envelopes are part of the 7% that all encoding takes. |
