@@ -27,10 +27,6 @@ const SHORT_TURN_MAX: Duration = Duration::from_micros(300);
 const REST_FACTOR: u32 = 10;
 /// A turn also seems long if the whole process was paused during it.
 const REST_MAX: Duration = Duration::from_secs(1);
-/// Visitors also stay away from a machine that works for over a third of a period, through the
-/// next. They would find work at every visit, while their sockets and flushes waited.
-const LOAD_PARTS: u32 = 3;
-const LOAD_PERIOD: Duration = Duration::from_millis(10);
 
 /// What a [`Driver`] runs.
 pub(super) trait Driven: Send {
@@ -68,26 +64,6 @@ struct Machine {
     has_news: AtomicBool,
     visits_from_ns: AtomicU64,
     due_at_ns: AtomicU64,
-    /// When its [`LOAD_PERIOD`] began, and how long it has worked since. Only a turn uses these.
-    period_from_ns: AtomicU64,
-    worked_ns: AtomicU64,
-}
-
-impl Machine {
-    /// Counts a turn that has just ended, and says how long visitors should now stay away.
-    fn rest_after(&self, took: Duration, now: Time) -> Duration {
-        let worked =
-            Duration::from_nanos(self.worked_ns.fetch_add(nanoseconds(took), Relaxed)) + took;
-        let period = now.saturating_sub(Time::from_nanos(self.period_from_ns.load(Relaxed)));
-        if period >= LOAD_PERIOD {
-            self.period_from_ns.store(nanoseconds(now), Relaxed);
-            self.worked_ns.store(0, Relaxed);
-        }
-        let for_load =
-            (period >= LOAD_PERIOD && LOAD_PARTS * worked > period).then_some(2 * LOAD_PERIOD);
-        let for_turn = (took > SHORT_TURN_MAX).then(|| REST_MAX.min(took * REST_FACTOR));
-        for_load.max(for_turn).unwrap_or_default()
-    }
 }
 
 impl Driver {
@@ -195,10 +171,10 @@ impl Driver {
         machine.has_news.swap(false, SeqCst);
         let started_at = crate::now();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
-        let now = crate::now();
-        let rest = machine.rest_after(now.saturating_sub(started_at), now);
-        if !rest.is_zero() {
-            machine.visits_from_ns.fetch_max(nanoseconds(now + rest), Relaxed);
+        let took = crate::now().saturating_sub(started_at);
+        if took > SHORT_TURN_MAX {
+            let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
+            machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
         }
         machine.due_at_ns.store(due_at_ns, SeqCst);
         if due_at_ns < self.alarm_at_ns.load(SeqCst) {
@@ -299,15 +275,6 @@ mod tests {
             counts.chores.store(100, SeqCst);
             wait_until("all are done", || counts.chores.load(SeqCst) == 0);
         });
-    }
-
-    #[test]
-    fn visitors_stay_away_from_short_turns_only_if_those_fill_much_of_the_time() {
-        for (took_us, is_busy) in [(50, false), (150, true)] {
-            let (machine, took) = (Machine::default(), Duration::from_micros(took_us));
-            let rest_after = |turn| machine.rest_after(took, Time::from_micros(200) * turn);
-            assert_eq!((1..1_000).map(rest_after).any(|rest| rest > LOAD_PERIOD), is_busy);
-        }
     }
 
     #[test]

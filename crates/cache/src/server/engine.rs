@@ -59,17 +59,14 @@ pub(super) struct Engine {
 
 impl Driven for Engine {
     fn turn(&mut self) -> Time {
-        if !std::mem::take(&mut self.has_yielded) {
-            self.take_inputs(crate::now());
-            self.replicas.replicate(&mut self.outlets, crate::now());
-            self.outlets.send_saves();
-            self.has_yielded = self.replicas.outgoing().is_pressing();
-        }
-        // News that came during a yield needs a turn of its own, even if `advance` takes it in.
-        if self.has_yielded || self.inbox().has_news() {
+        self.take_inputs(crate::now());
+        self.replicas.replicate(&mut self.outlets, crate::now());
+        let is_awaited = self.replicas.outgoing().is_pressing();
+        self.outlets.send_saves();
+        self.has_yielded = is_awaited && !self.has_yielded;
+        if self.has_yielded {
             self.shared.driver.notify(self.number);
-        }
-        if !self.has_yielded {
+        } else {
             self.advance(crate::now());
         }
         self.outlets.send(std::mem::take(self.replicas.outgoing()));

@@ -145,10 +145,6 @@ impl Inbox {
         Self { inputs, chunks, orders, usage, is_closed }
     }
 
-    pub(super) fn has_news(&self) -> bool {
-        self.inputs.len() > 0 || !self.orders.is_empty()
-    }
-
     pub(super) fn order(&self, order: Order) {
         self.orders.push(order);
         // With the fence in `close`: either that finds this order, or this finds it closed.
