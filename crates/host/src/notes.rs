@@ -55,6 +55,8 @@ impl Messenger {
     /// first call to that server has been answered, or while a core holds that call's lane.
     pub fn send(&mut self, replicas: &Replicas, note: &[u8]) -> bool {
         let Some(host) = self.dialer.notes.host.get().and_then(Weak::upgrade) else { return false };
+        let awake = { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("AWAKE").map_or(0, |v| v.parse().unwrap())); *K };
+        if awake > 0 { self.dialer.awake.note_page(os::now()); }
         let lane = replicas.lane(0) % self.dialer.lanes();
         let is_packed = self.dialer.callers[lane].lock_briefly().is_some_and(|mut caller| {
             caller.calls.pack_note(os::now(), replicas, note, &mut self.transmit)

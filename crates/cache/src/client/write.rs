@@ -113,11 +113,16 @@ impl ShardWriter {
     }
 
     pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
+        self.tr("c0", deadline.as_nanos());
         self.handle(Input::Write(write, deadline, retry, done));
     }
 
     pub(super) fn take_verdict(self: &Arc<Self>, verdict: Verdict, gate: &Arc<ServerGate>) {
         self.handle(Input::Verdict(verdict, Arc::clone(gate)));
+    }
+
+    fn tr(&self, k: &'static str, y: u64) {
+        crate::tr::ev(k, self.routes.header(self.shard, Default::default(), 0, 0).shard_id.get(), self.writers.client as u64, y);
     }
 
     fn timeout(&self) -> Duration {
@@ -329,6 +334,7 @@ impl ShardWriter {
     }
 
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
+        self.tr("c1", payload.len() as u64);
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
@@ -354,6 +360,7 @@ impl ShardWriter {
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
+        self.tr("c2", matches!(&input, Input::Answer(Answer::Done(..), _)) as u64);
         let Sending { gate, rank, sent_at, size_time, .. } = sending;
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {

@@ -54,13 +54,16 @@ pub(super) struct Engine {
 
 impl Driven for Engine {
     fn turn(&mut self) -> Time {
+        let t0 = oncue::now().as_nanos();
         self.take_inputs(crate::now());
         self.replicas.replicate(&mut self.outlets, crate::now());
         // The followers first, since their flushes are a round trip further away.
         self.outlets.links.pump(crate::now());
+        crate::tr::ev("p", 0, 0, 0);
         self.outlets.send_saves();
         let wake_at = self.advance(crate::now()).min(self.outlets.links.pump(crate::now()));
         self.outlets.free_outgrown_views();
+        crate::tr::ev("t", 0, t0, 0);
         wake_at
     }
 
@@ -153,6 +156,7 @@ impl Engine {
     fn handle(&mut self, input: Input, now: Time) {
         match input {
             Input::Frame { payload, arrived_at } => {
+                crate::tr::AT.set(arrived_at.as_nanos() as u64);
                 self.replicas.handle_frame(&payload, arrived_at, &mut self.outlets, now)
             }
             Input::Silence(server) => self.replicas.handle_silence(server, now),
@@ -175,6 +179,7 @@ impl Engine {
                 self.waits.record(now.saturating_sub(arrived_at));
                 match self.read_request(&payload) {
                     Ok(request) => {
+                        crate::tr::ev("s1", header.shard_id.get(), request.client as u64, arrived_at.as_nanos() as u64);
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             if !replica.turns_away(
                                 ticket,

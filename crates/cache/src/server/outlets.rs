@@ -52,12 +52,13 @@ pub(super) struct Outlets {
     outgrown: Vec<Arc<View>>,
     /// The saves of one turn go to the disk together.
     saves: Vec<(usize, Save)>,
+    lazy_until: Time,
 }
 
 impl Outlets {
     pub(super) fn new(shared: Arc<Shared>, links: Links, queues: Queues) -> Self {
         let (farewells, outgrown, published, saves, ushers) = Default::default();
-        Self { shared, links, queues, farewells, outgrown, published, saves, ushers }
+        Self { shared, links, queues, farewells, outgrown, published, saves, ushers, lazy_until: Time::MAX }
     }
 
     /// Has another thread free this memory, if that thread has room.
@@ -88,7 +89,8 @@ impl Outlets {
     }
 
     pub(super) fn send_saves(&mut self) {
-        if !self.saves.is_empty() {
+        if !self.saves.is_empty() && crate::now() >= self.lazy_until {
+            self.lazy_until = Time::MAX;
             drop(self.queues.saves.send(std::mem::take(&mut self.saves)));
         }
     }
@@ -98,6 +100,7 @@ impl Surroundings for Outlets {
     type Waiter = Waiter;
 
     fn slot_of(&self, shard_id: u64) -> Option<usize> {
+        crate::tr::ev("fr", shard_id, 0, crate::tr::AT.get());
         self.shared.find(shard_id)
     }
 
@@ -149,6 +152,10 @@ impl Surroundings for Outlets {
     }
 
     fn save(&mut self, slot: usize, save: Save) {
+        if let Some(e) = save.entries.last() { crate::tr::ev("sv", self.shared.slot(slot).id, e.index, 0); }
+        let lazy = { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("LAZY").map_or(9, |v| v.parse().unwrap())); *K };
+        let is_lazy = self.shared.slot(slot).rank.load(Ordering::Relaxed) as u64 == lazy && self.shared.slot(slot).is_readable();
+        self.lazy_until = self.lazy_until.min(crate::now() + Duration::from_millis(if is_lazy { 8 } else { 0 }));
         self.saves.push((slot, save));
     }
 

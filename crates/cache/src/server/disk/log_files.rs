@@ -48,7 +48,10 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> Result<()> {
-        self.descriptor.sync()
+        let t0 = oncue::now().as_nanos();
+        let r = self.descriptor.sync();
+        crate::tr::ev("y", 0, t0, 0);
+        r
     }
 }
 
