@@ -41,6 +41,7 @@ mod client;
 mod error;
 mod map;
 mod server;
+mod tr;
 mod unique;
 mod wire;
 

@@ -113,6 +113,9 @@ impl ShardWriter {
     }
 
     pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
+        self.tr("c0", deadline.as_nanos());
+        static ONCE: std::sync::Once = std::sync::Once::new();
+        if !ONCE.is_completed() && encode(&write).windows(5).take(8).any(|w| w == b"probe") { ONCE.call_once(|| crate::tr::ev("Probe", 0, 0, 0)); }
         self.handle(Input::Write(write, deadline, retry, done));
     }
 
@@ -124,7 +127,20 @@ impl ShardWriter {
         Duration::from_micros(self.timeout_us.load(Relaxed).into())
     }
 
+    fn tr(&self, k: &'static str, y: u64) {
+        let id = self.routes.header(self.shard, Default::default(), 0, 0).shard_id.get();
+        crate::tr::ev(k, id, self.writers.client as u64, y);
+    }
+
     fn handle(self: &Arc<Self>, input: Input) {
+        let what = match &input {
+            Input::Answer(Answer::Refused(r), _) => Some(format!("Cans{r:?}")),
+            Input::Answer(Answer::Unknown, _) | Input::Overdue => Some("Cunk".into()),
+            Input::Undelivered(r) => Some(format!("Cund{r:?}")),
+            Input::Verdict(Verdict::Refuse { .. }, _) => Some("Cgate".into()),
+            _ => None,
+        };
+        if let Some(what) = what { crate::tr::ev(crate::tr::name(what), self.shard as u64, 0, 0); }
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
         let Decision { next, unused_place, ended, needs_timer } = self.decide(input);
         if needs_timer {
@@ -198,6 +214,7 @@ impl ShardWriter {
             let want = Want { shard, deadline, timeout, crowd: crowd.load(Relaxed), size_time };
             let waiter = || Waiter::Writer(Arc::clone(self));
             let verdict = gate.enter(waiter, want, self.routes.is_away(shard, rank));
+            if let Some(Verdict::Refuse { .. }) = verdict { crate::tr::ev("Cgatenow", self.shard as u64, 0, 0); }
             match verdict {
                 Some(verdict) => self.note_verdict(verdict, gate, &mut passed),
                 None => {
@@ -329,6 +346,7 @@ impl ShardWriter {
     }
 
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
+        self.tr("c1", payload.len() as u64);
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
@@ -354,6 +372,7 @@ impl ShardWriter {
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
+        self.tr("c2", matches!(&input, Input::Answer(Answer::Done(..), _)) as u64);
         let Sending { gate, rank, sent_at, size_time, .. } = sending;
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {

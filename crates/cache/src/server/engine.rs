@@ -59,6 +59,7 @@ pub(super) struct Engine {
 
 impl Driven for Engine {
     fn turn(&mut self) -> Time {
+        let _d = crate::tr::d("Dturn");
         self.take_inputs(crate::now());
         self.replicas.replicate(&mut self.outlets, crate::now());
         let is_awaited = self.replicas.outgoing().is_pressing();
@@ -70,6 +71,7 @@ impl Driven for Engine {
             self.advance(crate::now());
         }
         self.outlets.send(std::mem::take(self.replicas.outgoing()));
+        crate::tr::ev("t", 0, _d.1, 0);
         self.replicas.wake_at()
     }
 
@@ -177,6 +179,7 @@ impl Engine {
     }
 
     fn handle(&mut self, input: Input, now: Time) {
+        if let Input::Envelopes(p) = &input { for (l, _) in p.iter() { let at = l.arrived_at.as_nanos() as u64; crate::tr::ev("fr", self.shared.slot(l.slot).id, 0, at); drop(crate::tr::D("Dframe", at)); } }
         match input {
             Input::Envelopes(parcel) => self.replicas.handle_envelopes(&parcel, now),
             Input::Silence(server) => self.replicas.handle_silence(server, now),
@@ -199,6 +202,7 @@ impl Engine {
                 self.waits.record(now.saturating_sub(arrived_at));
                 match self.read_request(&payload) {
                     Ok(request) => {
+                        crate::tr::ev("s1", header.shard_id.get(), request.client as u64, arrived_at.as_nanos() as u64);
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             if !replica.turns_away(
                                 ticket,

@@ -258,6 +258,7 @@ fn ask_engine(
     let (waiter, answer) = answers::wait();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
+        crate::tr::ev("h0", header.shard_id.get(), 0, 0);
         let slot = shared.find(header.shard_id.get());
         let may_be_here =
             |&slot: &usize| shared.with_slot(slot, Slot::was_never_here) == Some(false);
@@ -277,6 +278,7 @@ fn ask_engine(
         if answer == Answer::Refused(Refusal::OtherHistory) {
             return Err(other_history());
         }
+        crate::tr::ev("h1", shared.slot(slot).id, 0, 0);
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slot(slot), known));

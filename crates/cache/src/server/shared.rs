@@ -60,6 +60,7 @@ pub(super) struct Shared {
 
 impl Shared {
     pub(super) fn new(map: &ShardMap, name: &str, engines: usize) -> Arc<Self> {
+        crate::tr::ev("Name", 0, name[1..].parse().unwrap_or(0), 0);
         let latest_map = Arc::new(ArcSwap::from_pointee(map.clone()));
         Arc::new(Self {
             cluster: map.cluster.clone(),

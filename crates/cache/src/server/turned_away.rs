@@ -35,6 +35,7 @@ pub(super) struct TurnedAway([AtomicU64; NAMES.len()]);
 impl TurnedAway {
     pub(super) fn add(&self, bound: Bound, count: u64) {
         if count > 0 {
+            crate::tr::ev(crate::tr::name(format!("T{}", NAMES[bound as usize])), 0, 0, 0);
             self.0[bound as usize].fetch_add(count, Relaxed);
         }
     }

@@ -56,6 +56,9 @@ impl Worker {
                 saves.extend(more);
             }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
+            let _d = crate::tr::d("Dlog");
+            let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
+            tr("l0");
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
@@ -63,6 +66,8 @@ impl Worker {
             {
                 return;
             }
+            tr("l1");
+            drop(_d);
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
             self.shared.order_all(saves.iter().map(saved));
             self.disk.fill_ahead();

@@ -48,7 +48,10 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> Result<()> {
-        self.descriptor.sync()
+        let d = crate::tr::d("dsync");
+        let r = self.descriptor.sync();
+        crate::tr::ev("y", 0, d.1, 0);
+        r
     }
 }
 
