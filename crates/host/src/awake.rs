@@ -25,7 +25,7 @@ pub(crate) struct Awake {
     /// At most one for each of the host's cores, however far the application's threads wander.
     spinners: Vec<Spinner>,
     /// These poll by themselves.
-    host_cpus: Vec<usize>,
+    pub(crate) host_cpus: Vec<usize>,
     loaded_until_ns: AtomicU64,
 }
 
@@ -109,6 +109,8 @@ impl Order {
                 thread::park();
             } else if pinned_to.replace(cpu) != Some(cpu) {
                 os::pin_to([cpu])?;
+            } else if cpu < 4 {
+                (0..64).for_each(|_| std::hint::spin_loop());
             }
         }
         Ok(())

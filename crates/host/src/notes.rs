@@ -53,7 +53,17 @@ impl Messenger {
 
     /// Keeps this thread's CPU from halting for a while, if the host does so for its callers.
     pub fn keep_cpu_awake(&self) {
-        self.dialer.awake.note_page(os::now());
+        thread_local!(static MODE: std::cell::OnceCell<u32> = const { std::cell::OnceCell::new() });
+        let mode = MODE.with(|it| *it.get_or_init(|| {
+            let mode = std::env::var("LOGM").map_or(0, |v| v.parse().unwrap());
+            if mode & 2 != 0 { os::pin_to(self.dialer.awake.host_cpus.clone()).unwrap(); }
+            // size and policy, flags, nice and priority, runtime, deadline, period
+            let attr: [u64; 6] = if mode & 8 != 0 { [48 | 1 << 32, 0, 1 << 32, 0, 0, 0] } else { [48, 0, 0, 100_000, 0, 0] };
+            #[allow(unsafe_code)]
+            if mode & 12 != 0 { assert_eq!(unsafe { nix::libc::syscall(nix::libc::SYS_sched_setattr, 0, attr.as_ptr(), 0) }, 0); }
+            mode
+        }));
+        if mode & 1 != 0 { self.dialer.awake.note_page(os::now()); }
     }
 
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.
