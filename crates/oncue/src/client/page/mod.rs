@@ -178,6 +178,8 @@ impl Page {
                 |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
             return steps.drain(..).for_each(refuse);
         }
+        static FIRST: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("FIRST").is_ok());
+        if *FIRST { steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number))); }
         if !calls.is_empty() {
             oncue_proto::plan_page(now, calls, &mut rand::rng());
             self.client.identity.link.start_page(calls, &round, &mut self.tickets);
