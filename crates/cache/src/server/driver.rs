@@ -172,7 +172,8 @@ impl Driver {
         let started_at = crate::now();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
-        if took > SHORT_TURN_MAX {
+        let short = { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("SHORT").map_or(300, |v| v.parse().unwrap())); *K };
+        if took > Duration::from_micros(short) {
             let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
         }
