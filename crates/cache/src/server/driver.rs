@@ -83,8 +83,9 @@ impl Machine {
             self.period_from_ns.store(nanoseconds(now), Relaxed);
             self.worked_ns.store(0, Relaxed);
         }
+        let parts = { static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PARTS").map_or(LOAD_PARTS as u64, |v| v.parse().unwrap())); *K } as u32;
         let for_load =
-            (period >= LOAD_PERIOD && LOAD_PARTS * worked > period).then_some(2 * LOAD_PERIOD);
+            (period >= LOAD_PERIOD && parts * worked > period).then_some(2 * LOAD_PERIOD);
         let for_turn = (took > SHORT_TURN_MAX).then(|| REST_MAX.min(took * REST_FACTOR));
         for_load.max(for_turn).unwrap_or_default()
     }
