@@ -32,7 +32,19 @@ We did not find out whether the writers' four threads were the limit at 140,000.
 
 ## What it cost
 
-COST
+With one process of 128 writers and one engine, a first comparison gave 51, 48 and 47 thousand a second, against 54, 57 and 46 before. We guessed that turns without their sends no longer counted as long,
+so that the log's thread and the cores ran a busy engine while flushes and sockets waited. A second comparison, in turn on another guest, showed neither the loss nor a gain from two mends for it:
+
+| | thousands a second | CPU for one write, µs |
+|---|---|---|
+| before the engines, `f7a83ed5`, six runs | 43.6 to 49.1, with a median of 46.2 | 139 to 153 |
+| **as shipped** | 44.0, 46.9, 45.0 | 152, 144, 150 |
+| an engine that is a third busy is left to its own thread (`143f1246`) | 45.8, 43.1, 45.9 | 147, 156, 147 |
+| it applies before it takes more inputs (`4653c1ea`) | 46.3, 42.2, 43.3 | 144, 158, 154 |
+| both | 46.3, 46.7, 44.8 | 147, 144, 152 |
+
+Both were taken out. The two comparisons disagree, so a loss of a few percent is not ruled out. A lone write took 851, 839 and 893 µs, against 864, 903 and 1,002.
+On a slice of `writes`, handlers take 13% of the polling cores where they took 9%, probably since those now take turns that went to a spare core. As many calls were in time.
 
 ## A loaded write's CPU
 
