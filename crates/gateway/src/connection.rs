@@ -1,5 +1,6 @@
 //! One client: read what can be taken on, and answer in order.
 
+use std::cell::LazyCell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -146,6 +147,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
+        let unix_time = LazyCell::new(unix_time);
         while !self.is_leaving
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
@@ -175,7 +177,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 break;
             }
             has_read = true;
-            self.parse_input(now);
+            self.parse_input(now, *unix_time);
         }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);
@@ -234,9 +236,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         missing_bytes + guess.max(least)
     }
 
-    fn parse_input(&mut self, now: Time) {
+    fn parse_input(&mut self, now: Time, unix_time: Duration) {
         while !self.is_leaving
-            && let Some(request) = self.parser.next(&mut self.socket.input, unix_time())
+            && let Some(request) = self.parser.next(&mut self.socket.input, unix_time)
         {
             self.socket.note_whole_request();
             if request.command.is_write() && !self.socket.input.is_empty() {

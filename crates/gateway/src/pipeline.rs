@@ -66,9 +66,11 @@ pub(crate) struct Pipeline<'a, Session> {
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
     pacer: Pacer<'a>,
-    /// Both last for one poll of the connection.
+    /// These three last for one poll of the connection.
     lag: Duration,
     turn: Option<Turn<'a>>,
+    /// The rest of a short pipeline has waited in the socket for a turn, with its time running.
+    is_catching_up: bool,
     /// Of the last request that was read.
     deadline: Time,
     /// Requests have waited for a turn in vain, and the socket has not been empty since. What is in
@@ -107,6 +109,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             pacer: Pacer::new(&shared.window),
             lag: Duration::ZERO,
             turn: None,
+            is_catching_up: false,
             deadline: Time::ZERO,
             is_turned_away: false,
             value_bytes_mean,
@@ -174,7 +177,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// The connection is about to give up its thread.
     pub(crate) fn suspend(&mut self) {
-        self.turn = None;
+        (self.turn, self.is_catching_up) = (None, false);
         self.pacer.suspend();
     }
 
@@ -195,7 +198,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        if self.calls.background.is_full() {
+        if self.calls.background.is_full() || !self.waiting.has_room() {
             return false;
         } else if self.is_empty() {
             return true;
@@ -267,7 +270,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// The socket is empty, so whatever comes next has waited behind nothing.
     pub(crate) fn note_drained(&mut self, now: Time) {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
-        self.is_turned_away = false;
+        (self.is_turned_away, self.is_catching_up) = (false, false);
         if self.is_empty() {
             (self.requests_read, self.bytes_read) = (0, 0);
             self.is_large = false;
@@ -280,9 +283,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, Request { command, noreply, frame }: Request, now: Time) {
+        if !(self.is_catching_up && self.requests_read < SHORT_PIPELINE_REQUESTS_MAX) {
+            // The store keeps a write's deadline only if those before it are no later.
+            self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
+        }
         self.requests_read += 1;
-        // The store keeps a write's deadline only if those before it are no later.
-        self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
         let command = match command {
             Command::Get { keys, .. } if keys.count() > self.shared.keys_max() => {
                 Command::Rejected(Rejection::TooManyKeys(self.shared.keys_max()))
@@ -321,8 +326,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             drop(charge);
             return self.start(request, deadline, oncue::now());
         }
+        let was_unread = !self.waiting.has_room();
         let Poll::Ready((requests, turn)) = self.waiting.poll(context) else { return };
         (self.is_turned_away, self.turn) = (turn.is_none(), turn);
+        self.is_catching_up = was_unread;
         let now = oncue::now();
         if self.turn.is_some() {
             self.shared.turns.note_started(requests.iter().map(|held| held.steps).sum());

@@ -68,8 +68,9 @@ pub(crate) struct Socket<Client> {
     sent_bytes: usize,
     /// The client takes no more output. What it sent before it left can still be read.
     is_deaf: bool,
-    /// When a request was last whole, or still small. Bytes that trickle after that do not move it.
-    request_at: Instant,
+    /// When it was first slow since a request was last whole, or still small. Bytes that trickle
+    /// after that do not move it.
+    slow_since: Option<Instant>,
     hoarding_timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -86,7 +87,7 @@ impl<Client: Stream> Socket<Client> {
             unanswered_bytes: 0,
             sent_bytes: 0,
             is_deaf: false,
-            request_at: Instant::now(),
+            slow_since: None,
             hoarding_timer: None,
         }
     }
@@ -102,7 +103,7 @@ impl<Client: Stream> Socket<Client> {
         let mut buffer = ReadBuf::uninit(&mut space[..size.min(bytes_max)]);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
         if !self.account.is_borrowing() {
-            self.request_at = Instant::now();
+            self.slow_since = None;
         }
         self.input.extend_from_slice(buffer.filled());
         self.received_bytes = self.input.len();
@@ -127,7 +128,7 @@ impl<Client: Stream> Socket<Client> {
 
     /// The time until now does not count as the client's hoarding.
     pub(crate) fn excuse_wait(&mut self) {
-        (self.request_at, self.hoarding_timer) = (Instant::now(), None);
+        (self.slow_since, self.hoarding_timer) = (None, None);
     }
 
     /// Makes room for input of `bytes` in all, unless there is no memory for that.
@@ -203,7 +204,7 @@ impl<Client: Stream> Socket<Client> {
             self.hoarding_timer = None;
             return Poll::Pending;
         }
-        let due_at = self.request_at + HOARDING_MAX;
+        let due_at = *self.slow_since.get_or_insert_with(Instant::now) + HOARDING_MAX;
         let timer = self.hoarding_timer.get_or_insert_with(|| Box::pin(sleep_until(due_at)));
         loop {
             ready!(timer.as_mut().poll(context));

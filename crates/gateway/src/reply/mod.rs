@@ -100,15 +100,16 @@ impl Form {
     }
 }
 
-pub(crate) fn failure(failure: &Failure) -> String {
-    let reason = match failure {
-        Failure::Busy => "busy",
-        Failure::Timeout => "timeout",
-        Failure::OutOfMemory => return rejection(Rejection::NoRoomForKeys).into(),
-        Failure::CacheFull => return rejection(Rejection::NoRoomForValue).into(),
-        Failure::Error(message) => &message.replace(['\r', '\n'], " "),
-    };
-    format!("SERVER_ERROR {reason}")
+pub(crate) fn failure(failure: &Failure) -> Cow<'static, str> {
+    match failure {
+        Failure::Busy => "SERVER_ERROR busy".into(),
+        Failure::Timeout => "SERVER_ERROR timeout".into(),
+        Failure::OutOfMemory => rejection(Rejection::NoRoomForKeys),
+        Failure::CacheFull => rejection(Rejection::NoRoomForValue),
+        Failure::Error(message) => {
+            format!("SERVER_ERROR {}", message.replace(['\r', '\n'], " ")).into()
+        }
+    }
 }
 
 pub(crate) fn rejection(rejection: Rejection) -> Cow<'static, str> {

@@ -1,7 +1,7 @@
 //! When a connection may start what it has read.
 //!
 //! Reading a request, or refusing it, costs a small part of what serving it does. So when the
-//! threads fall behind, connections go on reading, which starts the clocks, but start nothing until
+//! threads fall behind, connections read a little, which starts the clocks, but start nothing until
 //! it is their turn. A turn comes when a thread has nothing else to do. What has been started then
 //! ends promptly, and what cannot be started in time is refused with no work done on its keys.
 //!
@@ -122,6 +122,12 @@ pub(crate) struct Waiting<'a> {
 impl<'a> Waiting<'a> {
     pub(crate) fn is_empty(&self) -> bool {
         self.requests.is_empty()
+    }
+
+    /// Whether more are to be read. Two show that the first is not alone. The rest wait more
+    /// cheaply in the socket, since thousands of parsed requests would not fit in the CPU's cache.
+    pub(crate) fn has_room(&self) -> bool {
+        self.requests.len() < 2
     }
 
     pub(crate) fn push(&mut self, held: Held, turns: &'a Turns) {

@@ -22,6 +22,7 @@ const BUSY: &str = "SERVER_ERROR busy";
 #[derive(Clone, Default)]
 struct Costly {
     calls: Arc<AtomicUsize>,
+    write_deadlines: Arc<parking_lot::Mutex<Vec<Time>>>,
 }
 
 impl Store for Costly {
@@ -29,7 +30,8 @@ impl Store for Costly {
         1
     }
 
-    fn write_by(&self, _: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
+    fn write_by(&self, deadline: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
+        self.write_deadlines.lock().push(deadline);
         self.calls.fetch_add(1, Relaxed);
         Box::pin(async { Outcome::Response(Ok(Reply::NotFound)) })
     }
@@ -194,4 +196,23 @@ async fn the_line_of_a_short_pipeline_waits_for_its_thread_only_once() {
     let limits = Limits { timeout: Duration::from_secs(600), ..Limits::default() };
     futures_lite::future::poll_once(crate::serve_one(stream, store.clone(), limits)).await;
     assert_eq!(store.calls.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_short_pipeline_waits_for_its_turn_in_the_socket_and_has_one_timeout_all_the_same() {
+    let store = Costly::default();
+    let limits = Limits { timeout: Duration::from_secs(600), ..Limits::default() };
+    let shared = Arc::new(Shared::new(limits, store.clone()));
+    let mut client = connect_to(&shared, &store, 1).await.remove(0);
+    let all_turns = shared.turns.free.acquire_many(shared.turns.count as u32).await;
+    let requests = format!("delete {}\r\n", "k".repeat(200)).repeat(32);
+    let release = async {
+        tokio::time::sleep(WORK).await;
+        let (.., bytes_read) = shared.stats.counts().find(|it| it.0 == "bytes_read").unwrap();
+        assert!(bytes_read < 1000, "{bytes_read} bytes were read");
+        drop(all_turns);
+    };
+    assert_eq!(tokio::join!(ask(&mut client, &requests), release).0, ["NOT_FOUND"; 32]);
+    let deadlines = store.write_deadlines.lock();
+    assert!(deadlines.iter().all(|&it| it == deadlines[0]));
 }
