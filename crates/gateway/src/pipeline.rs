@@ -21,7 +21,7 @@ use oncue_cache::{VALUE_BYTES_MAX, shard_of};
 use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
-use crate::background::Share;
+use crate::background::{STALL_TIME, Share};
 use crate::calls::{Calls, Ended, News, ShardRead};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
@@ -83,6 +83,10 @@ pub(crate) struct Pipeline<'a, Session> {
     bytes_read: usize,
     /// With what is still in the socket, the pipeline is over [`SHORT_PIPELINE_BYTES_MAX`].
     is_large: bool,
+    /// The size that it is known to have, with what is in the socket.
+    known_bytes: usize,
+    /// When a bulk load stopped to wait out a stall. The second is whether it still does.
+    stall: Option<(Time, bool)>,
     /// Whether its latest request to the store was a write, and if so whether with `noreply`.
     last_write: Option<bool>,
     /// A call has failed slowly since the client last paused. What was behind it in the socket has
@@ -116,6 +120,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             requests_read,
             bytes_read,
             is_large: false,
+            known_bytes: 0,
+            stall: None,
             last_write: None,
             has_waited,
             empty_since: None,
@@ -155,7 +161,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// write, so `unread` says how much. That takes a system call, and is asked ever more rarely.
     pub(crate) fn note_more(&mut self, unread: impl FnOnce() -> usize) {
         let asks = !self.is_large && self.requests_read.count_ones() <= 1;
-        self.is_large |= asks && self.bytes_read + unread() > SHORT_PIPELINE_BYTES_MAX;
+        if asks {
+            self.known_bytes = self.bytes_read + unread();
+            self.is_large = self.known_bytes > SHORT_PIPELINE_BYTES_MAX;
+        }
     }
 
     /// Clients that come and go could leave any number of writes behind. So while there are too
@@ -167,7 +176,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// How soon it must be polled even if no call ends.
     pub(crate) fn review_within(&self) -> Option<Duration> {
         let may_be_held_up = !self.calls.background.is_empty() && self.queue.requests() > 0;
-        may_be_held_up.then(|| self.shared.timeout / REVIEWS_PER_TIMEOUT)
+        (may_be_held_up || matches!(self.stall, Some((_, true))))
+            .then(|| self.shared.timeout / REVIEWS_PER_TIMEOUT)
     }
 
     /// The connection has a thread, after waiting `lag` for it.
@@ -227,7 +237,23 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         // A `noreply` write is not lost by waiting, and a small pipeline must be read promptly
         // enough that a dead shard fails all of it in one timeout.
         let is_careful = self.is_large && self.last_write != Some(true);
-        !self.is_long() || is_lone || !is_writing || self.pacer.poll_room(context, is_careful, now)
+        !self.is_long()
+            || is_lone
+            || !is_writing
+            || !self.waits_out_stall(now) && self.pacer.poll_room(context, is_careful, now)
+    }
+
+    /// Whether a bulk load is left in its socket, since a shard that has just fallen silent may
+    /// only have stalled or be holding an election. No stock client sends a refused write again.
+    /// A dead shard may delay it by a timeout for each 32 KiB, of which a failure has taken one.
+    fn waits_out_stall(&mut self, now: Time) -> bool {
+        let is_load = self.is_large && self.last_write == Some(false);
+        let is_stall = is_load && self.shared.silence.has_begun_within(STALL_TIME, now);
+        let timeouts = self.known_bytes.max(self.bytes_read) / SHORT_PIPELINE_BYTES_MAX;
+        let patience = self.shared.timeout * timeouts.saturating_sub(1) as u32;
+        let since = self.stall.map_or(now, |(since, _)| since);
+        self.stall = is_stall.then_some((since, now - since < patience.min(STALL_TIME)));
+        matches!(self.stall, Some((_, true)))
     }
 
     /// While a request that has used half of its time holds up the reading, has the gateway find
@@ -273,7 +299,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         (self.is_turned_away, self.is_catching_up) = (false, false);
         if self.is_empty() {
             (self.requests_read, self.bytes_read) = (0, 0);
-            self.is_large = false;
+            (self.is_large, self.known_bytes, self.stall) = (false, 0, None);
             self.queue.shrink();
             if self.calls.background.is_empty() {
                 self.order = Order::default();

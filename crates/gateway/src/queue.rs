@@ -221,7 +221,7 @@ impl Slot {
         shared.stats.count_failure(&failure);
         match &self.frame {
             Some(frame) => binary::put_failure(output, frame, &failure),
-            None => reply::put_line(output, reply::failure(&failure)),
+            None => reply::put_line(output, &*reply::failure(&failure)),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ pub(crate) struct Silence {
     probe: Box<Probe>,
     shards: Box<[Mutex<Record>]>,
     next_survey_at: Mutex<Time>,
+    /// No shard's silence began after this.
+    last_asked_at_ns: AtomicU64,
 }
 
 /// What is known of one shard. Only writes count, since a shard that has stopped may still read.
@@ -47,7 +50,8 @@ impl Silence {
         let probe = Box::new(move |deadline, shard: usize| -> Call<bool> {
             Box::pin(ask(session.clone(), deadline, timeout, (shard, keys[shard].clone())))
         });
-        Arc::new(Self { timeout, probe, shards, next_survey_at: Mutex::default() })
+        let (next_survey_at, last_asked_at_ns) = Default::default();
+        Arc::new(Self { timeout, probe, shards, next_survey_at, last_asked_at_ns })
     }
 
     /// Whether a call that ended so, after this long, shows that its shard holds up pipelines.
@@ -79,17 +83,32 @@ impl Silence {
     /// Whether a probe of the shard is overdue. While that is asked, probes go on, so that a shard
     /// that is back is soon known to be.
     pub(crate) fn is_silent(self: &Arc<Self>, shard: usize, now: Time) -> bool {
+        self.asked_at(shard, now).is_some_and(|asked_at| asked_at + self.timeout / 4 < now)
+    }
+
+    fn asked_at(self: &Arc<Self>, shard: usize, now: Time) -> Option<Time> {
         let mut record = self.shards[shard].lock();
         if record.asked_at.is_some() && !record.is_being_probed {
             self.start_probe(shard, &mut record, now);
         }
-        record.asked_at.is_some_and(|asked_at| asked_at + self.timeout / 4 < now)
+        record.asked_at
+    }
+
+    /// Whether a shard [is silent](Self::is_silent), and has been for less than this `time`.
+    pub(crate) fn has_begun_within(self: &Arc<Self>, time: Duration, now: Time) -> bool {
+        let is_new = |at: &Time| *at + self.timeout / 4 < now && now < *at + time;
+        // All are looked at, so that the probes of all go on.
+        let asked = (0..self.shards.len()).filter_map(|shard| self.asked_at(shard, now));
+        now < Time::from_nanos(self.last_asked_at_ns.load(Relaxed)) + time
+            && asked.filter(is_new).count() > 0
     }
 
     fn start_probe(self: &Arc<Self>, shard: usize, record: &mut Record, now: Time) {
         // Silence that nobody has checked for a while may have ended.
         let is_fresh = now < record.probe_ended_at + 2 * self.timeout;
-        record.asked_at = record.asked_at.filter(|_| is_fresh).or(Some(now));
+        let asked_at = record.asked_at.filter(|_| is_fresh).unwrap_or(now);
+        self.last_asked_at_ns.fetch_max(asked_at.as_nanos(), Relaxed);
+        record.asked_at = Some(asked_at);
         record.is_being_probed = true;
         let this = Arc::clone(self);
         tokio::spawn(async move {

@@ -192,6 +192,26 @@ async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
     }
 }
 
+/// A machine that holds this test up makes the stall longer, and it then shows nothing.
+#[tokio::test]
+async fn a_stall_fails_only_the_writes_of_a_bulk_load_that_are_under_way() {
+    let (shared, disk) = gateway(TIMEOUT);
+    let stall = async {
+        while disk.most_bytes_under_way() < 40_000 {
+            sleep(MS).await;
+        }
+        let began = Instant::now();
+        disk.set_away(true);
+        sleep(2 * TIMEOUT).await;
+        disk.set_away(false);
+        sleep(TIMEOUT).await;
+        began.elapsed()
+    };
+    let (replies, took) = tokio::join!(ask(&shared, &disk, sets(5000, 4000, "")), stall);
+    let failed = replies.iter().filter(|reply| *reply != "STORED").count();
+    assert!(replies.len() == 5000 && (failed <= 128 || took > STALL_TIME), "{failed} failed");
+}
+
 #[tokio::test]
 #[ignore = "known bug: a-full-backlog-stops-its-connection"]
 async fn a_read_behind_a_full_backlog_of_noreply_writes_is_answered() {
