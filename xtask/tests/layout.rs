@@ -33,7 +33,11 @@ fn every_test_is_either_quick_or_slow() {
 
 /// Then a newcomer can read them in some order. A folder counts as its `mod.rs`.
 #[test]
-fn the_modules_of_the_stores_server_import_each_other_in_no_circle() {
+fn the_modules_of_the_stores_server_and_client_import_each_other_in_no_circle() {
+    ["crates/cache/src/server", "crates/cache/src/client"].into_iter().for_each(expect_no_circle);
+}
+
+fn expect_no_circle(folder: &str) {
     let imports_of = |path: std::path::PathBuf| {
         let file = if path.is_dir() { path.join("mod.rs") } else { path.clone() };
         let text = std::fs::read_to_string(file).unwrap();
@@ -42,7 +46,7 @@ fn the_modules_of_the_stores_server_import_each_other_in_no_circle() {
         let names = words.map(|word| word.trim_matches(['{', '}', ' ', ';']).to_owned());
         (path.file_stem().unwrap().display().to_string(), Vec::from_iter(names))
     };
-    let paths = std::fs::read_dir(root().join("crates/cache/src/server")).unwrap();
+    let paths = std::fs::read_dir(root().join(folder)).unwrap();
     let mut left = BTreeMap::from_iter(paths.map(|entry| imports_of(entry.unwrap().path())));
     for (module, imports) in &left {
         assert!(imports.iter().all(|it| left.contains_key(it)), "{module} imports from its parent");

@@ -11,27 +11,15 @@ use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
 use oncue_store::Reading;
 use oncue_store::link::TICK;
 use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
-use parking_lot::Mutex;
-use slab::Slab;
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::routes::{Once, Routes};
+use super::once::once;
+use super::open_attempts::Replica;
+use super::routes::Routes;
 use crate::wire::join;
 
 /// A question is asked again at each tick, so few are ever open.
 const QUESTION_TIME: Duration = Duration::from_millis(6);
-
-type Then = Box<dyn FnOnce(Outcome<Buffer>) + Send>;
-
-/// A shard, and a rank in it.
-type Replica = (usize, usize);
-
-/// The calls that are open, and who is still to hear how each ends.
-#[derive(Default)]
-pub(super) struct Attempts {
-    open: Slab<(Replica, Option<Then>)>,
-    has_timer: bool,
-}
 
 impl Routes {
     /// Makes exactly one attempt, on one replica.
@@ -54,7 +42,7 @@ impl Routes {
 
     fn set_timer(self: &Arc<Self>) {
         let routes = Arc::clone(self);
-        let tick = Arc::new(Once(Mutex::new(Some(move |_| routes.ask_about_silences()))));
+        let tick = once(move |_| routes.ask_about_silences());
         if !self.client.start_timer(oncue::now() + TICK, tick, 0) {
             self.attempts.lock().has_timer = false;
         }
@@ -92,12 +80,7 @@ impl Routes {
             }
         };
         if other != rank {
-            self.call_once(
-                (shard, other),
-                question,
-                deadline,
-                (Arc::new(Once(Mutex::new(Some(hear)))), 0),
-            );
+            self.call_once((shard, other), question, deadline, (once(hear), 0));
         }
     }
 

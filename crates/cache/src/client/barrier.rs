@@ -11,8 +11,9 @@ use oncue_store::{Answer, Refusal};
 use zerocopy::IntoBytes;
 
 use super::gates::{ServerGate, Waiter};
+use super::item::ReadSink;
 use super::pause;
-use super::read::{ReadSink, Reader};
+use super::read::Reader;
 use super::routes::Routes;
 use super::strangers::Strangers;
 use super::write::as_if_by_replica;

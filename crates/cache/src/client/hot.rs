@@ -7,12 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use oncue::{Buffer, Outcome, Time};
 use oncue_store::hot::{Basis, Fetched, Shared};
 use oncue_store::wire::GetResponse;
-use parking_lot::Mutex;
 
-use super::hot_keys::Answer;
-pub(super) use super::hot_keys::Waiter;
-use super::read::Reader;
-use super::routes::{Once, Routes};
+use super::hot_keys::{Answer, Waiter};
+use super::once::once;
+use super::routes::Routes;
 use crate::ItemRef;
 
 /// A read whose answer was at hand, and that has yet to be told.
@@ -22,9 +20,16 @@ pub(super) struct Answered(Answer, Waiter);
 /// The call that some reads wait for.
 #[derive(Clone)]
 pub(super) struct Fetch {
-    shard: usize,
-    key: Arc<[u8]>,
+    pub(super) shard: usize,
+    pub(super) key: Arc<[u8]>,
     id: u64,
+}
+
+/// How a read of a hot key goes on. See [`Shared`].
+pub(super) enum Share {
+    Answered(Answered),
+    Joined,
+    Fetch { fetch: Fetch, stands_for: u8 },
 }
 
 impl Routes {
@@ -35,37 +40,29 @@ impl Routes {
         Basis { known, seen: seen.get(), is_checked }
     }
 
-    /// Has a read wait for a fetch, unless it can be answered now.
-    pub(super) fn share(
-        self: &Arc<Self>,
-        shard: usize,
-        key: &[u8],
-        waiter: Waiter,
-    ) -> Option<Answered> {
+    pub(super) fn take_hot_read(&self, shard: usize, key: &[u8], waiter: Waiter) -> Share {
         let basis = self.basis(shard);
-        let client = waiter.client.with_deadline(waiter.deadline);
         let deadline = oncue_store::Time::from_nanos(waiter.deadline.as_nanos());
         match self.hot(shard).with(|it| it.share((crate::now(), deadline), (key, basis), waiter)) {
             Shared::Kept(answer, waiter) => {
                 self.cache.answered_at_caller.fetch_add(1, Relaxed);
-                return Some(Answered(answer, waiter));
+                Share::Answered(Answered(answer, waiter))
             }
-            Shared::Joined => {}
+            Shared::Joined => Share::Joined,
             Shared::Fetch { id, stands_for } => {
-                let fetch = Fetch { shard, key: key.into(), id };
-                Reader::fetch(Arc::clone(self), &client, (shard, key), (fetch, stands_for));
+                Share::Fetch { fetch: Fetch { shard, key: key.into(), id }, stands_for }
             }
         }
-        None
     }
 
-    /// Ends a fetch, with the header of its last response if that has an answer.
+    /// Ends a fetch, with the header of its last response if that has an answer. Returns the reads
+    /// that must be taken again.
     pub(super) fn settle(
         self: &Arc<Self>,
-        Fetch { shard, key, id }: &Fetch,
+        Fetch { shard, id, .. }: &Fetch,
         outcome: Outcome<Option<ItemRef<'_>>>,
         header: Option<GetResponse>,
-    ) {
+    ) -> Vec<Waiter> {
         let fetched = header.map(|GetResponse { seen, keep_ms, .. }| {
             let item = outcome.clone().into_result().ok().flatten().filter(|_| keep_ms > 0);
             Fetched { answer: item.map(|it| Arc::new(it.into())), seen: seen.get(), keep_ms }
@@ -76,11 +73,7 @@ impl Routes {
         }
         settled.kept_until.into_iter().for_each(|until| self.expire_at(*shard, until));
         settled.ended.into_iter().for_each(|waiter| waiter.finish(outcome.clone()));
-        settled
-            .again
-            .into_iter()
-            .filter_map(|it| self.share(*shard, key, it))
-            .for_each(Answered::tell);
+        settled.again
     }
 
     /// A value may be a megabyte, and its shard may never be read again.
@@ -92,7 +85,7 @@ impl Routes {
         };
         let at = Time::from_nanos(at.as_nanos() as u64);
         // If the host has no room for it, the shard's next read does the same.
-        let _ = self.client.start_timer(at, Arc::new(Once(Mutex::new(Some(expire)))), 0);
+        let _ = self.client.start_timer(at, once(expire), 0);
     }
 }
 

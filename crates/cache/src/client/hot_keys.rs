@@ -10,7 +10,7 @@ use oncue_store::Target;
 use oncue_store::hot::HotKeys;
 use parking_lot::Mutex;
 
-use super::read::{Item, ReadSink};
+use super::item::{Item, ReadSink};
 
 /// What the reads of one key share.
 pub(super) type Answer = Option<Arc<Item>>;

@@ -4,9 +4,13 @@
 mod attempts;
 mod barrier;
 mod batch;
+mod cache;
 mod gates;
 mod hot;
 mod hot_keys;
+mod item;
+mod once;
+mod open_attempts;
 mod page;
 mod pause;
 mod place;
@@ -21,155 +25,12 @@ mod strangers;
 mod write;
 mod writers;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
-
 pub use batch::{Batch, Entry, Portion};
-use oncue::{TIMEOUT_MAX, Time};
+pub use cache::Cache;
+pub use item::{Item, ReadSink};
 pub use page::Found;
-use parking_lot::Mutex;
 pub use position::Position;
 pub use quota::Quota;
-pub use read::{Item, ReadSink, Reader};
+pub use read::Reader;
 pub use session::Session;
 pub use write::SUPERSEDED;
-
-use self::gates::Gates;
-use self::place::ShardPlace;
-use crate::wire::{Methods, Whereabouts};
-use crate::{Class, Error, ShardMap};
-
-/// Both leave room under the promised 50 ms for a machine that stalls just as they fall due.
-const READ_TIMEOUT: Duration = Duration::from_millis(20);
-const WRITE_TIMEOUT: Duration = Duration::from_millis(22);
-
-/// One cache of a map. Make it once in a process, and make [`Session`]s from it.
-#[derive(Clone)]
-pub struct Cache {
-    name: &'static str,
-    class: Class,
-    methods: Methods,
-    shards: Arc<[ShardPlace]>,
-    /// The last map that it took, so that it need look only at what the next one changes.
-    map: Arc<Mutex<ShardMap>>,
-    gates: Arc<Gates>,
-    /// Those of linearizable reads. They take less time than writes, so are judged apart.
-    barrier_gates: Arc<Gates>,
-    answered_at_caller: Arc<AtomicU64>,
-    /// For reads and for writes, if they were chosen.
-    timeouts: Option<(Duration, Duration)>,
-}
-
-impl Cache {
-    /// The cache of this name.
-    pub fn new(map: &ShardMap, name: &str) -> Result<Self, Error> {
-        Self::build(map, name, None)
-    }
-
-    /// The same, but reads of the shards that `server` holds go only to it. This is for measuring
-    /// one server: such reads fail when it does.
-    pub fn reading_from(map: &ShardMap, name: &str, server: usize) -> Result<Self, Error> {
-        Self::build(map, name, Some(server))
-    }
-
-    fn build(map: &ShardMap, name: &str, read_server: Option<usize>) -> Result<Self, Error> {
-        map.check()?;
-        let cache = map.cache(name)?;
-        let read_server = read_server.and_then(|server| Some(map.servers.get(server)?.address));
-        let place = |shard| {
-            let whereabouts = Whereabouts::of(map, cache, shard);
-            let place = ShardPlace::new(map.shard_id(cache, shard), whereabouts, read_server);
-            place.take_epoch_from_map(cache.epoch(shard));
-            place
-        };
-        pause::start();
-        Ok(Self {
-            name: Methods::of(name).service,
-            class: cache.class,
-            methods: Methods::of(cache.service()),
-            shards: (0..cache.shards.len()).map(place).collect(),
-            map: Arc::new(map.clone().into()),
-            gates: Arc::default(),
-            barrier_gates: Arc::default(),
-            answered_at_caller: Arc::default(),
-            timeouts: None,
-        })
-    }
-
-    /// Takes a later map, for all its sessions. They also learn of moves and epochs from the
-    /// servers, but only from those that they reach.
-    pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
-        let mut before = self.map.lock();
-        map.check_since(Some(&before))?;
-        let (name, count) = (self.name, self.shards.len());
-        let cache = map.cache(name)?;
-        if cache.shards.len() != count || map.shard_id(cache, 0) != self.shards[0].id {
-            let advice = "the map must keep both";
-            return Err(Error::Invalid(format!(
-                "{name} has its cluster and {count} shards; {advice}"
-            )));
-        }
-        let changed = map.changed_shards(cache, &before);
-        let places = changed.iter().map(|&shard| (shard, &self.shards[shard]));
-        if places.clone().any(|(shard, place)| place.known().is_foreign_to(cache.epoch(shard))) {
-            return Err(Error::Invalid(format!(
-                "this map is of another founding of {name}; if the cluster was wiped and founded \
-                 again, restart this process"
-            )));
-        }
-        for (shard, place) in places {
-            place.follow(cache.epoch(shard), Whereabouts::of(map, cache, shard));
-        }
-        *before = map.clone();
-        Ok(())
-    }
-
-    /// Gives reads and writes this long, instead of 20 and 22 ms. Linearizable reads count as
-    /// writes.
-    #[must_use]
-    pub fn with_timeouts(self, read: Duration, write: Duration) -> Self {
-        Self { timeouts: Some((read, write)), ..self }
-    }
-
-    /// How long each write is given.
-    pub fn write_timeout(&self) -> Duration {
-        self.timeouts.map_or(WRITE_TIMEOUT, |(_, write)| write)
-    }
-
-    /// When a read and a write that start now must end, in a session that has this `deadline`.
-    fn deadlines(&self, deadline: Time) -> (Time, Time) {
-        let (read, write) = self.timeouts.unwrap_or(match deadline {
-            Time::NEVER => (READ_TIMEOUT, WRITE_TIMEOUT),
-            _ => (TIMEOUT_MAX, TIMEOUT_MAX),
-        });
-        let now = oncue::now();
-        (deadline.min(now + read), deadline.min(now + write))
-    }
-
-    /// How many reads of its sessions were given the answer to another's call, because a server had
-    /// called their key hot.
-    pub fn reads_answered_at_caller(&self) -> u64 {
-        self.answered_at_caller.load(Ordering::Relaxed)
-    }
-
-    /// Whether it may lose keys.
-    pub fn class(&self) -> Class {
-        self.class
-    }
-
-    /// How many shards it has.
-    pub fn shard_count(&self) -> usize {
-        self.shards.len()
-    }
-
-    /// The shard that holds `key`.
-    pub fn shard_of(&self, key: &[u8]) -> usize {
-        crate::shard_of(key, self.shard_count())
-    }
-
-    /// A new client in the sense of the promises, which calls through `client`.
-    pub fn session(&self, client: oncue::Client) -> Session {
-        Session::new(routes::Routes::new(self.clone(), client))
-    }
-}

@@ -14,8 +14,10 @@ use oncue_store::{Reading, Target, decode, encode};
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
-use super::hot::{Answered, Waiter};
-use super::read::{Progress, ReadSink, Reader, draft_read, key_of};
+use super::hot::Answered;
+use super::hot_keys::Waiter;
+use super::item::ReadSink;
+use super::read::{Progress, Reader, draft_read, key_of};
 use super::routes::Routes;
 use crate::wire::join;
 use crate::{ItemRef, Reply};

@@ -11,9 +11,8 @@ use std::time::Instant;
 
 use oncue::{Client, Outcome, Sink, Time};
 use oncue_store::PAUSE;
-use parking_lot::Mutex;
 
-use super::routes::Once;
+use super::once::once;
 
 type Paused = (Instant, Arc<dyn Sink>);
 
@@ -49,7 +48,7 @@ pub(super) fn briefly(client: &Client, resume: impl FnOnce() + Send + 'static) {
 }
 
 fn until(at: Time, client: &Client, resume: impl FnOnce() + Send + 'static) {
-    let sink: Arc<dyn Sink> = Arc::new(Once(Mutex::new(Some(|_| resume()))));
+    let sink = once(|_| resume());
     if !client.start_timer(at, Arc::clone(&sink), 0) {
         QUEUE.send((Instant::now() + PAUSE, sink)).expect("the timer thread never ends");
     }

@@ -9,34 +9,13 @@ use oncue_store::wire::{FOUND, GetRequest, GetResponse, HOT, MISSING, Place, VOU
 use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::hot::{Answered, Fetch, Waiter};
+use super::hot::{Answered, Fetch, Share};
+use super::hot_keys::Waiter;
+use super::item::ReadSink;
 use super::pause;
 use super::routes::Routes;
 use crate::ItemRef;
 use crate::wire::{call_error, join, undecodable};
-
-/// A stored value.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Item {
-    /// The bytes.
-    pub value: Vec<u8>,
-    /// The flags that were stored with them.
-    pub flags: u32,
-    /// Their version.
-    pub cas: u64,
-}
-
-impl From<ItemRef<'_>> for Item {
-    fn from(ItemRef { value, flags, cas }: ItemRef<'_>) -> Self {
-        Self { value: value.into(), flags, cas }
-    }
-}
-
-/// Hears how reads end, without a future for each.
-pub trait ReadSink: Send + Sync {
-    /// Called exactly once for each read, usually on a polling core, so it must not block.
-    fn finish(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>);
-}
 
 /// Starts a session's reads without allocating. Made by
 /// [`Session::reader`](crate::Session::reader).
@@ -82,17 +61,6 @@ impl Reader {
         self.0.start(client, (shard, key), 0, token);
     }
 
-    /// Starts the call for a hot key, which `stands_for` so many reads.
-    pub(super) fn fetch(
-        routes: Arc<Routes>,
-        client: &Client,
-        read: (usize, &[u8]),
-        (fetch, stands_for): (Fetch, u8),
-    ) {
-        let call = Call { routes, hearer: Hearer::Fetch(fetch), reading: Reading::default() };
-        Arc::new(call).start(client, read, stands_for, 0);
-    }
-
     pub(super) fn ask_again(&self, again: Again, token: u64) {
         self.0.ask_again(again, token);
     }
@@ -129,6 +97,26 @@ pub(super) fn key_of(draft: &[u8]) -> &[u8] {
 }
 
 impl Routes {
+    /// Has a read of a hot key wait for a fetch, unless it can be answered now.
+    pub(super) fn share(
+        self: &Arc<Self>,
+        shard: usize,
+        key: &[u8],
+        waiter: Waiter,
+    ) -> Option<Answered> {
+        let client = waiter.client.with_deadline(waiter.deadline);
+        match self.take_hot_read(shard, key, waiter) {
+            Share::Answered(answered) => return Some(answered),
+            Share::Joined => {}
+            Share::Fetch { fetch, stands_for } => {
+                let (routes, hearer) = (Arc::clone(self), Hearer::Fetch(fetch));
+                let call = Arc::new(Call { routes, hearer, reading: Reading::default() });
+                call.start(&client, (shard, key), stands_for, 0);
+            }
+        }
+        None
+    }
+
     /// Fills in the header of a [draft](draft_read).
     pub(super) fn complete_read(
         &self,
@@ -269,7 +257,11 @@ impl Call {
     fn end(&self, token: u64, outcome: Outcome<Option<ItemRef<'_>>>, header: Option<GetResponse>) {
         match &self.hearer {
             Hearer::Sink(sink) => sink.finish(token, outcome),
-            Hearer::Fetch(fetch) => self.routes.settle(fetch, outcome, header),
+            Hearer::Fetch(fetch) => {
+                let share = |waiter| self.routes.share(fetch.shard, &fetch.key, waiter);
+                let again = self.routes.settle(fetch, outcome, header);
+                again.into_iter().filter_map(share).for_each(Answered::tell);
+            }
         }
     }
 

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use oncue::{Buffer, Outcome, Refusal, Resolver, Time};
+use oncue::{Buffer, Client, Outcome, Refusal, Resolver, Time};
 use oncue_store::PAUSE;
 use oncue_store::batch::RESPONSE_BYTES_MAX;
+use parking_lot::Mutex;
 
 use super::pause;
-use super::routes::Routes;
 
 /// No more is lent while the responses that are awaited take this long on the link.
 const LINK_TIME_MAX: Duration = Duration::from_millis(3);
@@ -24,10 +24,22 @@ const LOAN_TIME: Duration = Duration::from_millis(10);
 /// A call with less time than this would turn a `Busy` into a `Timeout`.
 const CALL_TIME_MIN: Duration = PAUSE.saturating_mul(3);
 
+/// A session's part in its host's link.
+pub(super) struct Link {
+    client: Client,
+    room: Mutex<Room>,
+}
+
+impl Link {
+    pub(super) fn new(client: Client) -> Arc<Self> {
+        Arc::new(Self { client, room: Mutex::new(Room::new()) })
+    }
+}
+
 /// How many bytes of values each of a batch's first `calls` may bring. They wait for no room, so
 /// together they get no more than is ever lent, or than one response holds.
-pub(super) fn free_share(routes: &Routes, calls: usize) -> u32 {
-    let bytes = (LINK_TIME_MAX.as_nanos() as f64 * routes.client.link_gbit() / 8.0) as usize;
+pub(super) fn free_share(link: &Link, calls: usize) -> u32 {
+    let bytes = (LINK_TIME_MAX.as_nanos() as f64 * link.client.link_gbit() / 8.0) as usize;
     (bytes.max(RESPONSE_BYTES_MAX) / calls.max(1)).min(RESPONSE_BYTES_MAX) as u32
 }
 
@@ -35,7 +47,7 @@ pub(super) fn free_share(routes: &Routes, calls: usize) -> u32 {
 type Ticket = (Time, u64);
 
 /// `Waiter` is what is told whether its call may go.
-pub(super) struct Room<Waiter = Resolver> {
+struct Room<Waiter = Resolver> {
     tickets: u64,
     /// Each with its time on the link.
     waiting: BTreeMap<Ticket, (Duration, Waiter)>,
@@ -45,7 +57,7 @@ pub(super) struct Room<Waiter = Resolver> {
 }
 
 impl<Waiter> Room<Waiter> {
-    pub(super) fn new() -> Self {
+    fn new() -> Self {
         Self { tickets: 0, waiting: BTreeMap::new(), lent: Vec::new(), has_timer: false }
     }
 
@@ -80,40 +92,40 @@ impl<Waiter> Room<Waiter> {
 
 /// A call's place in the line, and then its room, until this is dropped.
 pub(super) struct Loan {
-    routes: Arc<Routes>,
+    link: Arc<Link>,
     ticket: Ticket,
 }
 
 impl Loan {
     /// With the step that waits for it. That ends with an empty response, or as `Busy`.
     pub(super) fn new(
-        routes: &Arc<Routes>,
+        link: &Arc<Link>,
         bytes: usize,
         deadline: Time,
     ) -> (Self, impl FnOnce(Resolver) + Send + use<>) {
-        let time = Duration::from_nanos((bytes as f64 * 8.0 / routes.client.link_gbit()) as u64);
-        let mut room = routes.room.lock();
+        let time = Duration::from_nanos((bytes as f64 * 8.0 / link.client.link_gbit()) as u64);
+        let mut room = link.room.lock();
         room.tickets += 1;
-        let (ticket, for_step) = ((deadline, room.tickets), Arc::clone(routes));
+        let (ticket, for_step) = ((deadline, room.tickets), Arc::clone(link));
         let step = move |resolver| {
             for_step.room.lock().waiting.insert(ticket, (time, resolver));
             serve(&for_step);
         };
-        (Self { routes: Arc::clone(routes), ticket }, step)
+        (Self { link: Arc::clone(link), ticket }, step)
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
         // A resolver wakes its task as it is dropped, so that is done without the lock.
-        let _resolver = self.routes.room.lock().leave(self.ticket);
-        serve(&self.routes);
+        let _resolver = self.link.room.lock().leave(self.ticket);
+        serve(&self.link);
     }
 }
 
 /// Ends the waits that are over, and looks again after each pause while there are others.
-fn serve(routes: &Arc<Routes>) {
-    let mut room = routes.room.lock();
+fn serve(link: &Arc<Link>) {
+    let mut room = link.room.lock();
     let decided = room.decide(oncue::now());
     let needs_timer = !room.waiting.is_empty() && !std::mem::replace(&mut room.has_timer, true);
     drop(room);
@@ -124,8 +136,8 @@ fn serve(routes: &Arc<Routes>) {
         });
     }
     if needs_timer {
-        let later = Arc::clone(routes);
-        pause::then(&routes.client, move || {
+        let later = Arc::clone(link);
+        pause::then(&link.client, move || {
             later.room.lock().has_timer = false;
             serve(&later);
         });

@@ -11,12 +11,13 @@ use oncue_store::Target;
 use oncue_store::wire::{Addressed, Place};
 use parking_lot::Mutex;
 
-use super::attempts::Attempts;
+use super::cache::Cache;
 use super::gates::ServerGate;
 use super::hot_keys::{Hot, HotInBatches};
-use super::room::Room;
+use super::open_attempts::Attempts;
+use super::place::ShardPlace;
+use super::room::Link;
 use super::seen::Sightings;
-use super::{Cache, ShardPlace};
 use crate::wire::{Whereabouts, call_error};
 
 type Route<'a> = Cow<'a, Shard>;
@@ -26,7 +27,7 @@ pub(super) struct Routes {
     pub(super) cache: Cache,
     pub(super) client: Client,
     pub(super) writes_turned_away: AtomicU64,
-    pub(super) room: Mutex<Room>,
+    pub(super) link: Arc<Link>,
     pub(super) attempts: Mutex<Attempts>,
     shards: Box<[ShardRoutes]>,
 }
@@ -60,12 +61,12 @@ impl Routes {
         let shards = cache.shards.iter().map(|_| ShardRoutes::default()).collect();
         // Deadlines are what limit a call; the timeout only has to allow the longest.
         let client = client.with_timeout(oncue::TIMEOUT_MAX);
-        let (room, attempts) = (Mutex::new(Room::new()), Mutex::default());
+        let (link, attempts) = (Link::new(client.clone()), Mutex::default());
         Arc::new(Self {
             cache,
             client,
             writes_turned_away: AtomicU64::new(0),
-            room,
+            link,
             attempts,
             shards,
         })
@@ -211,14 +212,5 @@ impl Ways {
         let chosen: Vec<_> = chosen.map(|rank| addresses[rank]).collect();
         let route = client.shard(&chosen).map_err(|error| call_error(ErrorKind::Service, error))?;
         Ok(cell.get_or_init(|| preferred.map(|rank| route.preferring(rank)).unwrap_or(route)))
-    }
-}
-
-pub(super) struct Once<F>(pub(super) Mutex<Option<F>>);
-
-impl<F: FnOnce(Outcome<Buffer>) + Send> Sink for Once<F> {
-    fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
-        let then = self.0.lock().take().expect("a call ends once");
-        then(outcome);
     }
 }

@@ -10,10 +10,15 @@ use oncue::{ErrorKind, Handle, Outcome, Page, Time};
 use parking_lot::Mutex;
 
 use super::barrier::Barrier;
-use super::page::{PageReader, add_write};
+use super::batch::Batch;
+use super::cache::Cache;
+use super::item::{Item, ReadSink};
+use super::page::{Found, PageReader, add_write};
+use super::position::Position;
+use super::quota::Quota;
+use super::read::Reader;
 use super::routes::Routes;
 use super::write::{Done, ShardWriters};
-use super::{Batch, Found, Item, Position, Quota, ReadSink, Reader};
 use crate::wire::call_error;
 use crate::{Change, Error, ItemRef, Reply, Retry, Write};
 
@@ -30,8 +35,15 @@ pub struct Session {
     quota: Option<Arc<dyn Quota>>,
 }
 
+impl Cache {
+    /// A new client in the sense of the promises, which calls through `client`.
+    pub fn session(&self, client: oncue::Client) -> Session {
+        Session::new(Routes::new(self.clone(), client))
+    }
+}
+
 impl Session {
-    pub(super) fn new(routes: Arc<Routes>) -> Self {
+    fn new(routes: Arc<Routes>) -> Self {
         let page_reader = Arc::new(PageReader { routes: Arc::clone(&routes) });
         Self {
             routes,

@@ -196,43 +196,11 @@ impl ShardWriter {
         }
     }
 
-    fn decide(self: &Arc<Self>, mut number: usize, input: Input) -> Decision {
-        let place = self.routes.place(self.shard);
+    fn decide(self: &Arc<Self>, number: usize, input: Input) -> Decision {
         let crowd = &self.routes.cache.gates.crowd;
         let mut writers = self.writers.lock();
-        let writer = writers.writer(number);
         let (now, mut passed, mut queue) = (crate::now(), None, None);
-        match input {
-            Input::Write(write, deadline, retry, done) => {
-                number = self.push(&mut writers, write, (deadline, retry), done);
-            }
-            Input::Answer(answer, _) => {
-                self.last_refusal.store(refusal_of(&answer));
-                self.hear(writer, answer);
-            }
-            Input::Overdue => {
-                self.last_refusal.store(oncue::Refusal::Deadline);
-                writer.handle_answer_choosing(Answer::Unknown, |rank| rank);
-            }
-            Input::Undelivered(why) => {
-                // To a writer, `Full` is the cache's own word.
-                let is_full = why == oncue::Refusal::Full;
-                self.last_refusal.store(if is_full { oncue::Refusal::Overloaded } else { why });
-                self.hear(writer, Answer::Refused(as_if_by_replica(why)));
-            }
-            Input::Error(_) => {
-                writer.handle_answer(Answer::Refused(Refusal::Invalid));
-                place.share(writer.hints());
-            }
-            Input::Verdict(verdict, gate) => {
-                crowd.fetch_sub(1, Relaxed);
-                self.note_verdict(verdict, gate, &mut passed);
-                writer.handle_verdict(verdict);
-            }
-            Input::Resume => writer.resume(),
-            Input::Timer => self.has_timer.store(false, Relaxed),
-            Input::Stir => {}
-        }
+        let number = self.take_input(&mut writers, (number, input), &mut passed);
         let writer = writers.writer(number);
         let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
@@ -272,7 +240,48 @@ impl ShardWriter {
         Decision { next, unused_place: passed, ended, refusal, needs_timer, number, stirred }
     }
 
-    /// Returns the number of the writer that has taken it.
+    /// Returns the number of the writer that has taken it, which for a write may be any.
+    fn take_input(
+        &self,
+        writers: &mut WriterSet<Done>,
+        (number, input): (usize, Input),
+        passed: &mut Option<Arc<ServerGate>>,
+    ) -> usize {
+        let writer = writers.writer(number);
+        match input {
+            Input::Write(write, deadline, retry, done) => {
+                return self.push(writers, write, (deadline, retry), done);
+            }
+            Input::Answer(answer, _) => {
+                self.last_refusal.store(refusal_of(&answer));
+                self.hear(writer, answer);
+            }
+            Input::Overdue => {
+                self.last_refusal.store(oncue::Refusal::Deadline);
+                writer.handle_answer_choosing(Answer::Unknown, |rank| rank);
+            }
+            Input::Undelivered(why) => {
+                // To a writer, `Full` is the cache's own word.
+                let is_full = why == oncue::Refusal::Full;
+                self.last_refusal.store(if is_full { oncue::Refusal::Overloaded } else { why });
+                self.hear(writer, Answer::Refused(as_if_by_replica(why)));
+            }
+            Input::Error(_) => {
+                writer.handle_answer(Answer::Refused(Refusal::Invalid));
+                self.routes.place(self.shard).share(writer.hints());
+            }
+            Input::Verdict(verdict, gate) => {
+                self.routes.cache.gates.crowd.fetch_sub(1, Relaxed);
+                self.note_verdict(verdict, gate, passed);
+                writer.handle_verdict(verdict);
+            }
+            Input::Resume => writer.resume(),
+            Input::Timer => self.has_timer.store(false, Relaxed),
+            Input::Stir => {}
+        }
+        number
+    }
+
     fn push(
         &self,
         writers: &mut WriterSet<Done>,

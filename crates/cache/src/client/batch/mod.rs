@@ -122,7 +122,7 @@ impl Batch {
     ) -> Self {
         let asks = first_asks(&routes, &keys);
         let count = asks.len();
-        let (free_share, mut page) = (room::free_share(&routes, count), client.page());
+        let (free_share, mut page) = (room::free_share(&routes.link, count), client.page());
         let mut spare = quota.as_ref().map(|it| Held::spare(it, count * free_share as usize));
         let (deadline, calls) = (page.deadline(), Vec::with_capacity(count));
         let mut batch = Self { routes, keys, page, deadline, free_share, quota, calls };
@@ -166,7 +166,7 @@ impl Batch {
             let step = move |resolver| end_after(routes, pauses, resolver);
             self.page.call_with(Box::new(step), Ok)
         } else if let Some(bytes) = ask.bytes.filter(|_| ask.loan.is_none()) {
-            let (loan, step) = Loan::new(&self.routes, bytes, self.deadline);
+            let (loan, step) = Loan::new(&self.routes.link, bytes, self.deadline);
             (ask.loan, ask.waits_for_room) = (Some(loan), true);
             self.page.call_with(Box::new(step), Ok)
         } else {

@@ -12,10 +12,10 @@ use oncue_store::batch::{self, Answer};
 use oncue_store::hot::{Fetched, Settled, Shared};
 use oncue_store::wire::{GetRequest, GetResponse};
 use oncue_store::{Heard, Reading};
-use parking_lot::Mutex;
 
 use crate::client::hot_keys::SharedCall;
-use crate::client::routes::{Once, Routes};
+use crate::client::once::once;
+use crate::client::routes::Routes;
 
 /// What a response to a call for one key has.
 enum Brought {
@@ -49,7 +49,7 @@ pub(super) fn share(routes: &Arc<Routes>, shard: usize, key: &[u8], call: Shared
     let then = move |outcome| settle(&later, (shard, &key, id), outcome);
     match routes.to_read(shard, target) {
         Ok(route) => {
-            let sink = Arc::new(Once(Mutex::new(Some(then))));
+            let sink = once(then);
             routes.client.with_deadline(deadline).start(&route, method, request, sink, 0);
         }
         Err(error) => then(Outcome::Response(Err(error))),
