@@ -7,9 +7,12 @@ Before [the window](../bulk-loads.md), 10,000 to 29,000 failed.
 
 **Who found it.** A model that tried oncue as an operator of memcached would.
 
-**Cause.** It was not traced. Each write has 40 ms, so a stall of a disk or a thread fails whatever is in flight. A shard that then leaves a probe unanswered for 10 ms counts as dead, and what was waiting in the socket for it is refused at once.
-That is probably why `busy` is far more common than `timeout`.
+**Cause.** Each write has 40 ms, so a stall of a disk or a thread fails whatever is in flight. A shard that then left a probe unanswered for 10 ms counted as dead, and the rest of the load was refused as fast as it could be read.
+With all servers paused once for 100 ms, 9,480 and 10,931 of 32,000 were `busy`, and only 429 and 263 timed out.
 
-**Fix.** None that keeps the 50 ms. `d7e37e3b` let a load's writes wait 2 s, and lost none on the same machine.
+**Fix.** The second part is mended: a load stays in its socket while a silence is under 200 ms old. The same pause then failed 317 in one run. In another it failed none, but may have come as the load ended.
+Nothing that keeps the 50 ms can save the writes in flight. `d7e37e3b` let them wait 2 s, and lost none.
 
-**Test.** `eight_loaders_have_every_write_saved_with_the_default_timeout`.
+**Test.** `eight_loaders_have_every_write_saved_with_the_default_timeout` still fails when the machine stalls. `a_stall_fails_only_the_writes_of_a_bulk_load_that_are_under_way` has the part that is mended.
+
+**Cost.** A shard that has just died delays a bulk load by about 200 ms in place of 40, or by a timeout for each 32 KiB if that is less.

@@ -14,6 +14,8 @@ With values of 500 KB, from 0.1 to 8% time out. A machine that loses much of its
 - With such values, 100 callers and three servers in one process, 5 to 65 were saved in 2 s, where eight writers saved over 1,000. Another caller's small writes were mostly refused meanwhile. That was not traced either.
 - With 256 connections that rest for only 5 ms after a failure, and a gateway whose four CPUs other programs also want, 800 to 1,600 are saved a second, where 32 connections save 8,000 to 18,000.
   The gateway refuses about 180,000 a second then, and starts a request only when a thread has nothing else to do. [Two causes are mended](../one-controller-for-writes.md#what-the-gates-gained-instead).
+  A third was that it parsed and kept whole pipelines while they waited for a turn, 8,000 requests in all, and so refused them from cold memory. They now wait in their sockets, with their time running.
+  A gateway on one CPU saved 88,000 a second from 32 connections. From 256 it saved 14,000 and 16,000 before that change, and 31,000 and 69,000 after it, in runs in turn. From 1,000 it still saves only 900 to 13,000, and refuses over 500,000.
 
 **Who found it.** Not recorded.
 

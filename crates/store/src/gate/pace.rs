@@ -157,6 +157,8 @@ pub(super) struct Pace {
     queued: Duration,
     /// The mean deviation of the first.
     deviation: Duration,
+    /// The last that was saved had a kilobyte or more, as when many writes go together.
+    has_large_requests: bool,
     /// What a save takes at least. It falls at once and rises slowly, so a stall leaves no mark.
     took_least: Duration,
     /// The share of its writers that have lately waited in vain, and when it was last counted.
@@ -209,7 +211,12 @@ impl Pace {
         // A gate that rests has too few writers to count, and more of them than turns.
         let least = self.took_least.max(self.rest).min(timeout / 2);
         // One with nothing open must try, or a stall's silences would keep it shut.
-        let caution = if self.shards.open_in_all() > 0 { self.caution() } else { 0.0 };
+        let caution = match self.shards.open_in_all() {
+            0 => 0.0,
+            // One late write would put all those of a large request at risk.
+            _ if self.has_large_requests && self.is_busy(timeout) => 1.0,
+            _ => self.caution(),
+        };
         let strictness = (self.refused(now) / FULL_SHARE + caution).min(1.0);
         let safe = (self.took + DEVIATIONS_NEEDED * self.deviation).min(timeout * 5 / 6);
         least + safe.saturating_sub(least).mul_f32(strictness)
@@ -329,6 +336,7 @@ impl Pace {
             }
             let whole = now.saturating_sub(sent_at);
             self.deviation = blend(self.deviation, whole.abs_diff(self.took));
+            self.has_large_requests = !size_time.is_zero();
             self.took_least = whole.min(blend(self.took_least, 2 * self.took_least + PAUSE));
             (self.took, self.saved_at) = (blend(self.took, whole), now);
         }
