@@ -82,3 +82,25 @@ The two threads for calls took 360 to 430 µs a get in both.
 
 It was removed, as a second path through the ordering with no gain shown in gets a second: 5,268, 5,273 and 4,980 against 5,012, 5,494 and 5,438, where twemproxy had 3,965 to 4,340.
 Only the second three had batches at the caller, so that comparison is not of this change alone. Two threads at 400 µs a get would also give 5,000, so they may be the limit.
+
+## Less for each key
+
+The second try kept the one path, and made a key's step small. The ordering knows a key by its hash, the key is moved into its call and not cloned, and its answer goes straight to its request. That leaves two counted references for a key, of six.
+A response now has all its descriptions before its values, so reading it is no chain of cache misses, and the values are prefetched as the reply is made. The server copies each value once, where it did twice.
+
+In release builds on a loaded machine, the connection threads' CPU for a get went from 516 to 394 µs, and for a pipeline of 100 `get`s from 458 to 352, in one run each. The steps were not timed apart.
+On a quiet machine, in three runs in turn and together with a new key table, gets a second went from 5,618, 5,555 and 5,545 to 5,933, 5,924 and 6,128. That is 1.36 times twemproxy's, where the aim is now 2.
+
+No thread is full. Each of the eight clients waits for a chain of five threads, each of which has to be woken, and the transport takes about 300 µs of CPU for a get at the gateway and 550 at the servers.
+
+These are the other loads before this change, in requests or pipelines a second, in one run each at a load of about 15. The servers' data was in tmpfs.
+
+| | the gateway | twemproxy | one memcached |
+|---|---|---|---|
+| lone `get`s from 8 clients | 12,300 | 32,400 | 137,500 |
+| pipelines of 100 `get`s from 8 | 5,100 | 2,000 | 7,800 |
+| pipelines of 32 `set`s from 8 | 1,500 | 5,900 | 19,100 |
+| `get`s of 500 KB from 2 | 590 | 1,930 | 12,500 |
+
+A lone `get` wakes six threads where twemproxy's wakes four, and its profile is flat. A large value takes a second call, and then the link that the host assumes. Neither gap is mended.
+A lone write's client is alike: starting it took 38 to 48 µs, with the waking of a core, and its task ran 52 to 57 µs after the answer. A thread that sent its own call while the cores sleep would save one waking, and connections that ran on the host's cores would save two.
