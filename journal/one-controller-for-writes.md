@@ -77,3 +77,6 @@ What went is the fit of time to number open, the rule for an idle gate and the c
 With 256 connections the new gate saved from half to twice what the old one did, so the noise hides any difference there.
 
 A refusal must not count as proof of a full gate when the margin itself caused it, or when the server saves nothing. The first keeps a gate shut for good. The second made a pipeline to dead shards wait again and again, since its writes were refused too early to pass for silence; that is read from the code, after one test failed.
+
+A release build then had 0.44% of timeouts with 256 connections, at 122,000 saved a second. A silence counts once, though its request may hold dozens of writes, so the margin now also holds wherever requests of a kilobyte meet a queue.
+The one run after that, on a busier machine, had 0.41%, so its gain is not shown. No run of these designs had a quiet machine.
