@@ -277,7 +277,7 @@ impl Workers for Scheduler {
     }
 
     fn is_plain(&self, target: Target) -> bool {
-        self.ends_in_one_turn(target)
+        self.costs[target.method].is_plain()
     }
 
     /// A fixed pool has cores of its own.

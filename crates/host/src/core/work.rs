@@ -140,6 +140,9 @@ impl Core<'_> {
             let (started, at) =
                 guest.start(self.index, Order { method, is_write, start_by, request });
             waited = at.map_or(waited, |at| at - arrived_at);
+            if !is_write && matches!(started, Started::Later(_)) {
+                self.network.ends.push(JobEnd::Waits(handle));
+            }
             started
         } else {
             shared.call_handler(target, request)

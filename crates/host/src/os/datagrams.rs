@@ -36,6 +36,8 @@ pub(crate) struct Inbox {
     controls: [Control; BATCH],
     vectors: [iovec; BATCH],
     headers: [mmsghdr; BATCH],
+    /// How many of those the kernel has changed.
+    used: usize,
     /// When the batch's socket had last been empty.
     since: Clocks,
 }
@@ -44,7 +46,7 @@ impl Inbox {
     pub(crate) fn new() -> Self {
         // SAFETY: these are C structures of integers and pointers, for which zero is a value.
         let (names, controls, vectors, headers) = unsafe { mem::zeroed() };
-        Self { names, controls, vectors, headers, since: Clocks::default() }
+        Self { names, controls, vectors, headers, used: 0, since: Clocks::default() }
     }
 
     /// Reads what is waiting, without blocking. Returns whether there was anything.
@@ -55,7 +57,10 @@ impl Inbox {
         emptied: &Emptied,
         batch: &mut Batch,
     ) -> bool {
-        for (slot, bytes) in batch.bytes.chunks_mut(SLOT_BYTES).enumerate() {
+        let has_moved = self.headers[0].msg_hdr.msg_iov != self.vectors.as_mut_ptr()
+            || self.vectors[0].iov_base != batch.bytes.as_mut_ptr().cast();
+        let stale = if has_moved { BATCH } else { std::mem::take(&mut self.used) };
+        for (slot, bytes) in batch.bytes.chunks_mut(SLOT_BYTES).enumerate().take(stale) {
             self.vectors[slot] = iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: SLOT_BYTES };
             let header = &mut self.headers[slot].msg_hdr;
             (header.msg_iov, header.msg_iovlen) = (&raw mut self.vectors[slot], 1);
@@ -67,8 +72,7 @@ impl Inbox {
         let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
         let before;
         (self.since, before) = emptied.before_read(now);
-        // SAFETY: each header has just been pointed at parts of `self` and `batch` of the lengths
-        // it states.
+        // SAFETY: each header points at parts of `self` and `batch`, of the lengths that it states.
         let read = || unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
         let mut count = read();
         if count < 0 && Errno::last() != Errno::EAGAIN {
@@ -80,6 +84,7 @@ impl Inbox {
             emptied.set(before);
         }
         let Ok(count) = usize::try_from(count) else { return false };
+        self.used = count;
         let (now, wall) = super::now_and_wall();
         batch.read_at = now;
         batch.received.clear();

@@ -88,7 +88,10 @@ impl Server {
 
     /// The same for one that was admitted, and could not start after all.
     pub(super) fn follow_again(&mut self, read: &Read) -> bool {
-        self.leader_for(read).inspect(|&leader| self.add_follower(leader, read)).is_some()
+        let Some(leader) = self.leader_for(read) else { return false };
+        self.add_follower(leader, read);
+        self.fit_claims();
+        true
     }
 
     fn leader_for(&self, read: &Read) -> Option<usize> {
@@ -121,8 +124,11 @@ impl Server {
         leader.followers.count += 1;
         leader.followers.sizes.push_back(read.announce.size);
         self.counters.deferred += u64::from(leader.is_deferred());
-        self.fit_claim(key);
-        self.send_soon(key);
+        if self.last_leader != Some(key) {
+            self.fit_claims();
+            self.last_leader = Some(key);
+            self.send_soon(key);
+        }
     }
 
     /// Makes the claim of a request that is in line cover its followers too.

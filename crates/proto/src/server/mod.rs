@@ -93,6 +93,8 @@ pub struct Server {
     reads: Reads,
     replies: Replies,
     leases: Vec<Lease>,
+    /// The request that has gained followers since its claim was made, if one has.
+    last_leader: Option<usize>,
     notes: VecDeque<Note>,
     orphans: Orphans,
     aside: Aside,
@@ -133,6 +135,7 @@ impl Server {
             reads: Reads::default(),
             replies: Replies::default(),
             leases: Vec::new(),
+            last_leader: None,
             notes: VecDeque::new(),
             orphans: Orphans::default(),
             aside: Aside::default(),

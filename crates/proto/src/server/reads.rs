@@ -76,6 +76,8 @@ pub(super) struct Reads {
     brief: VecDeque<(Ready, usize, Duration)>,
     brief_cost: Duration,
     last_run: Option<Run>,
+    /// Whether that has grown since its claim was made. All cores share what a claim writes.
+    is_claim_short: bool,
 }
 
 impl Reads {
@@ -120,6 +122,7 @@ impl Server {
         };
         if let Some(place) = self.place_in_run((now, arrived_at), &read) {
             self.put_read((now, arrived_at), read, payload, place);
+            self.fit_claims();
         } else if !self.follow_again(&read)
             && let Some(key) = self.record_read(now, &read)
         {
@@ -193,7 +196,7 @@ impl Server {
     }
 
     /// A run is admitted as its last read would be. Any other verdict is left to `admit`.
-    fn place_in_run(&self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
+    fn place_in_run(&mut self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
         let &Read { session, ref announce, target, was_granted, .. } = read;
         let overload = &self.link.service(target).overload;
         if !was_granted && overload.excludes(now, announce.priority, announce.timeout) {
@@ -207,6 +210,7 @@ impl Server {
         {
             return Some(Place::LastRun);
         }
+        self.fit_claims();
         if !self.workers.is_plain(target) {
             return None;
         }
@@ -228,6 +232,16 @@ impl Server {
         Some(Place::NewRun(Run { serial, session, target, arrived_at, start_in, reads_max }))
     }
 
+    /// Brings the claims of the last run and the last leader up to date. That is done before any
+    /// other request is judged, and when a datagram ends.
+    pub(super) fn fit_claims(&mut self) {
+        if std::mem::take(&mut self.reads.is_claim_short) {
+            let job = self.jobs.back_mut().expect("it has not been polled");
+            self.workers.resize(&mut job.claim, job.requests.len() as u32);
+        }
+        self.last_leader.take().into_iter().for_each(|key| self.fit_claim(key));
+    }
+
     fn put_read(&mut self, (now, at): (Time, Time), mut read: Read, payload: Buffer, place: Place) {
         let Read { session, announce, announced_at, target, .. } = read;
         self.sessions[session].running += 1;
@@ -244,7 +258,7 @@ impl Server {
             Place::LastRun => {
                 let job = self.jobs.back_mut().expect("it has not been polled");
                 job.requests.push(ready);
-                self.workers.resize(&mut job.claim, job.requests.len() as u32);
+                self.reads.is_claim_short = true;
             }
             Place::NewRun(run) => {
                 self.note_queue(now, target, run.start_in);

@@ -39,6 +39,9 @@ impl Server {
             }
         };
         for (frame, bytes) in frames {
+            if !matches!(frame, Frame::Announce { .. }) {
+                self.fit_claims();
+            }
             match frame {
                 // A write must name this incarnation, or a copy could run again after a restart.
                 Frame::Announce { announce }
@@ -76,6 +79,7 @@ impl Server {
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
         }
+        self.fit_claims();
         self.sessions.trim_if_large(now, session);
         Some(())
     }
@@ -160,6 +164,7 @@ impl Server {
                 return;
             }
         } else {
+            self.fit_claims();
             match self.sessions[session].requests.get(announce.attempt) {
                 Some(key) => self.on_probe(now, arrival.at, key),
                 None if announce.attempt < self.sessions[session].floor => {}
@@ -202,6 +207,7 @@ impl Server {
                 return true;
             }
         }
+        self.fit_claims();
         self.open(now, announced_at, session, &announce, was_granted);
         false
     }

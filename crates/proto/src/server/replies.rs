@@ -122,7 +122,7 @@ impl Replies {
                 name: (read.session, read.announce.priority),
                 open_reads: 0,
                 wait: read.wait,
-                held: Vec::new(),
+                held: Vec::with_capacity(usize::from(read.announce.siblings) + 1),
                 held_bytes: 0,
                 send_by: Time::NEVER,
             });
@@ -250,8 +250,6 @@ impl Server {
         (batch.held_bytes, batch.send_by) = (0, Time::NEVER);
         let (mut held, session) =
             (std::mem::take(&mut batch.held), &mut self.sessions[batch.name.0]);
-        // Runs end in any order, and answers that are in order have shorter heads.
-        held.sort_by_key(|reply| reply.attempt);
         held.drain(..).for_each(|reply| self.replies.send(now, reply, &mut session.replied));
         self.replies.batches[position].held = held;
     }
