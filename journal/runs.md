@@ -41,3 +41,37 @@ but a margin of a fifth there changed nothing. Most were recalled calls whose ro
 We chose 0.625. Letting the queue drain to half as much before a recall saved 2% of the sends and doubled the late calls, so that stayed.
 
 **A call's own latency is a little worse,** since its answer waits: the median went from 1,615 to 1,687 µs. A page's is the same.
+
+## On real processes
+
+    cargo run --release --manifest-path interop/Cargo.toml --bin narrow -- page    # or batched; --leaves 1 --work-us 10 --open-pages 4
+
+Pages have 300 calls. Each leaf has two CPUs and floating threads, on loopback, on a quiet 32-vCPU guest. Only oncue encrypts. Each cell is three runs of 2 s, in turn, and CPU is in µs a page, outside handlers.
+
+| | | tonic, batched by hand | a `Page`, before (`576af9e7`) | with runs (`c51cc5a8`) |
+|---|---|---|---|---|
+| four leaves, 45 µs, four pages open | pages a second | 543, 540, 545 | 446, 458, 470 | 487, 495, 505 |
+| | the builder's CPU | 908, 952, 863 | 2,422, 2,536, 2,360 | 1,716, 1,949, 1,664 |
+| | the leaves' | 963, 989, 890 | 3,847, 3,608, 3,160 | 2,103, 2,136, 2,020 |
+| one leaf, 10 µs, four open | pages a second | 541, 543, 575 | 323, 379, 399 | 439, 436, 486 |
+| | the builder's CPU | 334, 382, 320 | 2,300, 2,447, 1,917 | 1,145, 1,192, 998 |
+| | the leaf's | 541, 510, 404 | 3,079, 2,167, 1,938 | 1,339, 1,373, 955 |
+| four leaves, 110 pages a second | a page's p50, ms | 4.85, 4.96, 4.97 | 6.21, 6.35, 6.56 | 6.23, 7.45, 6.05 |
+| | the builder's CPU | 1,061, 1,342, 1,284 | 2,953, 3,190, 3,365 | 2,141, 3,315, 2,189 |
+| | the leaves' | 1,091, 1,178, 1,114 | 5,212, 4,657, 4,796 | 3,196, 3,827, 3,043 |
+
+**The aim was as many pages as tonic with no more CPU, and it is missed:** 81 to 91% of the pages, at 1.7 to 3.4 times the CPU. `peak` on the cluster of 8 at 1,600 kept 99.82, 99.70 and 99.88% in time, from 99.74, 99.62 and 99.57.
+
+In a profile of one leaf, about a third of what is left is the kernel's sends, polls and wake-ups. The rest is some forty steps of 30 to 200 ns for each call. A page also needs three or four recalls at each of four leaves, and each wakes the builder and opens its followers anew, which took it 40 to 100 µs.
+
+## Sleeping cores
+
+A trace of system calls showed three wastes on floating threads. They were mended together with the change to one lane, and that step did not show by itself: `afdb4537`, without it, made 500 to 505 pages a second on four leaves on another guest, where tonic made 542 to 546.
+
+- Every sleeper woke for every timer. Now one keeps the alarm.
+- An idle host looked round every 5 ms. One that makes no calls now does so every 25 ms, since its callers' probes wake it.
+- A core spun at a lock whose holder had lost its CPU. It now sleeps for 100 µs.
+
+## Attached services
+
+Their reads join runs too. On a busy machine that took the leaves from 238 sends a page to 137, in one pair of runs. Each call is still handed over by itself.

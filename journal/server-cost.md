@@ -58,11 +58,15 @@ We guessed that grants left in runs that were too short, and let the queue drain
 
 The guess was wrong, and none was kept. We think that most of the sends that are left are answers, which wait for each other for 250 µs at most: six calls on one core.
 
-The next design would treat a *run* of a batch's small calls to one method as one job, of up to about 250 µs. It would have one record, claim, timer and queue slot, and a bitmap of what is answered.
-A core would take it whole, check the clock before each handler as a turn of brief reads does, and give back the rest if that is late. Answers would not be kept. They would leave with the next grant to that caller,
-and alone only when it has nothing more waiting here. That makes about one send each way for each run. The limit of 1 ms still forces at least two rounds of grants for such a page, so it cannot match one send.
+The next design was [runs](runs.md).
 
 Reads went back to the C library. The test of jumping clocks shifts a process's wall clock there, with the stamps of its datagrams, and without that every datagram looked years old.
+
+## What our send does that bare UDP's does not
+
+Next to nothing. In one profile of a slice, on a machine that was busy with other work, 9,225 samples were in the kernel's send. About 84 were `__ip_dev_find`, which checks the address that we bind and bare UDP does not.
+None of the 24 largest functions above the qdisc was for an IP identifier or a control message. The largest were the guest's cgroup hook and `skb_set_owner_w`, which any UDP socket pays. Our own code was flat too: the largest
+step that is not polling or copying was finding the session, with 1.1% of all samples. A poll now sets up only the headers that the last read used, which was not timed. We did not reorder the session's fields, since all its lines are already fetched at once.
 
 ## Not built
 

@@ -13,4 +13,10 @@ The same service, linked in, had none. No handler starts after its deadline, and
 comes out. A bare copy of 4 MiB took 0.5 to 0.8 ms on a busy machine, and 3.7 ms into fresh memory. A fix has to hand the bytes to the service's process while they arrive, so that only the last datagram's are left. That needs room in shared memory for every request that is arriving, where
 there is now one seat for each core.
 
+Two designs were weighed, and neither was built:
+
+- *Withhold the grant for the last datagram until the rest has been copied.* That keeps the promise only in name, since the call ends no sooner.
+- *Put the request together in a sealed memory file, which the worker maps.* That removes every copy. But `Buffer` needs a form for mapped memory, each large request holds a descriptor, and a service that keeps a request
+  would pin the host's memory. So the worker must make its mapping private when it answers, and a file may be used again only after a turn that ended well.
+
 **Test.** `an_attached_handler_starts_in_time_after_a_large_request`.

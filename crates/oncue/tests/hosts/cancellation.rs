@@ -107,6 +107,11 @@ pub(crate) async fn check(pair: &Pair, events: &Events) {
     events.expect("leaf is dropped");
     assert!(!events.has(&format!("{} ends", leaf.server.address())));
 
+    // After these, a read has no record until it turns out to wait.
+    let outcomes = pair.client.fan_out(READ, (0..100).map(|_| (&pair.shard, "".into()))).await;
+    assert_eq!(outcomes, vec![Outcome::Response(Ok(())); 100]);
+    start_and_drop(pair, events, READ, "after a run");
+
     start_and_drop(pair, events, READ, "panic");
     start_and_drop(pair, events, WRITE, "steps");
     assert!(events.has("steps ends"), "a write was cut short");
