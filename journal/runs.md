@@ -60,7 +60,7 @@ Pages have 300 calls. Each leaf has two CPUs and floating threads, on loopback, 
 | | the builder's CPU | 1,061, 1,342, 1,284 | 2,953, 3,190, 3,365 | 2,141, 3,315, 2,189 |
 | | the leaves' | 1,091, 1,178, 1,114 | 5,212, 4,657, 4,796 | 3,196, 3,827, 3,043 |
 
-**The aim was as many pages as tonic with no more CPU, and it is missed:** 81 to 91% of the pages, at 1.7 to 3.4 times the CPU. `peak` on the cluster of 8 at 1,600 kept 99.82, 99.70 and 99.88% in time, from 99.74, 99.62 and 99.57.
+**The aim was as many pages as tonic with no more CPU, and it is missed:** 80 to 93% of the pages, at 1.7 to 3.4 times the CPU. `peak` on the cluster of 8 at 1,600 kept 99.82, 99.70 and 99.88% in time, from 99.74, 99.62 and 99.57.
 
 In a profile of one leaf, about a third of what is left is the kernel's sends, polls and wake-ups. The rest is some forty steps of 30 to 200 ns for each call. A page also needs three or four recalls at each of four leaves, and each wakes the builder and opens its followers anew, which took it 40 to 100 µs.
 
