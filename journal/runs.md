@@ -72,6 +72,21 @@ A trace of system calls showed three wastes on floating threads. They were mende
 - An idle host looked round every 5 ms. One that makes no calls now does so every 25 ms, since its callers' probes wake it.
 - A core spun at a lock whose holder had lost its CPU. It now sleeps for 100 µs.
 
+**Two threads on one CPU.** A lone page should take 2.3 ms, and took 6 or 7. On a busy machine 99% of the threads that a core woke then ran on its own CPU, half of them after 0.8 ms or more.
+In `d977251f` each floating thread of a leaf is kept to CPUs of its own. At 110 pages a second that took the median from 7.58, 7.23 and 7.21 ms to 3.42, 3.10 and 2.81, the p99 from 18 to about 6, and a quarter off the CPU. One leaf that never slept did not change.
+
+## Other interfaces
+
+Whole pages a second at `d977251f`, on four leaves with four pages open, on a guest with some steal:
+
+| | |
+|---|---|
+| tonic on oncue; on HTTP/2 | 395, 380, 352; 198, 178, 180 |
+| single calls | 332, 337, 332 |
+| requests of 2,000 bytes and answers of 8,000: a `Page`; tonic, batched by hand | 309, 277, 265; 459, 427, 413 |
+| an attached service | 104, 91, 177, and **96, 59 and 40% of its pages had holes** |
+
 ## Attached services
 
 Their reads join runs too. On a busy machine that took the leaves from 238 sends a page to 137, in one pair of runs. Each call is still handed over by itself.
+On floating threads they are by far the worst interface. Their pages had holes before runs too, on a busy machine, where linked ones also had. No quiet run compares the two, and the cause is not known.
