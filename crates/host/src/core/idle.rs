@@ -8,7 +8,7 @@ use oncue_proto::Time;
 use oncue_sched::tuning::TAKE_OVER_AFTER;
 
 use super::{Core, Shared};
-use crate::Cores;
+use crate::{Cores, os};
 
 /// Some core looks round this often, in case the one that was woken for a datagram or a timer
 /// has stalled. They take it in turn, so the cost does not grow with their number.
@@ -71,8 +71,13 @@ impl Core<'_> {
             shared.dialer.sleep.wake_one();
             std::thread::yield_now();
         }
-        self.urgent_lanes =
-            self.meter.asleep(|| shared.dialer.sleep.sleep(shared.sources(), timeout));
+        let sleep = || shared.dialer.sleep.sleep(shared.sources(), timeout);
+        // It takes four system calls, and helps only where cores share handlers.
+        let is_serving = !shared.tasks.is_empty() && shared.review.is_loaded(now);
+        self.urgent_lanes = self.meter.asleep(|| match shared.config.cores {
+            Cores::Floating(cores @ 2..) if is_serving => os::wake_apart((index, cores), sleep),
+            _ => sleep(),
+        });
         alarm.get().into_iter().for_each(|at| shared.dialer.sleep.end_alarm(at));
         self.port.note_woken();
         let now = self.meter.now();

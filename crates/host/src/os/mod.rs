@@ -20,7 +20,7 @@ use oncue_proto::Time;
 pub(crate) use self::batch::{Batch, Received};
 pub(crate) use self::calls::{frame_socket, run_only_when_idle, unsent_bytes, wait_for_events};
 pub use self::cpus::pin_to;
-pub(crate) use self::cpus::{allowed_cpus, has_cpu_quota, pinnable_cpus, this_cpu};
+pub(crate) use self::cpus::{allowed_cpus, has_cpu_quota, pinnable_cpus, this_cpu, wake_apart};
 pub(crate) use self::datagrams::{Inbox, is_queue_full, is_too_large, send};
 pub(crate) use self::route_mtu::RouteMtus;
 pub use self::salt::fresh_salt;
