@@ -74,7 +74,7 @@ A trace of system calls showed three wastes on floating threads. They were mende
 
 **Two threads on one CPU.** A lone page should take 2.3 ms, and took 6 or 7. On a busy machine 99% of the threads that a core woke then ran on its own CPU, half of them after 0.8 ms or more.
 In `d977251f` each floating thread of a leaf is kept to CPUs of its own. At 110 pages a second that took the median from 7.58, 7.23 and 7.21 ms to 3.42, 3.10 and 2.81, the p99 from 18 to about 6, and a quarter off the CPU. One leaf that never slept did not change.
-Threads that a handler started would inherit those CPUs. So what ships keeps a thread to them only while it sleeps, and only on a loaded host that has services. That form was not timed on a quiet machine.
+Threads that a handler started would inherit those CPUs. So what ships keeps a thread to them only while it sleeps, and only on a loaded host that has services. That form was not timed on a quiet machine. On one with four times as many busy threads as CPUs, 18 and 59 of 220 pages had holes, against 123 and 144 without it.
 
 ## Other interfaces
 
