@@ -9,6 +9,7 @@ use oncue_proto::{
     Answer, Arrival, Claim, Downlink, Job, Machine, Ready, RequestHandle, Server, Transmit, Workers,
 };
 use oncue_sched::Scheduler;
+use oncue_sched::tuning::TAKE_OVER_AFTER;
 
 use super::handlers::{Handled, Handlers};
 
@@ -21,12 +22,15 @@ pub(super) struct PlayedServer {
     /// They never wait for each other, since one builder leaves a server's cores nearly idle. The
     /// scheduler's admissions bound them.
     running: Vec<Running>,
+    /// Only room to work in.
+    reads: Vec<Ready>,
 }
 
 struct Running {
     ends_at: Time,
     handle: RequestHandle,
-    claim: Claim,
+    /// A job has one for all its requests, and a brief read has none.
+    claim: Option<Claim>,
     handled: Handled,
 }
 
@@ -44,9 +48,10 @@ impl PlayedServer {
         let (services, cores) = (&handlers.services, handlers.plan.size.cores);
         let scheduler = Arc::new(Scheduler::new(services, cores, config.lending, core_wait_max));
         let link = Arc::new(Downlink::new(&settings, 1));
-        let protocol = Server::new(settings, 0, scheduler.clone(), link, rand::random());
+        let protocol =
+            Server::new(settings, 0, scheduler.clone(), link, rand::random()).with_brief_reads();
         let (handlers, running) = (handlers.clone(), Vec::new());
-        Self { index, protocol, scheduler, handlers, core_wait_max, running }
+        Self { index, protocol, scheduler, handlers, core_wait_max, running, reads: Vec::new() }
     }
 
     pub(super) fn due_at(&self) -> Time {
@@ -75,7 +80,7 @@ impl PlayedServer {
         for Running { handle, claim, handled, .. } in
             self.running.extract_if(.., |running| running.ends_at <= now)
         {
-            self.scheduler.settle(claim, handled.work);
+            claim.into_iter().for_each(|claim| self.scheduler.settle(claim, handled.work));
             self.protocol.answer(now, handle, handled.answer);
             counts.calls_answered.fetch_add(1, Relaxed);
         }
@@ -88,20 +93,41 @@ impl PlayedServer {
     /// `unread` is how long the datagram that brought them lay in the shared socket.
     fn start_jobs(&mut self, now: Time, unread: Duration, counts: &Counts) {
         while let Some(Job { claim, requests }) = self.protocol.poll_job() {
-            let Ready { handle, ref payload, arrived_at, .. } = requests[0];
-            let waited = now - arrived_at;
+            self.start_turn((now, unread), requests, Some(claim), counts);
+        }
+        while self.protocol.has_brief_reads() {
+            let mut reads = std::mem::take(&mut self.reads);
+            self.protocol.take_brief_reads(TAKE_OVER_AFTER, &mut reads);
+            self.start_turn((now, unread), reads.drain(..), None, counts);
+            self.reads = reads;
+        }
+        // Every job has started by now, so none can be dropped.
+        while self.protocol.poll_abandoned().is_some() {}
+    }
+
+    /// As on a real core, they run one after another, and are answered when the last has ended.
+    fn start_turn(
+        &mut self,
+        (now, unread): (Time, Duration),
+        requests: impl IntoIterator<Item = Ready>,
+        mut claim: Option<Claim>,
+        counts: &Counts,
+    ) {
+        let (first, mut work) = (self.running.len(), Duration::ZERO);
+        for Ready { handle, target, payload, arrived_at, .. } in requests {
+            let waited = now + work - arrived_at;
             if waited > self.core_wait_max {
                 counts.refused_after_admission.fetch_add(1, Relaxed);
-                self.scheduler.release(claim);
                 self.protocol.answer(now, handle, Answer::Busy);
                 continue;
             }
             counts.core_wait_max_ns.fetch_max(waited.as_nanos() as u64, Relaxed);
-            let handled = self.handlers.handle(self.index, claim.target, payload, waited + unread);
-            let ends_at = now + handled.work + handled.wait;
+            let handled = self.handlers.handle(self.index, target, &payload, waited + unread);
+            work += handled.work;
+            let (ends_at, claim) = (now + handled.wait, claim.take());
             self.running.push(Running { ends_at, handle, claim, handled });
         }
-        // Every job has started by now, so none can be dropped.
-        while self.protocol.poll_abandoned().is_some() {}
+        self.running[first..].iter_mut().for_each(|it| it.ends_at = it.ends_at + work);
+        claim.into_iter().for_each(|claim| self.scheduler.release(claim));
     }
 }
