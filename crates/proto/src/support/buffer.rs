@@ -19,7 +19,8 @@ const LOCAL_BYTES_MAX: usize = 256 << 10;
 const LOCAL_BUFFERS_MAX: usize = 128;
 const SHARED_BYTES_MAX: usize = 8 << 20;
 
-const PREFETCH_AHEAD: usize = 4;
+/// Of the next buffer: about what one datagram writes.
+const PREFETCHED_BYTES_MAX: usize = 1536;
 
 type Shelf = Vec<Vec<u8>>;
 
@@ -107,14 +108,14 @@ fn take(class: usize) -> Option<Vec<u8>> {
             let left = shared.len().saturating_sub(batch_of(class));
             local.extend(shared.drain(left..));
         }
-        // Another core used it last. Small buffers are taken in runs, so the misses can overlap.
-        if let Some(soon) = local.iter().nth_back(PREFETCH_AHEAD) {
-            [0, 64]
-                .map(|at| soon.as_ptr().wrapping_add(at))
-                .into_iter()
-                .for_each(prefetch_to_write);
+        let taken = local.pop();
+        // Another core may have used the next one last, and a locked instruction waits for every
+        // write before it.
+        if let Some(next) = local.last() {
+            let lines = (0..next.capacity().min(PREFETCHED_BYTES_MAX)).step_by(64);
+            lines.for_each(|at| prefetch_to_write(next.as_ptr().wrapping_add(at)));
         }
-        local.pop()
+        taken
     };
     LOCAL.try_with(from_shelves).ok().flatten()
 }
