@@ -145,6 +145,7 @@ pub struct Replica {
     quota_bytes: u64,
     volatile: Option<Box<volatile::Volatile>>,
     stopping: bool,
+    is_server_catching_up: bool,
     now: Time,
     next_beat: Time,
     /// By rank, and then the learner. Our own slot stays empty.
@@ -209,6 +210,7 @@ impl Replica {
             quota_bytes: u64::MAX,
             volatile,
             stopping: false,
+            is_server_catching_up: false,
             now,
             next_beat: now,
             peers: Default::default(),

@@ -83,3 +83,21 @@ fn a_burst_that_can_be_saved_by_its_deadline_is_saved() {
     let tally = shard.run(600_000, Duration::from_millis(1));
     assert_eq!(tally.saved, tally.offered, "{tally:?}");
 }
+
+#[test]
+fn a_stall_that_holds_up_many_small_rounds_costs_no_write_after_it() {
+    let (mut shard, mut timeouts) = (Shard::start(FAST), 0);
+    for _ in 0..5 {
+        let from = shard.now + SECOND / 10;
+        for follower in &mut shard.servers[1..] {
+            follower.disk_stall = from..from + Duration::from_millis(40);
+        }
+        // The writes stop half way through it, so that each of their rounds is long.
+        let (during, after) = (SECOND / 10 + Duration::from_millis(20), SECOND / 10);
+        let tally =
+            shard.run_in_parts(&[(400, during), (0, Duration::from_millis(21)), (400, after)]);
+        assert_eq!(tally.busy, 0, "{tally:?}");
+        timeouts += tally.timeouts;
+    }
+    assert!(timeouts > 0, "nothing was held up");
+}
