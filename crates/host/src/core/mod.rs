@@ -19,7 +19,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use oncue_proto::{Time, Transmit};
-use oncue_sched::{Planner, SENDS_A_VISIT};
+use oncue_sched::Planner;
 
 use self::cipher::Cipher;
 use self::meter::{Meter, Spent};
@@ -44,7 +44,7 @@ struct Core<'a> {
     port: Port<'a>,
     /// Asked at each turn, and before each batch is taken in, each handler and each send.
     restore: RestoreWatch,
-    transmits: [Transmit; SENDS_A_VISIT],
+    transmit: Transmit,
     planner: Planner,
     /// The guests that this core was taken back from in the middle of a handler.
     owed_guests: Vec<(usize, Unfinished)>,
@@ -90,7 +90,7 @@ impl<'a> Core<'a> {
             cipher: Cipher::new(shared),
             port: Port::new(shared, figures),
             restore: RestoreWatch::get(),
-            transmits: Default::default(),
+            transmit: Transmit::default(),
             planner: Planner::new(&shared.scheduler, index, shared.lanes.len()),
             owed_guests: Vec::new(),
             urgent_lanes: 0,

@@ -1,11 +1,10 @@
 //! A core's turn at the lanes: read, run the protocol, send.
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, Transmit, packet_header_bytes,
+    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -228,22 +227,25 @@ impl Core<'_> {
     /// Says whether there was work, unless the lock was busy from the start.
     fn drive_station<M: Half>(
         &mut self,
-        (mut now, lane, mut sends_left): (Time, usize, usize),
+        (mut now, lane, sends_max): (Time, usize, usize),
         station: &Station<M>,
         (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> Option<bool> {
         let mut had_work = None;
-        while sends_left > 0 {
+        for _ in 0..sends_max {
             self.keep_home(now);
-            let transmits = &mut self.transmits[..sends_left.min(M::SENDS_A_STEP)];
-            let Some(sends) = station.step_with(now, inputs, outputs, transmits) else { break };
-            sends_left -= sends.max(1);
-            had_work = had_work.max(Some(sends + outputs.len() + inputs.len() > 0));
+            let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
+            else {
+                break;
+            };
+            had_work = had_work.max(Some(is_sending || outputs.len() + inputs.len() > 0));
             if !outputs.is_empty() {
                 take(self, outputs);
             }
-            (0..sends).for_each(|index| self.send(now, lane, index));
+            if is_sending {
+                self.send(now, lane);
+            }
             inputs.iter_mut().for_each(M::prepare);
             if inputs.is_empty() && station.due_at() > now {
                 break;
@@ -254,16 +256,16 @@ impl Core<'_> {
     }
 
     /// A send that fails is a loss, which the protocol recovers from.
-    fn send(&mut self, now: Time, lane: usize, index: usize) {
+    fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
-        self.cipher.seal(&mut self.transmits[index]);
+        self.cipher.seal(&mut self.transmit);
         self.restore.exit_if_restored();
-        let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmits[index];
-        if let Err(error) = self.port.send(now, lane, &self.transmits[index]) {
-            self.note_send_error(now, to, &error);
+        if let Err(error) = self.port.send(now, lane, &self.transmit) {
+            self.note_send_error(now, &error);
         }
-        if is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
-            let mtu = datagram_bytes + packet_header_bytes(to);
+        if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
+            let to = self.transmit.remote;
+            let mtu = self.transmit.datagram_bytes + packet_header_bytes(to);
             tracing::warn!(
                 %to, mtu,
                 "a path drops large packets, so it now gets smaller ones; check its links' MTUs"
@@ -271,13 +273,14 @@ impl Core<'_> {
         }
     }
 
-    fn note_send_error(&mut self, now: Time, to: SocketAddr, error: &io::Error) {
+    fn note_send_error(&mut self, now: Time, error: &io::Error) {
         if os::is_too_large(error) {
             // The protocol finds the size that fits, and its probes for a larger one end here.
             return self.figures.sends_over_mtu.add(1);
         }
         self.figures.send_errors.add(1);
         if is_due(&mut self.network.warn_at, now) {
+            let to = self.transmit.remote;
             let advice = match os::is_queue_full(error) {
                 true => "the link is overloaded, or slower than link_gbit says",
                 false => "check the route, the firewall and the listen address",

@@ -180,8 +180,6 @@ impl Half for HostCaller {
     type Input = Command;
     type Output = Ended;
 
-    const SENDS_A_STEP: usize = oncue_sched::SENDS_A_VISIT;
-
     fn apply(&mut self, now: Time, command: Command) {
         match command {
             Command::Start { calls, lazy: None, duty, cancel_id } => {

@@ -20,17 +20,10 @@ const MAIL_MAX: usize = 1 << 15;
 /// Bounds how long the lock is held. It counts mail by its [weight](Half::weight).
 const MAIL_A_STEP: usize = 256;
 
-/// A step packs no further send once it has packed this much, which also bounds that time.
-const PACKED_BYTES_A_STEP: usize = 8 << 10;
-
 /// A machine with its inputs and outputs other than datagrams.
 pub(crate) trait Half: Machine {
     type Input;
     type Output;
-
-    /// The most sends that are packed in one step. A send runs so much of the kernel's code that
-    /// ours is cold after it. But a core that stalls holds all that it has packed.
-    const SENDS_A_STEP: usize = 1;
 
     /// Gives the machine an input.
     fn apply(&mut self, now: Time, input: Self::Input);
@@ -205,20 +198,18 @@ impl<M: Half> Station<M> {
         outputs: &mut Vec<M::Output>,
         transmit: &mut Transmit,
     ) -> Option<bool> {
-        let sends = self.step_with(now, &mut Vec::new(), outputs, std::slice::from_mut(transmit));
-        sends.map(|sends| sends > 0)
+        self.step_with(now, &mut Vec::new(), outputs, transmit)
     }
 
-    /// Gives the machine `inputs`, does what is due, and says how many `transmits` it has filled.
-    /// Mail that is [set aside](Half::sets_aside) is left in `inputs`. If the lock is busy it does
-    /// nothing.
+    /// The same, after giving the machine `inputs`. They stay there if the lock is busy. Mail that
+    /// is [set aside](Half::sets_aside) is left there too.
     pub(crate) fn step_with(
         &self,
         now: Time,
         inputs: &mut Vec<M::Input>,
         outputs: &mut Vec<M::Output>,
-        transmits: &mut [Transmit],
-    ) -> Option<usize> {
+        transmit: &mut Transmit,
+    ) -> Option<bool> {
         let mut machine = self.lock_briefly()?;
         inputs.drain(..).for_each(|input| machine.apply(now, input));
         if self.due.is_kicked.load(Relaxed) {
@@ -228,18 +219,12 @@ impl<M: Half> Station<M> {
         inputs.extend(self.take_mail(now, &mut machine));
         machine.handle_timers(now);
         outputs.extend(std::iter::from_fn(|| machine.poll_output()));
-        let (mut sends, mut bytes) = (0, 0);
-        while bytes < PACKED_BYTES_A_STEP
-            && let Some(transmit) = transmits.get_mut(sends)
-            && machine.poll_transmit(now, transmit)
-        {
-            (sends, bytes) = (sends + 1, bytes + transmit.bytes().len());
-        }
+        let has_transmit = machine.poll_transmit(now, transmit);
         let has_mail = !(self.mail.is_empty() && self.datagrams.is_empty());
         let due_at = if has_mail { Time::ZERO } else { machine.due_at() };
         self.due.at_ns.store(due_at.as_nanos(), Relaxed);
         self.show_reads(&machine);
-        Some(sends)
+        Some(has_transmit)
     }
 
     /// It stops at any that is set aside, and returns that.
