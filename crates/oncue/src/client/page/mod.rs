@@ -33,8 +33,9 @@ use crate::{Buffer, Method, Outcome, Refusal, Sink, Time, trailer};
 /// that it touches few servers, its largest requests leave first, and its task is woken once. All
 /// rounds have the same rank, so an overload costs a few pages whole instead of a part of each.
 ///
-/// Nothing leaves while a round is being made, so leave requests of several kilobytes for the
-/// host's cores to make, with [`call_lazily`](Self::call_lazily). Add those first.
+/// Nothing leaves while a round is being made. Requests of several kilobytes take longest, since
+/// they wait for a grant. So add those first, with [`call_lazily`](Self::call_lazily), and
+/// [send](Self::send) them before making the rest.
 ///
 /// Dropping it gives up the calls that have not ended. A write may still run, once.
 ///
