@@ -93,6 +93,7 @@ impl Whereabouts {
     }
 }
 
+#[inline]
 pub(crate) fn join(parts: &[&[u8]]) -> Buffer {
     let mut buffer = Buffer::with_capacity(parts.iter().map(|part| part.len()).sum());
     parts.iter().for_each(|part| buffer.extend_from_slice(part));

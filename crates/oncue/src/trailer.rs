@@ -10,6 +10,7 @@ const HAS_PART: u8 = 2;
 pub(crate) const AFTER_TRACE_BYTES_MAX: usize = oncue_proto::TRAILER_ROOM_BYTES;
 
 /// Says whether anything was added.
+#[inline]
 pub(crate) fn append(request: &mut Buffer, trace: Option<&Trace>, part: Option<Part>) -> bool {
     let mut contents = 0;
     if trace.is_some_and(|it| it.append_to(request)) {

@@ -122,6 +122,7 @@ pub(super) struct Again {
 const _: () = assert!(size_of::<GetRequest>() + 48 <= Buffer::INLINE_BYTES);
 
 /// A read's first request, with room for its header.
+#[inline]
 pub(super) fn draft_read(key: &[u8]) -> Result<Buffer, CallError> {
     check_key(key).map_err(|error| call_error(ErrorKind::Service, error))?;
     Ok(join(&[&[0; size_of::<GetRequest>()], key]))

@@ -28,6 +28,7 @@ impl Piece {
         self.calls.len()
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, call: Call, token: u64) {
         self.untold.push(Some((token, call.deadline)));
         self.calls.push(call);

@@ -102,12 +102,14 @@ pub struct Call {
 
 impl Call {
     /// The size of its request without the room for a trailer, if that is over the limit.
+    #[inline]
     pub fn bytes_if_too_large(&self) -> Option<usize> {
         let bytes = crate::settings::counted_bytes(self.payload.len(), self.is_traced);
         (bytes > crate::MESSAGE_BYTES_MAX).then_some(bytes)
     }
 
     /// The lane that should make it, modulo however many the host has.
+    #[inline]
     pub fn lane(&self) -> usize {
         self.replicas.lane(self.first_replica) + usize::from(self.stripe)
     }

@@ -47,25 +47,33 @@ impl Buffer {
     }
 
     /// An empty buffer with room for `bytes`.
+    #[inline]
     pub fn with_capacity(bytes: usize) -> Self {
-        if bytes <= INLINE_BYTES {
-            return Self::new();
-        }
+        if bytes <= INLINE_BYTES { Self::new() } else { Self::from_pool(bytes) }
+    }
+
+    fn from_pool(bytes: usize) -> Self {
         let capacity = bytes.next_power_of_two().max(1 << SMALLEST_LOG2);
         let recycled = class_of(capacity).and_then(take);
         recycled.unwrap_or_else(|| Vec::with_capacity(capacity)).into()
     }
 
     /// Makes room for `additional` more bytes.
+    #[inline]
     pub fn reserve(&mut self, additional: usize) {
         if self.0.capacity() - self.0.len() < additional {
-            let mut larger = Self::with_capacity(self.0.len() + additional);
-            larger.0.extend_from_slice(&self.0);
-            *self = larger;
+            self.grow(additional);
         }
     }
 
+    fn grow(&mut self, additional: usize) {
+        let mut larger = Self::with_capacity(self.0.len() + additional);
+        larger.0.extend_from_slice(&self.0);
+        *self = larger;
+    }
+
     /// Appends `bytes`.
+    #[inline]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
         self.reserve(bytes.len());
         self.0.extend_from_slice(bytes);

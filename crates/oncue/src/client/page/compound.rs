@@ -68,6 +68,7 @@ impl Page {
     }
 
     /// Adds a call that `drafter` completes when the round is sent, and then reviews.
+    #[inline]
     pub fn call_drafted<T>(
         &mut self,
         drafter: &Arc<impl Drafter + 'static>,
