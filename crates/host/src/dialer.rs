@@ -50,6 +50,8 @@ impl Ticket {
 }
 
 /// The calling side of a host. It can outlive the host, and then refuses every call.
+// Each single call changes the count in its `Arc`, which this keeps off the lines that cores poll.
+#[repr(align(128))]
 pub struct Dialer {
     pub(crate) callers: Box<[Station<HostCaller>]>,
     /// One for each of those.

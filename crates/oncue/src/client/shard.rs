@@ -58,6 +58,8 @@ impl fmt::Debug for Shard {
 }
 
 /// What a client's clones share.
+// Each clone changes the count in its `Arc`, which this keeps off the line that every call reads.
+#[repr(align(64))]
 pub(super) struct Identity {
     pub(super) link: Link,
     origin: Arc<Origin>,

@@ -60,6 +60,8 @@ pub struct Pulse {
     pub page_latencies_ns: u64,
 }
 
+// It is a sink, so calls change the count in its `Arc`. This keeps that off what every core reads.
+#[repr(align(128))]
 pub(super) struct Ledger {
     pub(super) plan: Arc<Plan>,
     pub(super) clock: RunClock,
