@@ -55,6 +55,11 @@ A third run timed the shipped executor and help, at `b1246ce9`, with one lazy ro
 
 **So about half of the gain is the rig's.** Played servers run the real protocol, and real servers have run brief reads for some time, so that change stays. The builder's cores went from 33–36% busy to 38–40%.
 
+`183dbfb3` has switches for large requests that are made in the task, and for shorter queues on both links. Its run met up to 19% steal, so those are not timed, and neither is `call_lazily` by itself.
+Its few quiet runs, one of each, kept 99.00% with a median of 771 µs, 98.59% and 815 on tokio, and 98.29% and 791 on the old rig. `f7a83ed5` kept 98.16%, with 891.
+
+**The SLO is still missed, and so is a median of 500 µs.**
+
 ## What lost
 
 - **One round.** It lets 21 of a page's 30 announcements share a send. We expected that to gain most, and it doubled the late ranking calls. With two rounds, a quarter of the lanes' work is done while the task still makes the rest.

@@ -10,6 +10,7 @@ use super::meter::Spent;
 use crate::lane::Work;
 
 /// What a core does next: returns to that service's handler, or runs what it took from a queue.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each handler an allocation")]
 pub(super) enum Pick {
     Guest(usize),
     Queued(Option<Work>),
