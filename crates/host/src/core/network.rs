@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, Transmit, packet_header_bytes,
+    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
@@ -229,22 +229,25 @@ impl Core<'_> {
     /// Says whether there was work, unless the lock was busy from the start.
     fn drive_station<M: Half>(
         &mut self,
-        (mut now, lane, mut sends_left): (Time, usize, usize),
+        (mut now, lane, sends_max): (Time, usize, usize),
         station: &Station<M>,
         (inputs, outputs): (&mut Vec<M::Input>, &mut Vec<M::Output>),
         mut take: impl FnMut(&mut Self, &mut Vec<M::Output>),
     ) -> Option<bool> {
         let mut had_work = None;
-        while sends_left > 0 {
+        for _ in 0..sends_max {
             self.keep_home(now);
-            let transmits = &mut self.transmits[..sends_left.min(M::SENDS_A_STEP)];
-            let Some(sends) = station.step_with(now, inputs, outputs, transmits) else { break };
-            sends_left -= sends.max(1);
-            had_work = had_work.max(Some(sends + outputs.len() + inputs.len() > 0));
+            let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
+            else {
+                break;
+            };
+            had_work = had_work.max(Some(is_sending || outputs.len() + inputs.len() > 0));
             if !outputs.is_empty() {
                 take(self, outputs);
             }
-            (0..sends).for_each(|index| self.send(now, lane, index));
+            if is_sending {
+                self.send(now, lane);
+            }
             inputs.iter_mut().for_each(M::prepare);
             if inputs.is_empty() && station.due_at() > now {
                 break;
@@ -255,10 +258,10 @@ impl Core<'_> {
     }
 
     /// A send that fails is a loss, which the protocol recovers from.
-    fn send(&mut self, now: Time, lane: usize, index: usize) {
+    fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
-        let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmits[index];
-        let sent = self.cipher.keys().send(&mut self.transmits[index], |sealed| {
+        let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
+        let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();
             self.port.send(now, lane, sealed)
         });
