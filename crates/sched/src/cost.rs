@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crate::tuning::{
-    FIRST_COST, HALF_WAIT, MEAN_OF_RUNS, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW, REVIEW_EVERY,
+    FIRST_COST, HALF_WAIT, MEAN_OF_RUNS, MERGE_WINDOW, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW, REVIEW_EVERY,
 };
 
 /// Where a turn stands in its call. The default is for a call that has only the one.
@@ -42,6 +42,10 @@ impl Course {
 pub(crate) struct Cost {
     mean_ns: AtomicU64,
     first_runs: AtomicU32,
+    /// How many runs in a row have been far under the mean, if that is more than brief.
+    quick_runs: AtomicU32,
+    /// The least that any run has taken.
+    least_ns: AtomicU64,
     /// Whether there has been a long run since a call ended that was not long itself. After a mere
     /// stall that lasts only until the next call has run.
     has_turned_slow: AtomicBool,
@@ -54,6 +58,8 @@ impl Cost {
         Self {
             mean_ns: AtomicU64::new(FIRST_COST.as_nanos() as u64),
             first_runs: AtomicU32::new(0),
+            quick_runs: AtomicU32::new(0),
+            least_ns: AtomicU64::new(u64::MAX),
             has_turned_slow: AtomicBool::new(false),
             plain_runs: AtomicU32::new(0),
         }
@@ -61,6 +67,12 @@ impl Cost {
 
     pub(crate) fn mean_ns(&self) -> u64 {
         self.mean_ns.load(Relaxed)
+    }
+
+    /// Zero until there have been enough runs to go by.
+    pub(crate) fn least_ns(&self) -> u64 {
+        let is_known = self.first_runs.load(Relaxed) == MEAN_OF_RUNS - 1;
+        if is_known { self.least_ns.load(Relaxed) } else { 0 }
     }
 
     /// Whatever a run takes beyond this is put down to a stall.
@@ -104,9 +116,26 @@ impl Cost {
         }
     }
 
+    /// Whether this run ends a slow spell. A mean would take hundreds of runs to forget one.
+    fn has_turned_quick(&self, took_ns: u64) -> bool {
+        let is_quick = self.mean_ns() > (OUTLIER_FACTOR * took_ns).max(MERGE_WINDOW.as_nanos() as u64);
+        let before = self.quick_runs.load(Relaxed);
+        let after = if is_quick { (before + 1) % PLAIN_RUNS_IN_A_ROW } else { 0 };
+        if after != before {
+            self.quick_runs.store(after, Relaxed);
+        }
+        is_quick && after == 0 && oncue_proto::k!("QUICK", 0) > 0.0
+    }
+
     /// `used_before_ns` is the work that its lane had done before this run. Sampling by that, and
     /// not by the run's own length, keeps long runs from counting more often.
     pub(crate) fn learn(&self, took_ns: u64, used_before_ns: u64) {
+        if took_ns < self.least_ns.load(Relaxed) {
+            self.least_ns.store(took_ns, Relaxed);
+        }
+        if self.has_turned_quick(took_ns) {
+            self.first_runs.store(0, Relaxed);
+        }
         let (mean_ns, runs) = (self.mean_ns(), self.first_runs.load(Relaxed));
         if runs == MEAN_OF_RUNS - 1 && used_before_ns % (REVIEW_EVERY.as_nanos() as u64) >= mean_ns
         {

@@ -92,6 +92,8 @@ pub struct Scheduler {
     names: Vec<&'static str>,
     directory: Directory,
     pub(crate) costs: Vec<CachePadded<Cost>>,
+    /// For each method, how many requests are deferred.
+    deferred: Vec<CachePadded<AtomicU32>>,
     /// For each service, how many processes have taken it over.
     versions: Vec<Option<Arc<AtomicU64>>>,
 }
@@ -132,6 +134,7 @@ impl Scheduler {
             is_stalling: AtomicBool::new(false),
             is_short,
             names,
+            deferred: (0..directory.methods()).map(|_| <_>::default()).collect(),
             directory,
             costs,
             versions: vec![None; services.len()],
@@ -142,6 +145,7 @@ impl Scheduler {
     pub fn open(&mut self, service: usize, describe: Describe) {
         self.directory.open(service, describe);
         self.costs.resize_with(self.directory.methods(), || Cost::new().into());
+        self.deferred.resize_with(self.directory.methods(), <_>::default);
     }
 
     /// Has `version` say when another process has taken `service` over.
@@ -268,6 +272,11 @@ impl Workers for Scheduler {
         Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
     }
 
+    fn least_wait(&self, target: Target) -> Duration {
+        let rounds = self.deferred[target.method].load(Relaxed) / self.pools.len() as u32;
+        Duration::from_nanos(self.costs[target.method].least_ns()) * rounds
+    }
+
     fn cost(&self, target: Target) -> Duration {
         Scheduler::cost(self, target)
     }
@@ -301,10 +310,16 @@ impl Workers for Scheduler {
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
+        if commitment == Commitment::Deferred {
+            self.deferred[target.method].fetch_add(1, Relaxed);
+        }
         Claim { lane, target, commitment, cost_ns }
     }
 
     fn release(&self, claim: Claim) {
+        if claim.commitment == Commitment::Deferred {
+            self.deferred[claim.target.method].fetch_sub(1, Relaxed);
+        }
         self.ledger.add(
             claim.lane,
             claim.target.service,

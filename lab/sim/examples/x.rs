@@ -18,7 +18,7 @@ fn main() {
         return println!("{row} easy={easy:?} first200={h200} all={all}");
     }
     let get = |k: &str, d: f64| p.iter().find_map(|it| it.strip_prefix(k)?.strip_prefix('=')?.parse().ok()).unwrap_or(d);
-    let mut w: Workload = std::fs::read_to_string(format!("workloads/{}.toml", p[0])).unwrap().parse().unwrap();
+    let mut w: Workload = (std::fs::read_to_string(format!("workloads/{}.toml", p[0])).unwrap() + &if get("stop", 0.) > 0. { format!("\n[[event]]\nkind='busy_cores'\nat=0.1\nfor_ms={}\nevery_ms=170\ncores={}", get("stop", 0.), get("sc", 8.)) } else { String::new() }).parse().unwrap();
     w.pages_per_server_per_second *= p[2].parse::<f64>().unwrap();
     w.set_seconds(p[3].parse().unwrap());
     w.seed = get("seed", w.seed as f64) as u64;
@@ -27,6 +27,7 @@ fn main() {
     let mut o = Options { servers: Some(p[1].parse().unwrap()), threads: Some(get("threads", 1.) as usize), ..Options::default() };
     if get("steal", 0.) > 0. { o.hardware.stalls_per_second = get("steal", 0.) / 100. / 0.0026 }
     o.hardware.generate_ns = get("gen", o.hardware.generate_ns as f64) as u64;
+    { let h = &mut o.hardware; for c in [&mut h.send_ns, &mut h.receive_ns, &mut h.segment_ns, &mut h.step_ns, &mut h.look_up_ns] { *c = (*c as f64 * get("slow", 1.)) as u64 } }
     let t = std::time::Instant::now();
     let r = measure(&w, &o, &mut |_| {}).unwrap();
     let (c, s) = (&r.calls, &r.servers);

@@ -58,6 +58,12 @@ pub trait Workers: Send + Sync {
     /// wanted the cores. It is for refusals, which must not rest on a moment's shortage.
     fn soonest_start_in(&self, target: Target) -> Duration;
 
+    /// How long the method's deferred requests would take with all the cores, if each were as quick
+    /// as the quickest that it has ever run.
+    fn least_wait(&self, _target: Target) -> Duration {
+        Duration::ZERO
+    }
+
     /// How long a request is expected to hold a core.
     fn cost(&self, target: Target) -> Duration;
 

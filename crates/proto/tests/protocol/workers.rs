@@ -74,6 +74,10 @@ impl Workers for FakeWorkers {
         self.start_in(target, Commitment::Deferred)
     }
 
+    fn least_wait(&self, _: Target) -> Duration {
+        Duration::from_nanos(self.claimed_ns.iter().map(|it| it.load(Relaxed)).sum())
+    }
+
     fn cost(&self, _: Target) -> Duration {
         Duration::from_nanos(self.cost_ns.load(Relaxed))
     }
