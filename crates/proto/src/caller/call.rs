@@ -103,7 +103,7 @@ impl<T> Caller<T> {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
-        call.count(self.lane, Event::Arrived, 1);
+        call.count(self.lane, Event::Arrived(call.priority), 1);
         let key = self.calls.insert(OpenCall {
             call,
             token,

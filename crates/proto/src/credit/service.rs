@@ -89,7 +89,7 @@ impl Downlink {
         let news = self.listed().filter(move |it| now.as_nanos() < it.news_until_ns.load(Relaxed));
         news.map(move |it| {
             let calls = it.overload.cutoff(now);
-            let partial_pages = cutoff_at(it.partial_level.get());
+            let partial_pages = cutoff_at(it.partial_level.get(), [0, u8::MAX]);
             (it.id.load(Relaxed), Cutoffs { calls, partial_pages })
         })
     }

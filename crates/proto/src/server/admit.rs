@@ -116,7 +116,7 @@ impl Server {
                 self.page.2 |= bit;
             }
         }
-        let event = if announce.priority == u8::MAX { Event::ArrivedAtTop } else { Event::Arrived };
+        let event = Event::Arrived(announce.priority);
         self.count(target, event, (announce.kind != Kind::Again).into());
         false
     }

@@ -25,7 +25,7 @@ impl Server {
         self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        let soonest_start = self.first_forecast(now, self.requests[key].target());
+        let soonest_start = self.first_forecast(now, self.requests[key].target(), self.requests[key].announce.timeout);
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
@@ -88,10 +88,10 @@ impl Server {
 
     /// The soonest that a request which is being deferred could start. A forecast rests on a mean
     /// cost, which says little of a method that has two, so at first it counts only under load.
-    fn first_forecast(&self, now: Time, target: Target) -> Time {
+    fn first_forecast(&self, now: Time, target: Target, timeout: Duration) -> Time {
         let overload = &self.link.service(target).overload;
         let is_believed = overload.is_present() || overload.load() > crate::k!("LF", LOAD_FORECAST);
-        if is_believed { now + self.workers.soonest_start_in(target) } else if crate::k!("LEAST", 0) > 0.0 { now + self.workers.least_wait(target) } else { now }
+        if is_believed { now + self.workers.soonest_start_in(target) } else if crate::k!("LEAST", 0) > 0.0 { now + self.workers.least_wait(target) + (self.workers.least_wait(target) / 7).min(timeout / 8) } else { now }
     }
 
     /// A refusal that no other send has taken along is about to become a timeout. A few of those
