@@ -124,7 +124,7 @@ impl Cost {
         if after != before {
             self.quick_runs.store(after, Relaxed);
         }
-        is_quick && after == 0 && oncue_proto::k!("QUICK", 0) > 0.0
+        is_quick && after == 0
     }
 
     /// `used_before_ns` is the work that its lane had done before this run. Sampling by that, and

@@ -103,7 +103,7 @@ impl<T> Caller<T> {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
-        call.count(self.lane, Event::Arrived(call.priority), 1);
+        call.count(self.lane, Event::Arrived, 1);
         let key = self.calls.insert(OpenCall {
             call,
             token,
@@ -236,7 +236,6 @@ impl<T> Caller<T> {
         } else {
             Ending::Busy(Refusal::CallerOverloaded)
         };
-        if ending == Ending::Timeout { let (a, c) = (&self.attempts[open.attempts[0]], &mut self.counters); *if open.call.is_write { &mut c.t_write } else if a.response.is_some() { &mut c.t_part } else if open.call.payload.len() > 600 { &mut c.t_large } else if a.was_heard { &mut c.t_heard } else if a.rounds < 4 { &mut c.t_starved } else { &mut c.t_unheard } += 1; }
         // A host that is behind hears too late, so a silence may be its own doing until it is long.
         let is_behind = self.own_wait(now) > self.settings.core_wait_max;
         if (is_behind || !open.was_sent) && !open.call.replicas.are_away(now) {

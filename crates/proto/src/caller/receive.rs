@@ -188,11 +188,10 @@ impl<T> Caller<T> {
             Frame::Delayed { by, .. } => {
                 let open = &self.calls[attempt.call];
                 let time_left = open.call.deadline - now;
-                let look_in = if attempt.delayed_until.is_some() && crate::k!("LOOK", 0) > 0.0 { (time_left / 2).max(time_left.saturating_sub(open.call.margin())) } else { time_left / 2 };
                 attempt.delayed_until =
                     Some((now + by).min(open.call.deadline - open.call.margin()));
                 // The server may die, so it is looked at again while there is time to go elsewhere.
-                self.note_progress(now + by.min(look_in).min(TEND_EVERY), key);
+                self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
             }
             Frame::Barred { round, .. } => self.on_barred(key, round),
             Frame::Resend { start, end, .. } => {

@@ -103,20 +103,7 @@ impl Server {
             return true;
         }
         self.watch(now, target, announce);
-        let page = (announce.sent_at, announce.priority);
-        if self.page.0 != page {
-            self.page = (page, 0, 0);
-        }
-        let bit = 1 << (target.service % 64);
-        if self.page.1 & bit == 0 && announce.kind != Kind::Again {
-            self.page.1 |= bit;
-            self.count(target, Event::Page, 1);
-            let wait = || self.queue_wait(now, target, announce);
-            if self.link.service(target).overload.has_no_time_for(now, wait, announce.priority, announce.timeout) {
-                self.page.2 |= bit;
-            }
-        }
-        let event = Event::Arrived(announce.priority);
+        let event = if announce.priority == u8::MAX { Event::ArrivedAtTop } else { Event::Arrived };
         self.count(target, event, (announce.kind != Kind::Again).into());
         false
     }
@@ -160,7 +147,7 @@ impl Server {
     pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
         let request @ Request { announce, .. } = &self.requests[key];
         let overload = &self.link.service(request.target()).overload;
-        !request.was_let_in && (overload.excludes(now, announce.priority, announce.timeout) || self.page.0 == (announce.sent_at, announce.priority) && self.page.2 >> (request.target().service % 64) & 1 == 1)
+        !request.was_let_in && overload.excludes(now, announce.priority, announce.timeout)
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.

@@ -25,13 +25,13 @@ impl Server {
         self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        let soonest_start = self.first_forecast(now, self.requests[key].target(), self.requests[key].announce.timeout);
+        let soonest_start = self.first_forecast(now, self.requests[key].target());
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
         self.give_notice(now, key, self.requests[key].granted_by());
         if !self.is_brief(key) && wait > self.settings.queue_target() {
-            self.tell(now, key);
+            self.send(key);
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
@@ -64,7 +64,7 @@ impl Server {
     fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
         let (announce, target) = (self.requests[key].announce, self.requests[key].target());
         let reason = if self.is_excluded(now, key) {
-            let is_free = !self.is_brief(key) && announce.priority < self.link.service(target).overload.cutoff(now);
+            let is_free = !self.is_brief(key) && announce.priority < u8::MAX;
             self.count(target, Event::Shed, is_free.into());
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
@@ -88,10 +88,10 @@ impl Server {
 
     /// The soonest that a request which is being deferred could start. A forecast rests on a mean
     /// cost, which says little of a method that has two, so at first it counts only under load.
-    fn first_forecast(&self, now: Time, target: Target, timeout: Duration) -> Time {
+    fn first_forecast(&self, now: Time, target: Target) -> Time {
         let overload = &self.link.service(target).overload;
-        let is_believed = overload.is_present() || overload.load() > crate::k!("LF", LOAD_FORECAST);
-        if is_believed { now + self.workers.soonest_start_in(target) } else if crate::k!("LEAST", 0) > 0.0 { now + self.workers.least_wait(target) + (self.workers.least_wait(target) / 7).min(timeout / 8) } else { now }
+        let is_believed = overload.is_present() || overload.load() > LOAD_FORECAST;
+        if is_believed { now + self.workers.soonest_start_in(target) } else { now }
     }
 
     /// A refusal that no other send has taken along is about to become a timeout. A few of those
@@ -100,7 +100,7 @@ impl Server {
         if !self.requests[key].is_sending || now >= self.requests[key].deadline() {
             return;
         }
-        match self.answers_saved.checked_sub(crate::k!("RATION", ANSWERS_A_REFUSAL) as u8) {
+        match self.answers_saved.checked_sub(ANSWERS_A_REFUSAL) {
             Some(left) => {
                 self.answers_saved = left;
                 self.send(key);
@@ -125,7 +125,7 @@ impl Server {
     /// Sends word of a request that is not being answered. For a brief request that costs as much
     /// as an answer, so it waits for spare time.
     pub(super) fn tell(&mut self, now: Time, key: usize) {
-        if self.is_brief(key) || crate::k!("SPARE", 0) == 1.0 || crate::k!("SPARE", 0) == 2.0 && self.backlog.is_over(now, self.settings.queue_target()) { self.send_later(now, key) } else { self.send(key) }
+        if self.is_brief(key) { self.send_later(now, key) } else { self.send(key) }
     }
 
     /// Whether a request costs little more to answer than to write to its caller about.
@@ -167,8 +167,8 @@ impl Server {
         if now < self.spare_time_at {
             return;
         }
-        let has_acted = !self.backlog.is_over(now, self.settings.queue_target() * crate::k!("SPQ", 1) as u32)
-            && (self.recall(now) || (now >= self.answering_until || crate::k!("NOAU", 0) > 0.0) && self.sessions.hurry_next());
+        let has_acted = !self.backlog.is_over(now, self.settings.queue_target())
+            && (self.recall(now) || now >= self.answering_until && self.sessions.hurry_next());
         let is_done = self.sessions.unhurried.is_empty() && self.line.has_no_deferred();
         self.spare_time_at = match is_done {
             true => Time::NEVER,
@@ -215,7 +215,7 @@ impl Server {
         let request = &self.requests[key];
         self.watch(now, request.target(), &request.announce);
         let has_company = self.sessions[request.session].running > 0;
-        if !has_company || crate::k!("NOMERGE", 0) > 0.0 || self.link.service(request.target()).overload.is_present() {
+        if !has_company || self.link.service(request.target()).overload.is_present() {
             return self.send(key);
         }
         let longest = self.settings.queue_target();

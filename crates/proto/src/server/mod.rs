@@ -89,7 +89,6 @@ pub struct Server {
     spare_time_at: Time,
     /// Recent answers that have not yet paid for a refusal.
     answers_saved: u8,
-    page: ((u16, u8), u64, u64),
     jobs: VecDeque<Job>,
     briefs: Briefs,
     notes: VecDeque<Note>,
@@ -128,7 +127,6 @@ impl Server {
             answering_until: Time::ZERO,
             spare_time_at: Time::NEVER,
             answers_saved: 0,
-            page: <_>::default(),
             jobs: VecDeque::new(),
             briefs: Briefs::default(),
             notes: VecDeque::new(),
