@@ -29,7 +29,7 @@ impl Workers for Idle {
     fn interval(&self, _: Target) -> Duration { Duration::ZERO }
     fn fullness(&self, _: Target) -> Option<f32> { Some(0.0) }
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
-        Claim { lane, target, commitment, cost_ns: 0 }
+        Claim { lane, target, commitment, requests: 1, cost_ns: 0 }
     }
     fn resize(&self, _: &mut Claim, _: u32) {}
     fn release(&self, _: Claim) {}

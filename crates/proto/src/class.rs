@@ -2,6 +2,9 @@
 
 use std::ops::RangeInclusive;
 
+/// The lowest priority of each class, and the top rank.
+pub(crate) const FLOORS: [u8; 4] = [0, 64, 240, u8::MAX];
+
 /// How much a page matters. An overload sheds all the pages of one class before any of the next.
 ///
 /// Each class is a band of the priorities. A page draws one evenly from its band, so an overload
@@ -37,11 +40,7 @@ impl PageClass {
     }
 
     fn band(self) -> RangeInclusive<u8> {
-        match self {
-            Self::Background => 0..=63,
-            Self::Normal => 64..=239,
-            Self::Critical => 240..=254,
-        }
+        FLOORS[self as usize]..=FLOORS[self as usize + 1] - 1
     }
 }
 

@@ -28,9 +28,6 @@ pub(crate) const RUN_TIME_MAX: Duration = Duration::from_micros(150);
 /// left, so that the refusal reaches its caller before the deadline.
 pub(crate) const REFUSAL_MARGIN_PARTS: u32 = 8;
 
-/// A lane with no time to spare sends one refusal for this many answers.
-pub(crate) const ANSWERS_A_REFUSAL: u8 = 4;
-
 /// How soon a lane looks again at what waits for a core or for room on a link, since other lanes
 /// free those without a word. It is about two sends.
 pub(crate) const RECONSIDER_AFTER: Duration = Duration::from_micros(20);
@@ -51,10 +48,6 @@ pub(crate) const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 /// within a deadline has cost no call its answer.
 pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
-/// Above this load a request is refused on a forecast. A queue that never empties reaches it in
-/// 10 ms, which is half of the default deadline.
-pub(crate) const LOAD_FORECAST: f32 = 0.4;
-
 /// An overload begins when the share of the capacity that has lately been lost is over the first of
 /// these, and the second times the share of the time without a queue.
 pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
@@ -62,19 +55,29 @@ pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
 
-/// A cutoff leaves room to work a queue off in this time.
-pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(5);
+/// A wait of this long sheds as much as a level of 1 does. Deferred brief calls cost more than
+/// prompt ones, so their queue feeds itself unless it is met at once.
+pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(2);
 
-/// It leaves no more than the first of these, since a page's burst is no excess. For brief calls,
-/// whose queue feeds itself, it is the second.
-pub(crate) const HEADROOM: (f32, f32) = (0.2, 0.5);
+/// It is at least the time of this many pages, since a few that come together are no excess.
+pub(crate) const QUEUE_PAGES: f32 = 64.0;
+
+/// Up to this level nothing is shed, since chance alone raises it so far.
+pub(crate) const LEVEL_SLACK: f32 = 0.3;
+
+/// At this level a class is shed whole.
+pub(crate) const LEVEL_MAX: f32 = 6.0;
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that
 /// callers take to hear of it.
 pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 
-/// Callers that try again at once keep any cutoff up, so a high one that has stood for this long is
-/// lifted until a deadline is in danger again.
+/// It is at least the time of this many pages, so that no one of them moves a cutoff far.
+pub(crate) const LAG_PAGES: f32 = 8.0;
+
+/// Callers that try again at once keep any cutoff up. So one that takes under a ninth of the pages
+/// is lifted after a while, until a deadline is in danger again.
+pub(crate) const RETEST_LEVEL: f32 = 2.5;
 pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
 /// How long a caller believes a server's load or cutoff. It is a few times the gap between two
@@ -86,6 +89,10 @@ pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 /// A read leaves for another replica only to save this much beyond the round trip, since moving
 /// costs both ends a send.
 pub(crate) const MOVE_MARGIN: Duration = Duration::from_micros(200);
+
+/// A call that a server has refused at over this load is not tried elsewhere, where it would only
+/// feed the overload. A queue that never empties reaches it in 10 ms.
+pub(crate) const RETRY_LOAD_MAX: f32 = 0.4;
 
 /// A caller invites no move while more than this share of a method's attempts have lately moved. So
 /// many means that every replica has a queue, and each move would only add a send.

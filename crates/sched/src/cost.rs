@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crate::tuning::{
-    FIRST_COST, HALF_WAIT, MEAN_OF_RUNS, MERGE_WINDOW, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW, REVIEW_EVERY,
+    FIRST_COST, HALF_WAIT, MEAN_OF_RUNS, MERGE_WINDOW, OUTLIER_FACTOR, PLAIN_RUNS_IN_A_ROW,
+    REVIEW_EVERY,
 };
 
 /// Where a turn stands in its call. The default is for a call that has only the one.
@@ -118,7 +119,8 @@ impl Cost {
 
     /// Whether this run ends a slow spell. A mean would take hundreds of runs to forget one.
     fn has_turned_quick(&self, took_ns: u64) -> bool {
-        let is_quick = self.mean_ns() > (OUTLIER_FACTOR * took_ns).max(MERGE_WINDOW.as_nanos() as u64);
+        let is_quick =
+            self.mean_ns() > (OUTLIER_FACTOR * took_ns).max(MERGE_WINDOW.as_nanos() as u64);
         let before = self.quick_runs.load(Relaxed);
         let after = if is_quick { (before + 1) % PLAIN_RUNS_IN_A_ROW } else { 0 };
         if after != before {

@@ -227,6 +227,13 @@ impl Scheduler {
         self.directory.named.iter().copied()
     }
 
+    /// Notes that a claim is for `after` requests, and not `before`.
+    fn count_deferred(&self, (target, commitment): (Target, Commitment), before: u32, after: u32) {
+        if commitment == Commitment::Deferred {
+            self.deferred[target.method].fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
     /// When a request would start, if those before it take `cost_ns` each.
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
         let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);
@@ -314,22 +321,20 @@ impl Workers for Scheduler {
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
-        if commitment == Commitment::Deferred {
-            self.deferred[target.method].fetch_add(1, Relaxed);
-        }
-        Claim { lane, target, commitment, cost_ns }
+        self.count_deferred((target, commitment), 0, 1);
+        Claim { lane, target, commitment, requests: 1, cost_ns }
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
+        let before = std::mem::replace(&mut claim.requests, requests);
+        self.count_deferred((claim.target, claim.commitment), before, requests);
         let cost_ns = self.costs[claim.target.method].mean_ns() * u64::from(requests);
         let change_ns = cost_ns as i64 - std::mem::replace(&mut claim.cost_ns, cost_ns) as i64;
         self.ledger.add(claim.lane, claim.target.service, claim.commitment, change_ns);
     }
 
     fn release(&self, claim: Claim) {
-        if claim.commitment == Commitment::Deferred {
-            self.deferred[claim.target.method].fetch_sub(1, Relaxed);
-        }
+        self.count_deferred((claim.target, claim.commitment), claim.requests, 0);
         self.ledger.add(
             claim.lane,
             claim.target.service,

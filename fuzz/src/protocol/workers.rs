@@ -61,7 +61,7 @@ impl Workers for Service {
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         self.claims.fetch_add(1, Relaxed);
-        Claim { lane, target, commitment, cost_ns: 0 }
+        Claim { lane, target, commitment, requests: 1, cost_ns: 0 }
     }
 
     fn resize(&self, _: &mut Claim, _: u32) {}

@@ -37,7 +37,8 @@ fn stripes_hide_nothing() {
 
 fn work(number: u64) -> Work {
     let target = Target { service: 0, method: 0, is_write: false };
-    let claim = Claim { target, lane: 0, commitment: Commitment::Committed, cost_ns: number };
+    let claim =
+        Claim { target, lane: 0, commitment: Commitment::Committed, requests: 1, cost_ns: number };
     Work::Resume { task: async_task::spawn(async {}, drop).0, claim }
 }
 

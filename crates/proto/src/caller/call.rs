@@ -14,7 +14,7 @@ use super::followers::Following;
 use super::origin::Booking;
 use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Event};
-use crate::tuning::{LOAD_FORECAST, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::tuning::{REFUSAL_MARGIN_PARTS, RETRY_LOAD_MAX, TEND_EVERY};
 use crate::wire::{Reason, Report};
 use crate::{REPLICAS_MAX, Time};
 
@@ -103,7 +103,7 @@ impl<T> Caller<T> {
             self.counters.shed += 1;
             return self.endings.push_back((token, Ending::Busy(why)));
         }
-        call.count(self.lane, Event::Arrived, 1);
+        call.count(self.lane, Event::Arrived(call.priority), 1);
         let key = self.calls.insert(OpenCall {
             call,
             token,
@@ -426,7 +426,7 @@ impl<T> Caller<T> {
             // After a burst another replica may have room. In an overload it would only be fed.
             Reason::Busy | Reason::Full => {
                 attempts.is_empty()
-                    && report.load() <= LOAD_FORECAST
+                    && report.load() <= RETRY_LOAD_MAX
                     && now - call.started_at < call.deadline - now
             }
             Reason::Declined | Reason::Forgotten | Reason::Overloaded => attempts.is_empty(),

@@ -78,7 +78,7 @@ impl Call {
 
     /// Counts so many `calls` of its method.
     pub(super) fn count(&self, lane: u8, event: Event, calls: u32) {
-        self.overload().count((&self.replicas.origin.link, lane.into()), event, calls);
+        self.overload().meter.count((&self.replicas.origin.link, lane.into()), event, calls);
     }
 
     pub(super) fn note_lost_here(&self, now: Time, lane: u8) {
@@ -94,10 +94,9 @@ impl Call {
             // A page takes nearly this long to leave an idle host.
             wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max),
             is_held_up: !self.replicas.routes[self.first_replica].is_silent(),
-            is_brief: false,
             cores: Some(origin.link.busy_cores.get()),
         };
-        if overload.sample(now, &origin.link, read).is_some() && overload.is_present() {
+        if overload.step(now, &origin.link, read).is_some() && overload.is_present() {
             origin.note_cutoff(now);
         }
     }

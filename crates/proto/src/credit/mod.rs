@@ -3,6 +3,7 @@
 mod downlink;
 #[cfg(all(test, shuttle))]
 mod interleavings;
+mod meter;
 mod overload;
 mod policy;
 mod prefix;
@@ -16,7 +17,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use downlink::Downlink;
-pub(crate) use overload::{Event, Overload, Reading};
+pub(crate) use meter::{Event, Reading};
+pub(crate) use overload::Overload;
 pub use policy::Grants;
 pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};

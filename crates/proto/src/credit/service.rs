@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use super::Downlink;
-use super::overload::{LEVEL_MAX, Overload, Reading, cutoff_at};
+use super::meter::{Reading, Sample};
+use super::overload::{Overload, cutoff_at};
 use crate::support::Gauge;
-use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, NEWS_MEMORY};
+use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, LEVEL_MAX, NEWS_MEMORY};
 use crate::{Target, Time};
 
 /// The lowest priorities that a service takes.
@@ -55,7 +56,7 @@ impl Downlink {
         read: impl FnOnce() -> Reading,
     ) {
         let state = self.service(target);
-        let Some((cores, gap)) = state.overload.sample(now, self, read) else { return };
+        let Some(Sample { cores, gap, .. }) = state.overload.step(now, self, read) else { return };
         // Beside an overload, a service has only its fair share for pages that cannot be whole.
         let level = if state.overload.cutoff(now) > 0 {
             LEVEL_MAX
@@ -89,7 +90,7 @@ impl Downlink {
         let news = self.listed().filter(move |it| now.as_nanos() < it.news_until_ns.load(Relaxed));
         news.map(move |it| {
             let calls = it.overload.cutoff(now);
-            let partial_pages = cutoff_at(it.partial_level.get(), [0, u8::MAX]);
+            let partial_pages = cutoff_at(it.partial_level.get(), 0, u8::MAX);
             (it.id.load(Relaxed), Cutoffs { calls, partial_pages })
         })
     }

@@ -8,12 +8,12 @@ use super::reads::Read;
 use super::request::{Arriving, Request, Stage};
 use super::session::Session;
 use super::{Commitment, Drain, Job, Ready, RequestHandle, Server, Target};
-use crate::credit::{Class, Event, Reading};
+use crate::credit::Class;
 use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
 use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, FULL, RETRANSMISSION_MARGIN, TEND_EVERY};
+use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Frame, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -117,52 +117,13 @@ impl Server {
             self.counters.hedges_ignored += 1;
             return true;
         }
-        self.watch(now, target, announce);
-        let event = if announce.priority == u8::MAX { Event::ArrivedAtTop } else { Event::Arrived };
-        self.count(target, event, (announce.kind != Kind::Again).into());
+        self.note_arrival(now, target, announce);
         false
-    }
-
-    pub(super) fn count(&self, target: Target, event: Event, calls: u32) {
-        self.link.service(target).overload.count((&self.link, self.lane), event, calls);
-    }
-
-    /// Lets the controller of a request's queue look at it, if that is due.
-    pub(super) fn watch(&self, now: Time, target: Target, announce: &Announce) {
-        self.link.watch(now, (target, announce.method.service), || Reading {
-            wait: self.queue_wait(now, target, announce),
-            is_held_up: self.is_held_up(now, target),
-            is_brief: self.workers.is_brief(target),
-            cores: self.workers.fullness(target),
-        });
-    }
-
-    /// Whether there is a queue for the link, or a long one for grants although cores are idle.
-    /// Callers that are slow to use their grants then set the pace.
-    fn is_held_up(&self, now: Time, target: Target) -> bool {
-        self.uplink_wait(now, target) > self.settings.queue_target()
-            || self.link.busy_cores.get() < FULL
-                && self.workers.start_in(target, Commitment::Deferred) > self.settings.late_after()
-    }
-
-    /// How long a new request would wait in the socket, behind all the others, and for the link.
-    fn queue_wait(&self, now: Time, target: Target, announce: &Announce) -> Duration {
-        let start_in = |behind| self.workers.start_in(target, behind);
-        // Work that is a round trip away is no queue yet.
-        let behind_all = start_in(Commitment::Deferred).saturating_sub(announce.round_trip());
-        let for_a_core = behind_all.max(start_in(Commitment::Committed));
-        self.backlog.wait(now) + for_a_core + self.uplink_wait(now, target)
     }
 
     /// The work that a new request must start behind, if a prompt one would be behind `usual`.
     fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
         if self.is_excluded(now, key) { Commitment::Deferred } else { usual }
-    }
-
-    pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
-        let request @ Request { announce, .. } = &self.requests[key];
-        let overload = &self.link.service(request.target()).overload;
-        !request.was_let_in && overload.excludes(now, announce.priority, announce.timeout)
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
@@ -334,7 +295,8 @@ impl Server {
             announce: *announce,
             announced_at: at,
             target,
-            load: target.map_or(0, |it| (self.link.service(it).overload.load() * 255.0) as u8),
+            load: target
+                .map_or(0, |it| (self.link.service(it).overload.meter.load() * 255.0) as u8),
             was_granted: false,
             was_let_in: false,
             wait: Duration::ZERO,

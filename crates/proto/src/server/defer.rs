@@ -12,10 +12,7 @@ use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Class, Clearance, Event};
 use crate::message::Inbound;
-use crate::tuning::{
-    ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
-    RETRANSMISSION_MARGIN, TEND_EVERY,
-};
+use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Reason};
 
 impl Server {
@@ -25,13 +22,13 @@ impl Server {
         self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        let soonest_start = self.first_forecast(now, self.requests[key].target());
+        let soonest_start = self.first_forecast(now, key);
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
         self.give_notice(now, key, self.requests[key].granted_by());
         if !self.is_brief(key) && wait > self.settings.queue_target() {
-            self.send_soon(key);
+            self.send_soon(now, key);
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
@@ -66,7 +63,8 @@ impl Server {
     fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
         let (announce, target) = (self.requests[key].announce, self.requests[key].target());
         let reason = if self.is_excluded(now, key) {
-            let is_free = !self.is_brief(key) && announce.priority < u8::MAX;
+            let cutoff = self.link.service(target).overload.cutoff(now);
+            let is_free = !self.is_brief(key) && announce.priority < cutoff;
             self.count(target, Event::Shed, is_free.into());
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
@@ -80,7 +78,7 @@ impl Server {
             return false;
         };
         self.discard(key, reason);
-        self.tell(now, key);
+        self.send_later(now, key);
         self.set_timer(key, self.latest_start(key).min(now + TEND_EVERY));
         true
     }
@@ -89,26 +87,23 @@ impl Server {
         self.link.service(target).overload.note_loss(now, (&self.link, self.lane), timeout);
     }
 
-    /// The soonest that a request which is being deferred could start. A forecast rests on a mean
-    /// cost, which says little of a method that has two, so at first it counts only under load.
-    fn first_forecast(&self, now: Time, target: Target) -> Time {
-        let overload = &self.link.service(target).overload;
-        let is_believed = overload.is_present() || overload.load() > LOAD_FORECAST;
-        if is_believed { now + self.workers.soonest_start_in(target) } else { now }
+    /// The soonest that a request which is being deferred could start. A mean cost says little of a
+    /// method that has two, so outside an overload a line counts only if it would be too long even
+    /// at the least cost.
+    fn first_forecast(&self, now: Time, key: usize) -> Time {
+        let (request, target) = (&self.requests[key], self.requests[key].target());
+        if self.link.service(target).overload.is_present() {
+            return now + self.workers.soonest_start_in(target);
+        }
+        let (wait, time_left) =
+            (self.workers.least_wait(target), self.latest_start_at(key, 1.0) - now);
+        if wait > time_left { request.deadline() } else { now }
     }
 
-    /// A refusal that no other send has taken along is about to become a timeout. A few of those
-    /// are worth an answer each.
+    /// A refusal that has found no spare time is about to become a timeout.
     pub(super) fn press_refusal(&mut self, now: Time, key: usize) {
-        if !self.requests[key].is_sending || now >= self.requests[key].deadline() {
-            return;
-        }
-        match self.answers_saved.checked_sub(ANSWERS_A_REFUSAL) {
-            Some(left) => {
-                self.answers_saved = left;
-                self.send(key);
-            }
-            None => self.review_in(now, key, self.settings.queue_target()),
+        if self.requests[key].is_sending && now < self.requests[key].deadline() {
+            self.send(key);
         }
     }
 
@@ -138,12 +133,6 @@ impl Server {
         })
     }
 
-    /// Sends word of a request that is not being answered. For a brief request that costs as much
-    /// as an answer, so it waits for spare time.
-    pub(super) fn tell(&mut self, now: Time, key: usize) {
-        if self.is_brief(key) { self.send_later(now, key) } else { self.send(key) }
-    }
-
     /// Whether a request costs little more to answer than to write to its caller about.
     pub(super) fn is_brief(&self, key: usize) -> bool {
         self.requests[key].target.is_none_or(|target| self.workers.is_brief(target))
@@ -155,7 +144,13 @@ impl Server {
         let request = &self.requests[key];
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
-        let load = if overload.is_present() { 1.0 } else { overload.load().powi(2) };
+        let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
+        self.latest_start_at(key, load)
+    }
+
+    /// The same with this share of the margin.
+    fn latest_start_at(&self, key: usize, load: f32) -> Time {
+        let (request, target) = (&self.requests[key], self.requests[key].target());
         let (mut cost, half) = (self.workers.cost(target), request.announce.timeout / 2);
         // A cost is learned only from runs, so one that kept requests from a free core would stay.
         if cost > half && self.workers.start_in(target, Commitment::Committed).is_zero() {

@@ -80,14 +80,14 @@ impl Server {
         let Some(leader) = self.leader_for(read) else { return false };
         if !self.ignores((now, read.announced_at), read.target, &read.announce) {
             self.close_without_record(now, read);
-            self.add_follower(leader, read);
+            self.add_follower(now, leader, read);
         }
         true
     }
 
     /// The same for one that was admitted, and could not start after all.
-    pub(super) fn follow_again(&mut self, read: &Read) -> bool {
-        self.leader_for(read).inspect(|&leader| self.add_follower(leader, read)).is_some()
+    pub(super) fn follow_again(&mut self, now: Time, read: &Read) -> bool {
+        self.leader_for(read).inspect(|&leader| self.add_follower(now, leader, read)).is_some()
     }
 
     fn leader_for(&self, read: &Read) -> Option<usize> {
@@ -114,14 +114,14 @@ impl Server {
         (is_next && has_just_joined && is_safe && are_few() && has_room()).then_some(key)
     }
 
-    fn add_follower(&mut self, key: usize, read: &Read) {
+    fn add_follower(&mut self, now: Time, key: usize, read: &Read) {
         let leader = &mut self.requests[key];
         self.sessions.peers.charge(leader.account, Table::Records, 0, 1);
         leader.followers.count += 1;
         leader.followers.sizes.push_back(read.announce.size);
         self.counters.deferred += u64::from(leader.is_deferred());
         self.fit_claim(key);
-        self.send_soon(key);
+        self.send_soon(now, key);
     }
 
     /// Makes the claim of a request that is in line cover its followers too.

@@ -9,6 +9,7 @@
 //! | `reads`, `replies` | reads that need no record, and their answers |
 //! | `admit` | whether a request may go on now |
 //! | `defer`, `followers` | what becomes of one that may not, and of the rest of its batch |
+//! | `watch` | what each service's controller of overload is told, and whom it excludes |
 //! | `grant` | when its bytes may come |
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
@@ -39,6 +40,7 @@ mod stalled;
 mod tally;
 mod tend;
 mod transmit;
+mod watch;
 mod workers;
 
 use std::collections::VecDeque;
@@ -62,6 +64,7 @@ use self::room::Aside;
 use self::session::Sessions;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
+use self::watch::LastPage;
 pub use self::workers::{Answer, Claim, Commitment, Job, Ready, RequestHandle, Target, Workers};
 use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
@@ -87,8 +90,7 @@ pub struct Server {
     /// Until when the cores have a queue of brief requests, as last predicted.
     answering_until: Time,
     spare_time_at: Time,
-    /// Recent answers that have not yet paid for a refusal.
-    answers_saved: u8,
+    last_page: LastPage,
     jobs: VecDeque<Job>,
     reads: Reads,
     replies: Replies,
@@ -128,7 +130,7 @@ impl Server {
             backlog: Backlog::default(),
             answering_until: Time::ZERO,
             spare_time_at: Time::NEVER,
-            answers_saved: 0,
+            last_page: LastPage::default(),
             jobs: VecDeque::new(),
             reads: Reads::default(),
             replies: Replies::default(),

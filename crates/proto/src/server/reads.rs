@@ -120,7 +120,7 @@ impl Server {
         };
         if let Some(place) = self.place_in_run((now, arrived_at), &read) {
             self.put_read((now, arrived_at), read, payload, place);
-        } else if !self.follow_again(&read)
+        } else if !self.follow_again(now, &read)
             && let Some(key) = self.record_read(now, &read)
         {
             let size = payload.len() as u32;
@@ -195,8 +195,7 @@ impl Server {
     /// A run is admitted as its last read would be. Any other verdict is left to `admit`.
     fn place_in_run(&self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
         let &Read { session, ref announce, target, was_granted, .. } = read;
-        let overload = &self.link.service(target).overload;
-        if !was_granted && overload.excludes(now, announce.priority, announce.timeout) {
+        if !was_granted && self.excludes(now, target, announce) {
             return None;
         }
         if let Some((run, job)) = self.reads.last_run.zip(self.jobs.back())
@@ -284,7 +283,7 @@ impl Server {
             Answer::Response(Status::Ok, body) if self.may_send_and_forget(now, &read, &body) => {
                 self.send_and_forget(now, (&read, is_awaited), body);
             }
-            Answer::Busy if self.follow_again(&read) => {}
+            Answer::Busy if self.follow_again(now, &read) => {}
             answer => {
                 if let Some(key) = self.record_read(now, &read) {
                     self.enter(key, Stage::Running { has_handler: true });

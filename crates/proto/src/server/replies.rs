@@ -188,8 +188,7 @@ impl Server {
     ) {
         let &Read { session, ref announce, announced_at, target, wait, .. } = read;
         self.count(target, Event::Served, 1);
-        let load = (self.link.service(target).overload.load() * 255.0) as u8;
-        self.answers_saved = self.answers_saved.saturating_add(1);
+        let load = (self.link.service(target).overload.meter.load() * 255.0) as u8;
         self.tallies.count(Some(target), |tally| {
             tally.answered += 1;
             tally.latency.record(now - announced_at);

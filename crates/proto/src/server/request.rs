@@ -326,12 +326,12 @@ impl Server {
         self.sessions.ready.join(self.requests[key].session);
     }
 
-    /// The same, but with the answers to its batch, if any are coming.
-    pub(super) fn send_soon(&mut self, key: usize) {
+    /// The same, but with the answers to its batch, if any are coming, or else in spare time.
+    pub(super) fn send_soon(&mut self, now: Time, key: usize) {
         let Request { session, announce, .. } = &self.requests[key];
         match self.replies.are_coming(*session, announce) {
             true => self.send_with_next(key),
-            false => self.send(key),
+            false => self.send_later(now, key),
         }
     }
 

@@ -65,7 +65,6 @@ impl Server {
         code: Option<ErrorCode>,
         body: Buffer,
     ) {
-        self.answers_saved = self.answers_saved.saturating_add(1);
         let Request { account, held_bytes, .. } = self.requests[key];
         let (more, peers) = (body.len().saturating_sub(held_bytes), &self.sessions.peers);
         if more == 0
@@ -98,7 +97,7 @@ impl Server {
         }
         self.set_aside(key);
         self.give_notice(now, key, now + self.settings.core_wait_max);
-        self.tell(now, key);
+        self.send_later(now, key);
         self.review_aside(now, key);
     }
 

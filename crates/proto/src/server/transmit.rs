@@ -125,7 +125,11 @@ impl Server {
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
                     if let Some(target) = request.target {
-                        link.service(target).overload.count((link, self.lane), Event::Served, 1);
+                        link.service(target).overload.meter.count(
+                            (link, self.lane),
+                            Event::Served,
+                            1,
+                        );
                     }
                     self.tallies.count(request.target, |tally| tally.latency.record(latency));
                 }

@@ -42,6 +42,8 @@ pub struct Claim {
     pub lane: usize,
     /// Which total it was added to.
     pub commitment: Commitment,
+    /// How many requests it is for.
+    pub requests: u32,
     /// How much was added.
     pub cost_ns: u64,
 }

@@ -110,7 +110,7 @@ impl Workers for FakeWorkers {
         self.claims.fetch_add(1, Relaxed);
         let cost_ns = self.cost_ns.load(Relaxed);
         self.claimed_ns[commitment as usize].fetch_add(cost_ns, Relaxed);
-        Claim { lane, target, commitment, cost_ns }
+        Claim { lane, target, commitment, requests: 1, cost_ns }
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
