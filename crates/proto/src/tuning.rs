@@ -60,7 +60,7 @@ pub(crate) const FULL: f32 = 0.9;
 pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(2);
 
 /// It is at least the time of this many pages, since a few that come together are no excess.
-pub(crate) const QUEUE_PAGES: f32 = 64.0;
+pub(crate) const QUEUE_PAGES: f32 = 24.0;
 
 /// Up to this level nothing is shed, since chance alone raises it so far.
 pub(crate) const LEVEL_SLACK: f32 = 0.3;

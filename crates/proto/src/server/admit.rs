@@ -299,6 +299,7 @@ impl Server {
                 .map_or(0, |it| (self.link.service(it).overload.meter.load() * 255.0) as u8),
             was_granted: false,
             was_let_in: false,
+            is_lost: false,
             wait: Duration::ZERO,
             is_timed: false,
             forget_at,

@@ -71,7 +71,7 @@ impl Server {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
-            self.note_loss(now, target, announce.timeout);
+            self.count_as_lost(now, key);
             self.count(target, Event::Lost, self.requests[key].followers.waiting());
             Reason::Busy
         } else {
@@ -83,21 +83,33 @@ impl Server {
         true
     }
 
+    fn count_as_lost(&mut self, now: Time, key: usize) {
+        if !std::mem::replace(&mut self.requests[key].is_lost, true) {
+            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
+        }
+    }
+
     pub(super) fn note_loss(&self, now: Time, target: Target, timeout: Duration) {
         self.link.service(target).overload.note_loss(now, (&self.link, self.lane), timeout);
     }
 
     /// The soonest that a request which is being deferred could start. A mean cost says little of a
-    /// method that has two, so outside an overload a line counts only if it would be too long even
-    /// at the least cost.
-    fn first_forecast(&self, now: Time, key: usize) -> Time {
-        let (request, target) = (&self.requests[key], self.requests[key].target());
-        if self.link.service(target).overload.is_present() {
-            return now + self.workers.soonest_start_in(target);
+    /// method that has two. So outside an overload it only warns the controller, and a request is
+    /// hopeless only if its line would be too long even at the least cost.
+    fn first_forecast(&mut self, now: Time, key: usize) -> Time {
+        let (target, time_left) =
+            (self.requests[key].target(), self.latest_start_at(key, 1.0) - now);
+        let wait = self.workers.soonest_start_in(target);
+        if wait > time_left {
+            self.count_as_lost(now, key);
         }
-        let (wait, time_left) =
-            (self.workers.least_wait(target), self.latest_start_at(key, 1.0) - now);
-        if wait > time_left { request.deadline() } else { now }
+        if self.link.service(target).overload.is_present() {
+            now + wait
+        } else if self.workers.least_wait(target) > time_left {
+            Time::NEVER
+        } else {
+            now
+        }
     }
 
     /// A refusal that has found no spare time is about to become a timeout.
@@ -198,7 +210,7 @@ impl Server {
     pub(super) fn review(&mut self, now: Time, key: usize) {
         if now >= self.requests[key].deadline() {
             // Its caller has stopped waiting, and needs no word.
-            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
+            self.count_as_lost(now, key);
             return self.discard(key, Reason::Forgotten);
         }
         let request = &self.requests[key];

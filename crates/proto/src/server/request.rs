@@ -34,6 +34,8 @@ pub(super) struct Request {
     pub(super) was_granted: bool,
     /// Whether it has been in line or admitted, so that the rest of its page may have been served.
     pub(super) was_let_in: bool,
+    /// Whether its service's controller has counted it as lost.
+    pub(super) is_lost: bool,
     /// Its wait for a grant, and the wait for a core that was predicted for it. Its response
     /// reports that, which saves a second look at what all cores share.
     pub(super) wait: Duration,
