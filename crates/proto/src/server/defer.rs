@@ -213,20 +213,10 @@ impl Server {
             self.count_as_lost(now, key);
             return self.discard(key, Reason::Forgotten);
         }
-        let request = &self.requests[key];
-        let waited = now - request.announced_at;
-        // A forecast counts if the line still bears it out when only the margin is left.
-        let believed_at = request.deadline() - request.announce.timeout / REFUSAL_MARGIN_PARTS;
-        let (until_believed, soonest_start) = if now < believed_at {
-            (believed_at - now, now)
-        } else {
-            let behind_all = now + self.workers.soonest_start_in(request.target());
-            (Duration::MAX, behind_all.min(request.announced_at + request.wait).max(now))
-        };
-        if !self.refuses(now, key, (waited, soonest_start)) && !self.hurry(now, key) {
+        let waited = now - self.requests[key].announced_at;
+        if !self.refuses(now, key, (waited, now)) && !self.hurry(now, key) {
             // The gaps between reviews double, so that a long line costs little to keep.
-            let gap = waited.max(self.settings.queue_target()).min(TEND_EVERY);
-            self.review_in(now, key, gap.min(until_believed));
+            self.review_in(now, key, waited.max(self.settings.queue_target()).min(TEND_EVERY));
         }
     }
 
