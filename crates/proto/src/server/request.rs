@@ -328,12 +328,16 @@ impl Server {
         self.sessions.ready.join(self.requests[key].session);
     }
 
-    /// The same, but with the answers to its batch, if any are coming, or else in spare time.
+    /// The same, but with the answers to its batch, if any are coming. A lane that is behind
+    /// waits for spare time, or a flood's notices would take the place of its neighbours' answers.
     pub(super) fn send_soon(&mut self, now: Time, key: usize) {
         let Request { session, announce, .. } = &self.requests[key];
         match self.replies.are_coming(*session, announce) {
             true => self.send_with_next(key),
-            false => self.send_later(now, key),
+            false if self.backlog.is_over(now, self.settings.queue_target()) => {
+                self.send_later(now, key)
+            }
+            false => self.send(key),
         }
     }
 
