@@ -35,7 +35,7 @@ pub(super) struct Serving {
     /// size.
     writes: BTreeMap<RequestId, (Vec<u64>, usize)>,
     write_tickets: usize,
-    write_bytes: usize,
+    pub(super) write_bytes: usize,
     barriers: BTreeMap<u64, u64>,
     last_barrier: u64,
 }
