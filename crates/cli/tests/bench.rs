@@ -253,16 +253,3 @@ fn children_of(parent: u32) -> Vec<String> {
     };
     names.filter(is_child).collect()
 }
-
-#[test]
-#[ignore = "known bug, at times: a-swamped-server-lets-calls-time-out"]
-fn a_swamped_server_lets_under_one_call_in_a_thousand_time_out() {
-    let (folder, workload) = (tempfile::tempdir().unwrap(), "/../../workloads/swamped.toml");
-    let path = folder.path().join("r.json");
-    let mut command = oncue();
-    command.arg("bench").arg(env!("CARGO_MANIFEST_DIR").to_owned() + workload);
-    assert!(command.args(["--on", "slice", "--json"]).arg(&path).status().unwrap().success());
-    let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-    let count = |field: &str| report[field].as_u64().unwrap();
-    assert!(1000 * count("timeouts") <= count("offered"), "{report}");
-}

@@ -50,7 +50,7 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
 /// An overload begins when the share of the capacity that has lately been lost is over the first of
 /// these, and the second times the share of the time without a queue.
-pub(crate) const ONSET_LOSS: (f32, f32) = (0.04, 3.0);
+pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 2.0);
 
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
@@ -60,7 +60,7 @@ pub(crate) const FULL: f32 = 0.9;
 pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(2);
 
 /// It is at least the time of this many pages, since a few that come together are no excess.
-pub(crate) const QUEUE_PAGES: f32 = 24.0;
+pub(crate) const QUEUE_PAGES: f32 = 32.0;
 
 /// Up to this level nothing is shed, since chance alone raises it so far.
 pub(crate) const LEVEL_SLACK: f32 = 0.3;

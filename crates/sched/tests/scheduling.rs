@@ -212,7 +212,6 @@ fn a_short_run_of_slow_calls_does_not_make_the_next_cheap_page_look_hopeless() {
 }
 
 #[test]
-#[ignore = "known bug: cheap-calls-are-refused-after-slow-ones"]
 fn a_long_run_of_slow_calls_is_soon_forgotten_once_cheap_ones_run_again() {
     let (scheduler, [big, _]) = untrained(Lending::Lent);
     for run_us in [vec![2; 1001], vec![10_007; 200], vec![2; 20]].concat() {
@@ -222,6 +221,27 @@ fn a_long_run_of_slow_calls_is_soon_forgotten_once_cheap_ones_run_again() {
     queue(&scheduler, big, Commitment::Deferred, 200);
     let forecast = scheduler.start_in(big, Commitment::Deferred);
     assert!(forecast < Duration::from_millis(20), "{forecast:?}");
+}
+
+/// Outside an overload, only this wait gets a request refused as it comes.
+#[test]
+fn the_least_wait_goes_by_the_quickest_run_once_there_have_been_enough() {
+    let least_ms = |runs_us: &[Vec<u64>]| {
+        let (scheduler, [big, _]) = untrained(Lending::Lent);
+        for run_us in runs_us.concat() {
+            let claim = scheduler.claim(0, big, Commitment::Committed);
+            scheduler.settle(claim, Duration::from_micros(run_us));
+        }
+        let mut claim = scheduler.claim(0, big, Commitment::Deferred);
+        scheduler.resize(&mut claim, 200);
+        let wait = scheduler.least_wait(big);
+        scheduler.release(claim);
+        assert!(scheduler.least_wait(big).is_zero());
+        wait.as_millis()
+    };
+    assert_eq!(least_ms(&[vec![10_000; 200]]), 250);
+    assert_eq!(least_ms(&[vec![10_000; 20]]), 0);
+    assert_eq!(least_ms(&[vec![2], vec![10_000; 200]]), 0);
 }
 
 #[test]

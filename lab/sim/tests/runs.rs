@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_bench::measure::Report;
 use oncue_bench::workload::Workload;
 use oncue_proto::{Grants, Prefix};
-use oncue_sim::{ComputeReplicas, HotKeys, Options, measure};
+use oncue_sim::{ComputeReplicas, Hardware, HotKeys, Options, measure};
 
 fn workload(name: &str, scale: f64, seconds: f64) -> Workload {
     workload_with(name, "", scale, seconds)
@@ -127,6 +127,37 @@ fn no_more_than_a_few_calls_time_out_as_an_overload_begins() {
 fn what_an_overload_cannot_serve_is_refused_and_does_not_time_out() {
     let report = run(&workload("peak", 5.0, 0.2), &on(1));
     assert!(report.calls.refusals > 0 && report.calls.timeouts == 0, "{report}");
+}
+
+/// A slice of so many `cores`, with its part of the load. Its transport is so many times `slower`
+/// than the default, as it is on a virtual machine whose neighbours are busy.
+fn run_on_a_slow_slice(mut workload: Workload, cores: usize, slower: f64) -> Report {
+    let (share, mut options) = (cores as f64 / workload.fleet.cores as f64, on(1));
+    workload.fleet.cores = cores;
+    workload.pages_per_server_per_second *= share;
+    workload.services.iter_mut().for_each(|service| service.guaranteed_cores *= share);
+    let Hardware { send_ns, receive_ns, segment_ns, step_ns, look_up_ns, .. } =
+        &mut options.hardware;
+    for cost_ns in [send_ns, receive_ns, segment_ns, step_ns, look_up_ns] {
+        *cost_ns = (*cost_ns as f64 * slower) as u64;
+    }
+    run(&workload, &options)
+}
+
+/// Each stop leaves a queue of brief reads, which feeds itself unless callers soon send less.
+#[test]
+fn a_swamped_server_lets_under_one_call_in_a_thousand_time_out() {
+    let stops = "[[event]]\nkind = 'busy_cores'\nat = 0.1\nfor_ms = 4\nevery_ms = 170\ncores = 4";
+    let report = run_on_a_slow_slice(workload_with("steady", stops, 1.4, 1.0), 4, 1.3);
+    assert!(1000 * report.calls.timeouts <= report.calls.offered, "{report}");
+    assert!((0.62..0.8).contains(&report.calls.within_slo), "{report}");
+}
+
+#[test]
+fn refusing_a_flood_takes_little_from_its_neighbours() {
+    let report = run_on_a_slow_slice(workload("contended", 1.0, 0.6), 8, 1.7);
+    let mut neighbours = report.calls.services.iter().filter(|(name, _)| *name != "ads-rank");
+    assert!(neighbours.all(|(_, service)| service.within_slo > 0.985), "{report}");
 }
 
 #[test]

@@ -57,9 +57,8 @@ pub(crate) struct Sample {
 #[derive(Default)]
 pub(crate) struct Meter {
     counts: OnceLock<Box<[CachePadded<Counts>]>>,
-    /// The sums of those at the last sample, and the time booked on the link each way by then.
+    /// The sums of those at the last sample.
     counted: Counts,
-    booked_ns: [AtomicU64; 2],
     sampled_at_ns: AtomicU64,
     /// For how long the queue that it found is taken to stand.
     queued_for: Gauge,
@@ -118,8 +117,6 @@ impl Meter {
         let last_ns = self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim).ok()?;
         let (Reading { wait, is_held_up, cores }, gap) = (read(), now - Time::from_nanos(last_ns));
         let [pages, shed, served, lost, by_class @ ..] = self.take_counts();
-        let booked = |(last, ns): (&AtomicU64, u64)| ns.saturating_sub(last.swap(ns, Relaxed));
-        let link_ns = self.booked_ns.iter().zip(link.booked_ns()).map(booked).fold(0, u64::max);
 
         let ran = if served > 0.0 { gap } else { gap.min(2 * SAMPLE_EVERY) }.as_secs_f32();
         let (gap, calls) = (gap.as_secs_f32(), by_class.iter().sum::<f32>());
@@ -129,7 +126,7 @@ impl Meter {
         self.queued_for.set(if wait > link.settings.queue_target() { stands_for } else { 0.0 });
 
         let cores = cores?;
-        let busy = (cores * gap).max(link_ns as f32 / 1e9).max(queued * f32::from(is_held_up));
+        let busy = (cores * gap).max(queued * f32::from(is_held_up));
         // A slow method's memory is a number of calls.
         let lags = |time: f32| time / CUTOFF_LAG.as_secs_f32();
         let kept = (-lags(gap - busy).max(lags(gap).min(taken / MEAN_RESPONSES))).exp();

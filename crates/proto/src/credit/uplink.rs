@@ -16,9 +16,8 @@ const UNBOOKED_BYTES_MAX: usize = 8 << 10;
 /// A host's outgoing link. No receiver can pace it, since each sees only its own part.
 #[derive(Default)]
 pub(crate) struct Uplink {
-    /// When the link will have carried all that the kernel has been given, and how long all that
-    /// it was ever given took.
-    drained_at_ns: CachePadded<(AtomicU64, AtomicU64)>,
+    /// When the link will have carried all that the kernel has been given.
+    drained_at_ns: CachePadded<AtomicU64>,
     /// `drained_at_ns`, as of the last time that it was beyond the lead. So while all is well,
     /// every core has the answer cached.
     noticed_ns: CachePadded<AtomicU64>,
@@ -30,15 +29,10 @@ pub(crate) struct Uplink {
 impl Uplink {
     /// Says that the kernel has been given `time` more to send.
     pub(crate) fn note_sent(&self, now: Time, time: Duration) {
-        self.drained_at_ns.1.fetch_add(time.as_nanos() as u64, Relaxed);
-        let end = super::book(&self.drained_at_ns.0, now, time);
+        let end = super::book(&self.drained_at_ns, now, time);
         if end - now > UPLINK_LEAD {
             self.noticed_ns.fetch_max(end.as_nanos(), Relaxed);
         }
-    }
-
-    pub(super) fn booked_ns(&self) -> u64 {
-        self.drained_at_ns.1.load(Relaxed)
     }
 
     /// Says that the kernel's queue is long, whatever we had reckoned.

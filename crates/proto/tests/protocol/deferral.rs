@@ -105,7 +105,6 @@ fn what_a_burst_has_beyond_its_deadline_is_refused_with_a_margin() {
 }
 
 #[test]
-#[ignore = "known bug: a-hopeless-call-is-refused-late"]
 fn what_a_burst_has_beyond_its_deadline_is_refused_at_once() {
     assert_excess_of_a_burst_is_refused_within(100);
 }

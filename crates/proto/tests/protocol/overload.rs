@@ -100,7 +100,6 @@ fn a_lasting_overload_by_large_pages_sheds_some_and_serves_others_whole() {
 
 /// The core has time for 200 of them.
 #[test]
-#[ignore = "known bug: few-large-pages-are-whole-in-an-overload"]
 fn an_overload_by_large_pages_leaves_four_fifths_of_those_that_could_be_whole() {
     let mut world = world();
     let pages = offer_pages(&mut world, 100, 150);
