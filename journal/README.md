@@ -8,6 +8,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
 - [control-loop](control-loop.md): calls that wait at their sender. It and the next replace much of what the later pages describe.
 - [one-controller](one-controller.md): cutoffs from measured capacity, in place of holds, limits and growth.
+- [levels](levels.md): why that controller let calls wait on real cores, and its level for each class of pages.
 - [collapse](collapse.md): cutoffs and credit, so that more load never buys less.
 - [bursts](bursts.md): random bursts on idle hosts, held against an ideal scheduler.
 - [prefix](prefix.md): how much may be sent unasked.

@@ -1,6 +1,6 @@
-# A swamped server lets calls time out
+# A swamped server let calls time out
 
-This is open, and came with [the one controller](../one-controller.md).
+This came with [the one controller](../one-controller.md).
 
 **How it showed.** On a real slice of `swamped` at 2,000 pages a second, 0.24, 0.22 and 0.17% of the calls timed out, against 0.05, 0.07 and 0.02% at `5593d6e`, in turn. The aim is 0.1%. At 1,000 it was 0.32 to 0.41%.
 Calls in time did not rise either, although each is cheaper.
@@ -8,7 +8,10 @@ Calls in time did not rise either, although each is cheaper.
 `peak` at 2,000 is just past a slow guest's capacity. There 44 to 54% of the calls were in time, against 63 to 73%: the server refused 2 to 14% where it had refused 20 to 32, and the median rose from 0.75 ms to about 2.
 The generator was 99% busy, so some of that wait may be the rig's. With 6 to 10% of steal, `steady` at 1,200 had 2.5 to 5% of its calls time out, against 0.2 to 0.7%, though it refused half as many.
 
-**Cause.** Not known. The periodic test of a cutoff made such timeouts in the simulator, and testing only high cutoffs halved them on real cores. The simulator shows none of the rest.
-The cores are 96% busy where they were 89, so the controller may leave too little room for the refusals to be sent.
+**Cause.** The level had a range that shed only background pages, and took 20 to 60 ms to cross it. Meanwhile deferred brief reads fed their own queue, and most of their refusals were never sent.
 
-**Test.** `a_swamped_server_lets_under_one_call_in_a_thousand_time_out`, which needs root and 32 quiet cores to mean anything.
+**Fix.** [A level for each class, and a term for the wait](../levels.md). Every refusal is sent.
+
+**Test.** `a_swamped_server_lets_under_one_call_in_a_thousand_time_out`. It needed 32 quiet cores, and is now simulated, with the same bound. Before the fix 0.7% of its calls timed out.
+
+**Cost.** None that we measured.

@@ -6,8 +6,8 @@
 
 **Cause.** A cutoff takes pages at random times, and two of these that come together cannot both be in time. What else is lost on real cores was not found.
 
-**Fix.** **It is open.** That page says what was tried.
+**Fix.** In an overload, a page that would run out of time behind the queue is [shed whole as it comes](../levels.md). Real cores have not been measured again.
 
-**Test.** `an_overload_by_large_pages_leaves_four_fifths_of_those_that_could_be_whole`, which is expected to fail.
+**Test.** `an_overload_by_large_pages_leaves_four_fifths_of_those_that_could_be_whole`.
 
-**Cost.** None yet.
+**Cost.** One more count for each page and service.

@@ -1,0 +1,86 @@
+# A level for each class, and a term for the wait
+
+[The control loop](../docs/control.md) says how it works. This page follows [one controller](one-controller.md), and *before* is `f7a83ed5`.
+Figures are the percent of calls in time. Simulated ones are single runs of one seed, and real ones are three runs in turn on a quiet guest of 32 vCPUs.
+`5466f942` has most of the options as switches.
+
+## The problem
+
+On real cores that controller let calls wait where the older ones had refused them. `swamped` had 0.1 to 0.5% of timeouts, a hundredth of `hot-cpu`'s refusals took 17 ms,
+and the neighbours of `contended` fell from 99.8 to 98.5. `peak` just past capacity kept 45, where it had kept 72. The simulator showed none of it.
+
+## Finding it
+
+**Where the timeouts die.** We counted them by kind at the caller, on a real slice of three noisy cores. Of 3.2% in all, 2.7 were small reads that had been overdue four times with no word, and 0.5 had been told only to wait.
+The server had deferred them and later refused them, and its ration of one refusal for four answers had left those unsent. The generator had started all of them in time.
+
+**Teaching the simulator.** Stalls of single cores do next to nothing there: with 8% of each core's time lost, `steady` at 2,200 kept 99.99. Two other things reproduce it:
+
+| simulated | shows |
+|---|---|
+| a transport 1.7 times dearer, on 8 cores | `contended`'s neighbours at 97 to 98; `hot-cpu` at 72, and its refusals' p99 at 17 ms |
+| 1.3 times dearer, on 4 cores that all stop for 4 ms every 170 (*stops* below) | 0.7% of timeouts, and probes for 40% of the calls |
+
+So the simulator's default costs hid it. They leave brief reads a smaller part of an overload, and it is their queue that feeds itself.
+
+**The cause** was plain in a trace of the level. Its range from 0 to 0.8 shed background pages, and these workloads have none. A mild overload or an idle moment took the level into that range,
+and it then needed 20 to 60 ms to climb out, while the queue grew. We had added that range on purpose, to keep a mild overload from ending by chance.
+
+**A part is the rig's.** On `peak` the generator is 97 to 100% busy. A simulated generator that is full gives a median of 1.3 ms and no refusals, with the server 62% busy.
+The older controllers relieved it by shedding for any standing queue. On `half-steady`, whose generator has room, *before* kept 64, 59 and 51, and they kept 49, 57 and 50.
+
+## What each change gains
+
+Rows were measured at different stages, so compare only within a row.
+
+| change | simulated row | without | with |
+|---|---|---|---|
+| A level for each class, with room for a queue of half for every service | 4 dear cores at 1.4: in time; timeouts | 58.6; 1.07% | 68.3; 0.10% |
+| A term in proportion to the wait | *stops* | 56.5; 0.42% | 60.6; 0.23% |
+| That term unsmoothed, and with a unit of 3 ms and not 5 | the same | | 66.0; 0.005% |
+| Notices and refusals wait while the lane is behind, whatever the request costs | dear `contended`, worst neighbour | 97.6 | 99.2 |
+| Every refusal is sent near its deadline | the same: timeouts | 0.054% | none |
+| Half as much room is left for a queue | `swamped` at 1,500 | 92.8 | 93.7 |
+| A link is full only for the services that queue for it | `peak` at 5 | 18.1 | 24.6 |
+| The loop's times grow with a page's work | 16 callers that try again at once, over 4 | 87% | over 90% |
+| A page that has no time is shed as it comes | pages of 10 ms at 150%: whole, of 200 | 119 | over 160 |
+
+Before, the link's use counted against every service alike. Any split of the link was then stable, and the large requests kept what they had taken at the start.
+
+| real cores | before | these, at `5466f942` | and a quicker onset, a unit of 2 ms and more refusals sent |
+|---|---|---|---|
+| `peak` at 2,000 | 27.7, 45.0, 48.5 | about 35, about 42, 58.5 | 43.4, 73.7, 71.6 |
+| `swamped` at 2,000 | 26.8, 34.8, 30.9 | 38.1, 39.5, 37.8 | 35.7, 40.7, 40.7 |
+| its timeouts, % | 0.48, 0.11, 0.33 | 0.01, 0, 0 | under 0.005 |
+| `hot-cpu` at 1.6 | 67.0, 71.7, 74.0 | 70.0, 72.7, 74.3 | 71.6, 74.7, 75.5 |
+| its refusals' p99, ms | 0.7, 17.4, 17.4 | 0.3 | 0.3 |
+| `contended`, worst neighbour | 96.95, 98.42, 98.50 | 99.50, 99.74, 99.69 | 99.60, 99.86, 99.80 |
+| its flooder | 34, 39, 38 | 41, 47, 46 | 43, 48, 46 |
+
+The first run of each met a slow host and up to 2% of steal.
+
+## Forecasts
+
+A host used to refuse on a mean cost once its load was over 0.4, and otherwise when an eighth of the timeout was left. The first refused cheap calls after slow ones, and the second refused hopeless ones late.
+Now a mean only counts towards an overload. Outside one, a request is refused as it comes if its line is too long even at the least that the method has ever taken.
+That can still be wrong, for a method that has run 31 times and never as quickly as it is about to. And sixteen runs in a row of under an eighth of the mean make it start afresh.
+
+## Rules that were deleted
+
+| rule | with it | without |
+|---|---|---|
+| Once one deferred request is due, the queue is filled further | 87 rounds of 400 bursts have holes | 83 |
+| A forecast is believed when an eighth of the timeout is left | 88 | 87 |
+| One refusal for four answers; the link's booked time; a second rate of arrivals; the top rank's own integrator; a headroom for brief calls | above, or no difference | |
+
+## What failed
+
+| | |
+|---|---|
+| A service joins its neighbour's overload without losing calls itself | *stops* 56.4, against 56.5 |
+| A shorter lag, in place of the term for the wait | 58 to 62 on *stops*, and it swings |
+| A caller that is told twice to wait probes less | no difference |
+| No margin for a refusal, for a request that its caller can end by itself | 88 holes against 93, and none of that in the first 200 seeds |
+| A cutoff fades three times as fast at its caller | `peak` at 5 fell from 13.9 to 12.0. We had blamed stale cutoffs for what was the link's accounting. |
+| The server raises its own cutoff with each page's wait, to keep every answer under 1 ms | Some still took longer, and callers that try again at once kept 59% of their pages |
+| An onset at `0.01 + (1 − load)` | `squalls` 83.9, against 84.5 |
