@@ -3,7 +3,7 @@
 use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use async_task::Runnable;
@@ -11,6 +11,7 @@ use crossbeam_utils::CachePadded;
 use oncue_proto::{Counters, Drain, Time};
 use oncue_sched::{Lanes, Scheduler};
 
+use super::help::Help;
 use super::overdue::Overdue;
 use super::review::{Presence, Review};
 use crate::cancellation::Cancellations;
@@ -39,6 +40,9 @@ pub(crate) struct Shared {
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
     pub(super) overdue: Overdue,
+    pub(super) help: Help,
+    /// One bit for each lane whose core is running one of the application's tasks.
+    pub(super) away_lanes: CachePadded<AtomicU64>,
     pub(super) has_called: AtomicBool,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
@@ -70,6 +74,8 @@ impl Shared {
             pollers: pollers.into(),
             review: Review::new(&scheduler),
             overdue: Overdue::default(),
+            help: Help::default(),
+            away_lanes: CachePadded::default(),
             has_called: false.into(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
@@ -96,7 +102,7 @@ impl Shared {
     }
 
     pub(super) fn has_queued_work(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.queue.is_empty())
+        self.lanes.iter().any(|lane| !lane.queue.is_empty()) || !self.dialer.tasks.ready.is_empty()
     }
 
     /// When some core should next attend to a long queue.

@@ -16,18 +16,9 @@ use crate::{Order, Request, Started, panicked};
 
 impl Shared {
     /// Leaves the end of a job for the lane's next step. A job counts toward its caller's share of
-    /// memory until then, so this may not be lost, and for once we wait.
-    pub(super) fn post_end(&self, lane: usize, mut end: JobEnd) {
-        let station = &self.lanes[lane].server;
-        while let Err(back) = station.post(crate::dialer::thread_stripe(), end) {
-            if let Some(mut server) = station.lock_briefly() {
-                server.apply(crate::now(), back);
-                break;
-            }
-            std::thread::yield_now();
-            end = back;
-        }
-        station.kick();
+    /// memory until then, so this may not be lost.
+    pub(super) fn post_end(&self, lane: usize, end: JobEnd) {
+        self.lanes[lane].server.insist(crate::dialer::thread_stripe(), end);
     }
 
     pub(super) fn call_handler(&self, target: Target, request: Request) -> Started {

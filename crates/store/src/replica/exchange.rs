@@ -234,6 +234,15 @@ impl Replica {
         }
     }
 
+    /// Whether an envelope only tells of a commit, as an append among the next outputs does too.
+    pub(crate) fn is_about_to_repeat(&self, to: Member, envelope: &Envelope) -> bool {
+        let repeats = |output: &Output| match output {
+            Output::Send(member, next) => *member == to && next.is_append(),
+            _ => false,
+        };
+        envelope.can_wait() && self.outputs.iter().any(repeats)
+    }
+
     /// Turns one of the library's messages into a letter, unless it must not or need not be sent.
     pub(super) fn letter_from_library(&mut self, mut message: Message) -> Option<Letter> {
         let to = message.to as usize - 1;
@@ -351,6 +360,7 @@ impl Replica {
             room: self.own_room(),
             space: self.space(),
             stopping: self.stopping,
+            is_server_catching_up: self.is_server_catching_up,
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,

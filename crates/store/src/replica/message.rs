@@ -63,6 +63,10 @@ impl Envelope {
         }
     }
 
+    pub(super) fn is_append(&self) -> bool {
+        matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append)
+    }
+
     /// Whether it brings no more than the news of a commit, for which no write waits.
     pub(crate) fn can_wait(&self) -> bool {
         matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append && it.entries.is_empty())
@@ -109,6 +113,8 @@ pub(super) struct Standing {
     pub(super) space: Space,
     /// Its server is about to stop.
     pub(super) stopping: bool,
+    /// Some replica on its server is catching up, so writes are better led elsewhere.
+    pub(super) is_server_catching_up: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,
