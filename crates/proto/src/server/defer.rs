@@ -78,7 +78,7 @@ impl Server {
             return false;
         };
         self.discard(key, reason);
-        self.send_later(now, key);
+        self.tell(now, key);
         self.set_timer(key, self.latest_start(key).min(now + TEND_EVERY));
         true
     }
@@ -143,6 +143,15 @@ impl Server {
             let wait = if self.workers.is_brief(target) { Duration::ZERO } else { wait };
             wait + self.uplink_wait(now, target) > moves_after
         })
+    }
+
+    /// Sends word of a request that is not being answered. That waits for spare time if it costs as
+    /// much as an answer, or if it would keep other requests in the socket.
+    pub(super) fn tell(&mut self, now: Time, key: usize) {
+        match self.is_brief(key) || self.backlog.is_present(now) {
+            true => self.send_later(now, key),
+            false => self.send(key),
+        }
     }
 
     /// Whether a request costs little more to answer than to write to its caller about.

@@ -247,7 +247,7 @@ impl Server {
                 answered.outbound.resend(0..u32::MAX);
                 self.send(key);
             }
-            Stage::Running { .. } | Stage::Refused(_) => self.send_later(now, key),
+            Stage::Running { .. } | Stage::Refused(_) => self.tell(now, key),
         }
     }
 
@@ -266,7 +266,7 @@ impl Server {
 
     fn answer_with_notice(&mut self, now: Time, key: usize) {
         self.give_notice(now, key, self.requests[key].granted_by());
-        self.send_later(now, key);
+        self.tell(now, key);
     }
 
     /// A pong lets its caller send more, so a lane that is behind sends none.

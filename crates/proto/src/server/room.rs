@@ -97,7 +97,7 @@ impl Server {
         }
         self.set_aside(key);
         self.give_notice(now, key, now + self.settings.core_wait_max);
-        self.send_later(now, key);
+        self.tell(now, key);
         self.review_aside(now, key);
     }
 
