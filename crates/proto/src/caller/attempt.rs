@@ -85,8 +85,6 @@ pub(super) struct Attempt {
     pub(super) is_throttled: bool,
     /// Until when its server has said that it may wait in line, if it has.
     pub(super) delayed_until: Option<Time>,
-    /// Whether that is the last that its server has said of it.
-    pub(super) is_waiting: bool,
     pub(super) bar: Bar,
     /// Whether the bytes that it sends next are meant to pass that.
     pub(super) owes_unbar: bool,
@@ -225,7 +223,6 @@ impl<T> Caller<T> {
             is_in_line: false,
             is_throttled: false,
             delayed_until: None,
-            is_waiting: false,
             bar: Bar::default(),
             owes_unbar: false,
             progress_at: at,

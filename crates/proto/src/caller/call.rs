@@ -220,13 +220,10 @@ impl<T> Caller<T> {
         let open = &self.calls[key];
         let is_silent = |&it: &usize| self.sessions[self.attempts[it].session].route.is_silent();
         let is_with_a_server = open.attempts.iter().any(|&it| self.attempts[it].was_announced);
-        // A probe's bytes may have let a deferred request run, but that matters only for a write.
-        let is_in_doubt =
-            |it: &Attempt| it.may_have_run() && (open.call.is_write || !it.is_waiting);
         let ending = if let Some(why) = open.refusal.filter(|_| !open.call.is_write) {
             // One server's reason says more than the others' silence.
             Ending::Busy(why)
-        } else if open.attempts.iter().map(|&it| &self.attempts[it]).any(is_in_doubt) {
+        } else if open.attempts.iter().any(|&it| self.attempts[it].may_have_run()) {
             Ending::Timeout
         } else if is_with_a_server {
             Ending::Busy(self.why_it_never_ran(now, open.attempts[0]))

@@ -168,7 +168,6 @@ impl<T> Caller<T> {
         let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
         if matches!(frame, Frame::Grant { .. } | Frame::Running { .. } | Frame::Reply { .. }) {
-            attempt.is_waiting = false;
             self.release_followers(key, Following::Recalled);
         }
         let attempt = &mut self.attempts[key];
@@ -191,7 +190,6 @@ impl<T> Caller<T> {
             Frame::Delayed { by, .. } => {
                 let open = &self.calls[attempt.call];
                 let time_left = open.call.deadline - now;
-                attempt.is_waiting = true;
                 attempt.delayed_until =
                     Some((now + by).min(open.call.deadline - open.call.margin()));
                 // The server may die, so it is looked at again while there is time to go elsewhere.
