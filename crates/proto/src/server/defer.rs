@@ -165,14 +165,8 @@ impl Server {
         let request = &self.requests[key];
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
-        match overload.is_present() {
-            // There is other work for the core, so it starts only what could take twice its mean.
-            true => {
-                self.latest_start_at(key, 1.0)
-                    - self.workers.cost(target).min(request.announce.timeout / REFUSAL_MARGIN_PARTS)
-            }
-            false => self.latest_start_at(key, overload.meter.load().powi(2)),
-        }
+        let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
+        self.latest_start_at(key, load)
     }
 
     /// The same with this share of the margin.
