@@ -15,7 +15,7 @@ use crate::settings::counted_bytes;
 use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Frame, Kind, Reason, short_micros};
-use crate::{MESSAGE_BYTES_MAX, MethodId, PageClass, Status, TIMEOUT_MAX, Time};
+use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
 /// Half of the records that one caller can have for one service.
 const CROWDED_REQUESTS: usize = 1 << 13;
@@ -123,14 +123,7 @@ impl Server {
 
     /// The work that a new request must start behind, if a prompt one would be behind `usual`.
     fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
-        let (request, target) = (&self.requests[key], self.requests[key].target());
-        // A long handler often ends with a new request in the socket, so in an overload those that
-        // wait would be passed until their time was nearly up.
-        let keeps_its_turn = self.link.service(target).overload.is_present()
-            && !request.was_let_in
-            && self.workers.cost(target) > self.settings.core_wait_max
-            && PageClass::of(request.announce.priority) != PageClass::Critical;
-        if keeps_its_turn || self.is_excluded(now, key) { Commitment::Deferred } else { usual }
+        if self.is_excluded(now, key) { Commitment::Deferred } else { usual }
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
