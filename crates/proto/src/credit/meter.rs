@@ -78,7 +78,7 @@ impl Meter {
     }
 
     /// How many seconds it takes to serve what one page brings.
-    pub(super) fn page_time(&self) -> f32 {
+    pub(crate) fn page_time(&self) -> f32 {
         self.calls_a_page.get() / self.capacity()
     }
 

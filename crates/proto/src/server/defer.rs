@@ -166,7 +166,16 @@ impl Server {
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
         let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
-        self.latest_start_at(key, load)
+        let (latest, cost) = (self.latest_start_at(key, load), self.workers.cost(target));
+        if !overload.is_present() || cost <= self.settings.core_wait_max {
+            return latest;
+        }
+        // A long run may well meet a stall, and an overload has younger work for the core. So it
+        // waits only for half of its time, and for the rest of its page.
+        let timeout = request.announce.timeout;
+        let page_time =
+            Duration::from_secs_f32(overload.meter.page_time().min(timeout.as_secs_f32()));
+        latest.min(request.announced_at + timeout / 2 + page_time.saturating_sub(cost))
     }
 
     /// The same with this share of the margin.
