@@ -50,14 +50,14 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
 /// An overload begins when the share of the capacity that has lately been lost is over the first of
 /// these, and the second times the share of the time without a queue.
-pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 2.0);
+pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 1.5);
 
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
 
 /// A wait of this long sheds as much as a level of 1 does. Deferred brief calls cost more than
 /// prompt ones, so their queue feeds itself unless it is met at once.
-pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(2);
+pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(1);
 
 /// It is at least the time of this many pages, since a few that come together are no excess.
 pub(crate) const QUEUE_PAGES: f32 = 32.0;
