@@ -50,7 +50,7 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
 /// An overload begins when the share of the capacity that has lately been lost is over the first of
 /// these, and the second times the share of the time without a queue.
-pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 1.5);
+pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 2.0);
 
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
