@@ -38,6 +38,7 @@ Rows were measured at different stages, so compare only within a row.
 | A level for each class, with room for a queue of half for every service | 4 dear cores at 1.4: in time; timeouts | 58.6; 1.07% | 68.3; 0.10% |
 | A term in proportion to the wait | *stops* | 56.5; 0.42% | 60.6; 0.23% |
 | That term unsmoothed, and with a unit of 3 ms and not 5 | the same | | 66.0; 0.005% |
+| In an overload, a long request starts in the first half of its time | handlers of 2 ms, with stalls: timeouts; refusals' p99 | 0.068%; 17 ms | 0.057%; 12 ms |
 | Notices and refusals wait while the lane is behind, whatever the request costs | dear `contended`, worst neighbour | 97.6 | 99.2 |
 | Every refusal is sent near its deadline | the same: timeouts | 0.054% | none |
 | Half as much room is left for a queue | `swamped` at 1,500 | 92.8 | 93.7 |
@@ -58,6 +59,18 @@ Before, the link's use counted against every service alike. Any split of the lin
 | its flooder | 34, 39, 38 | 41, 47, 46 | 43, 48, 46 |
 
 The first run of each met a slow host and up to 2% of steal.
+
+**The gains are a trade.** The simulator prefers gentle ones, and real cores strong ones. In these real runs the strong ones always came later, on a host that was speeding up.
+
+| | a term of `wait / 2 ms`, room of `wait / 4 ms` | **`/ 1 ms` and `/ 3 ms`** | `/ 1.3 ms` and `/ 2 ms`, and a quicker onset |
+|---|---|---|---|
+| simulated `swamped` at 1,500, where 93.3 is the aim | 94.0 | 93.6, 93.8, 93.5 | 93.1 |
+| simulated `squalls`, where it is 84 | 84.5 with the old onset | 84.0, 84.7, 84.0 | |
+| real `swamped` | 34.1, 36.8, 40.3 | | 39.8, 39.1, 44.8 |
+| real `contended`, worst neighbour | 98.63, 99.28, 99.39 | | 99.70, 99.74, 99.83 |
+| real `peak`, with the generator full | 27.7, 54.5, 69.4 | | 49.1, 50.9, 74.5 |
+
+With the chosen ones *stops* keeps 70.1 with no timeout, from 56.1. During `overload` on 32 servers, whole pages are 1.06 of the usual, from 0.93. Its first 100 ms are worse: 0.36, from 0.51.
 
 ## Forecasts
 
@@ -84,3 +97,24 @@ That can still be wrong, for a method that has run 31 times and never as quickly
 | A cutoff fades three times as fast at its caller | `peak` at 5 fell from 13.9 to 12.0. We had blamed stale cutoffs for what was the link's accounting. |
 | The server raises its own cutoff with each page's wait, to keep every answer under 1 ms | Some still took longer, and callers that try again at once kept 59% of their pages |
 | An onset at `0.01 + (1 − load)` | `squalls` 83.9, against 84.5 |
+| Long requests run in their order in an overload | 0.074% of timeouts, against 0.060 with a wider margin. It passed the one seed of a test that had begun to fail, by chance. |
+| A read whose last word was to wait ends as `Busy` | It would rename a tenth to a sixth of the timeouts, and save no call |
+
+## A light load
+
+We had blamed polling for the pages that a light load lost under a quota. Floating cores do not poll, and a page costs the server 4.3 to 4.9 ms of CPU, against 4.7 to 5.0 on tonic.
+These are pages lost of 900, at 60 a second of twenty calls of 200 µs, with the defaults. Both systems ran at once on a crowded machine, and each cell is one run.
+
+| | before; tonic | now; tonic |
+|---|---|---|
+| a quota of half a CPU | 0; 7 | 127; 116 |
+| a quota of two | 1; 0 | 129; 130 |
+| half a CPU, and all on two CPUs beside four busy loops | 444; 289 | 459; 475 |
+
+The machine was far busier for the second column. What cost pages was a round trip to a starved caller for every call or two, and a batch's rest is now recalled in portions: 12,400 grants became 7,600.
+
+## What is still wrong
+
+- **The controllers have grown again.** Cutoffs went from 556 lines and 14 named constants to 631 and 17. Admission and grants went from 941 and 20 to 1,046 and 18, with what runs of reads added.
+- **A stop of 12 ms still makes calls time out:** 1.2% on `squalls`. Their refusals come too late, since the socket's backlog must be read first.
+- `a_caller_hears_that_an_overload_ended_while_it_was_not_calling` fails for about half of the gains near these. Its caller then holds no cutoff when the test begins to look, probably since a late answer has already told it of the end.

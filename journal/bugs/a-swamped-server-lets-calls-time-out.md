@@ -11,6 +11,8 @@ The generator was 99% busy, so some of that wait may be the rig's. With 6 to 10%
 **Cause.** The level had a range that shed only background pages, and took 20 to 60 ms to cross it. Meanwhile deferred brief reads fed their own queue, and most of their refusals were never sent.
 
 **Fix.** [A level for each class, and a term for the wait](../levels.md). Every refusal is sent.
+A real slice of `swamped` at 2,000 then had under 0.005% of timeouts in three runs, against 0.48, 0.11 and 0.33% in turn with it. So had nine more, with gains on both sides of those that ship.
+`peak` kept 49 to 75%, and its generator is still what is full.
 
 **Test.** `a_swamped_server_lets_under_one_call_in_a_thousand_time_out`. It needed 32 quiet cores, and is now simulated, with the same bound. Before the fix 0.7% of its calls timed out.
 

@@ -42,5 +42,5 @@ The promise is `Busy` at once in a lasting overload, for every rank. A review of
 - The top rank is refused at once only past shedding. Calls that come evenly at 110% never get there, and all 1,086 refusals of the second second took over 1 ms. At 200% the hold lapses about every 3 s, and 505 of 50,000 did.
   Beginning sooner tripled the refusals of bursts that could be served, and a hold that renews itself [outlasted its flood](retries-kept-a-service-past-shedding.md).
   `the_top_rank_is_refused_at_once_however_mild_or_long_its_overload_is`
-- Other ranks wait while the cutoff swings: with four callers, 70 of 930 answers took over 1 ms. Nothing has been tried for that.
+- Other ranks wait while the cutoff swings: with four callers, 70 of 930 answers took over 1 ms. With [a term for the wait](../levels.md#what-failed) it is 61 of 969, and refusing by each call's own wait cost many whole pages.
   `after_100_ms_of_overload_by_all_ranks_every_answer_is_prompt`

@@ -3,7 +3,7 @@
 This is open, for the calls whose fate their caller cannot know.
 
 **How it showed.** In the first 0.2 s of five times `peak` on a simulated server, 10,548 of 600,278 calls timed out. On real cores up to 6 in 1,000 did when the caller's own were full.
-With [the one controller](../one-controller.md), about 1 simulated call in 10,000 does.
+With [the one controller](../one-controller.md), about 1 simulated call in 10,000 did, and with [its levels](../levels.md) 6 of the 600,278 do.
 
 **Who found it.** The review of `98c567c`.
 
