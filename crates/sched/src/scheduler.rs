@@ -92,6 +92,8 @@ pub struct Scheduler {
     names: Vec<&'static str>,
     directory: Directory,
     pub(crate) costs: Vec<CachePadded<Cost>>,
+    /// For each method, how many requests are deferred.
+    deferred: Vec<CachePadded<AtomicU32>>,
     /// For each service, how many processes have taken it over.
     versions: Vec<Option<Arc<AtomicU64>>>,
 }
@@ -132,6 +134,7 @@ impl Scheduler {
             is_stalling: AtomicBool::new(false),
             is_short,
             names,
+            deferred: (0..directory.methods()).map(|_| <_>::default()).collect(),
             directory,
             costs,
             versions: vec![None; services.len()],
@@ -142,6 +145,7 @@ impl Scheduler {
     pub fn open(&mut self, service: usize, describe: Describe) {
         self.directory.open(service, describe);
         self.costs.resize_with(self.directory.methods(), || Cost::new().into());
+        self.deferred.resize_with(self.directory.methods(), <_>::default);
     }
 
     /// Has `version` say when another process has taken `service` over.
@@ -223,6 +227,13 @@ impl Scheduler {
         self.directory.named.iter().copied()
     }
 
+    /// Notes that a claim is for `after` requests, and not `before`.
+    fn count_deferred(&self, (target, commitment): (Target, Commitment), before: u32, after: u32) {
+        if commitment == Commitment::Deferred {
+            self.deferred[target.method].fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
     /// When a request would start, if those before it take `cost_ns` each.
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
         let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);
@@ -268,6 +279,11 @@ impl Workers for Scheduler {
         Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
     }
 
+    fn least_wait(&self, target: Target) -> Duration {
+        let rounds = self.deferred[target.method].load(Relaxed) / self.pools.len() as u32;
+        Duration::from_nanos(self.costs[target.method].least_ns()) * rounds
+    }
+
     fn cost(&self, target: Target) -> Duration {
         Scheduler::cost(self, target)
     }
@@ -305,16 +321,20 @@ impl Workers for Scheduler {
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
-        Claim { lane, target, commitment, cost_ns }
+        self.count_deferred((target, commitment), 0, 1);
+        Claim { lane, target, commitment, requests: 1, cost_ns }
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
+        let before = std::mem::replace(&mut claim.requests, requests);
+        self.count_deferred((claim.target, claim.commitment), before, requests);
         let cost_ns = self.costs[claim.target.method].mean_ns() * u64::from(requests);
         let change_ns = cost_ns as i64 - std::mem::replace(&mut claim.cost_ns, cost_ns) as i64;
         self.ledger.add(claim.lane, claim.target.service, claim.commitment, change_ns);
     }
 
     fn release(&self, claim: Claim) {
+        self.count_deferred((claim.target, claim.commitment), claim.requests, 0);
         self.ledger.add(
             claim.lane,
             claim.target.service,

@@ -81,15 +81,15 @@ impl Server {
         let Some(leader) = self.leader_for(read) else { return false };
         if !self.ignores((now, read.announced_at), read.target, &read.announce) {
             self.close_without_record(now, read);
-            self.add_follower(leader, read);
+            self.add_follower(now, leader, read);
         }
         true
     }
 
     /// The same for one that was admitted, and could not start after all.
-    pub(super) fn follow_again(&mut self, read: &Read) -> bool {
+    pub(super) fn follow_again(&mut self, now: Time, read: &Read) -> bool {
         let Some(leader) = self.leader_for(read) else { return false };
-        self.add_follower(leader, read);
+        self.add_follower(now, leader, read);
         self.fit_claims();
         true
     }
@@ -118,7 +118,7 @@ impl Server {
         (is_next && has_just_joined && is_safe && are_few() && has_room()).then_some(key)
     }
 
-    fn add_follower(&mut self, key: usize, read: &Read) {
+    fn add_follower(&mut self, now: Time, key: usize, read: &Read) {
         let leader = &mut self.requests[key];
         self.sessions.peers.charge(leader.account, Table::Records, 0, 1);
         leader.followers.count += 1;
@@ -127,7 +127,7 @@ impl Server {
         if self.last_leader != Some(key) {
             self.fit_claims();
             self.last_leader = Some(key);
-            self.send_soon(key);
+            self.send_soon(now, key);
         }
     }
 

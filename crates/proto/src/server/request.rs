@@ -34,6 +34,8 @@ pub(super) struct Request {
     pub(super) was_granted: bool,
     /// Whether it has been in line or admitted, so that the rest of its page may have been served.
     pub(super) was_let_in: bool,
+    /// Whether its service's controller has counted it as lost.
+    pub(super) is_lost: bool,
     /// Its wait for a grant, and the wait for a core that was predicted for it. Its response
     /// reports that, which saves a second look at what all cores share.
     pub(super) wait: Duration,
@@ -326,11 +328,15 @@ impl Server {
         self.sessions.ready.join(self.requests[key].session);
     }
 
-    /// The same, but with the answers to its batch, if any are coming.
-    pub(super) fn send_soon(&mut self, key: usize) {
+    /// The same, but with the answers to its batch, if any are coming. A lane that is behind
+    /// waits for spare time, or a flood's notices would take the place of its neighbours' answers.
+    pub(super) fn send_soon(&mut self, now: Time, key: usize) {
         let Request { session, announce, .. } = &self.requests[key];
         match self.replies.are_coming(*session, announce) {
             true => self.send_with_next(key),
+            false if self.backlog.is_over(now, self.settings.queue_target()) => {
+                self.send_later(now, key)
+            }
             false => self.send(key),
         }
     }

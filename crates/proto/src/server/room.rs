@@ -65,7 +65,6 @@ impl Server {
         code: Option<ErrorCode>,
         body: Buffer,
     ) {
-        self.answers_saved = self.answers_saved.saturating_add(1);
         let Request { account, held_bytes, .. } = self.requests[key];
         let (more, peers) = (body.len().saturating_sub(held_bytes), &self.sessions.peers);
         if more == 0

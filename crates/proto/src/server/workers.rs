@@ -42,6 +42,8 @@ pub struct Claim {
     pub lane: usize,
     /// Which total it was added to.
     pub commitment: Commitment,
+    /// How many requests it is for.
+    pub requests: u32,
     /// How much was added.
     pub cost_ns: u64,
 }
@@ -61,6 +63,12 @@ pub trait Workers: Send + Sync {
     /// The soonest that one more request could start behind all its service's work, if nothing else
     /// wanted the cores. It is for refusals, which must not rest on a moment's shortage.
     fn soonest_start_in(&self, target: Target) -> Duration;
+
+    /// How long the method's deferred requests would take with all the cores, if each were as quick
+    /// as the quickest that it has ever run.
+    fn least_wait(&self, _target: Target) -> Duration {
+        Duration::ZERO
+    }
 
     /// How long a request is expected to hold a core.
     fn cost(&self, target: Target) -> Duration;

@@ -75,6 +75,10 @@ impl Workers for FakeWorkers {
         self.start_in(target, Commitment::Deferred)
     }
 
+    fn least_wait(&self, _: Target) -> Duration {
+        Duration::from_nanos(self.claimed_ns.iter().map(|it| it.load(Relaxed)).sum())
+    }
+
     fn cost(&self, _: Target) -> Duration {
         Duration::from_nanos(self.cost_ns.load(Relaxed))
     }
@@ -106,7 +110,7 @@ impl Workers for FakeWorkers {
         self.claims.fetch_add(1, Relaxed);
         let cost_ns = self.cost_ns.load(Relaxed);
         self.claimed_ns[commitment as usize].fetch_add(cost_ns, Relaxed);
-        Claim { lane, target, commitment, cost_ns }
+        Claim { lane, target, commitment, requests: 1, cost_ns }
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
