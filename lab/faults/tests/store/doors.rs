@@ -143,6 +143,7 @@ fn read_line(stream: &mut impl BufRead) -> String {
 fn failure<T>(line: &str) -> Option<Outcome<T>> {
     match line {
         "SERVER_ERROR busy" => Some(Outcome::Busy(oncue::Refusal::Declined)),
+        "SERVER_ERROR out of memory storing object" => Some(Outcome::Busy(oncue::Refusal::Full)),
         "SERVER_ERROR timeout" => Some(Outcome::Timeout),
         _ => None,
     }
