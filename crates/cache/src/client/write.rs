@@ -202,6 +202,7 @@ impl ShardWriter {
         let (now, mut passed, mut queue) = (crate::now(), None, None);
         let number = self.take_input(&mut writers, (number, input), &mut passed);
         let (writer, timeout) = (writers.writer(number), self.timeout());
+        writer.pass_over(|rank| self.routes.is_away(self.shard, rank));
         let step = writer.poll_through(now, |rank, deadline, size_time| {
             let (shard, gate) = (self.shard, self.routes.gate(self.shard, rank));
             let want = Want { shard, deadline, timeout, crowd: crowd.load(Relaxed), size_time };
