@@ -8,6 +8,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
 - [control-loop](control-loop.md): calls that wait at their sender. It and the next replace much of what the later pages describe.
 - [one-controller](one-controller.md): cutoffs from measured capacity, in place of holds, limits and growth.
+- [levels](levels.md): why that controller let calls wait on real cores, and its level for each class of pages.
 - [collapse](collapse.md): cutoffs and credit, so that more load never buys less.
 - [bursts](bursts.md): random bursts on idle hosts, held against an ideal scheduler.
 - [prefix](prefix.md): how much may be sent unasked.
@@ -19,6 +20,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.
 - [at-most-once](at-most-once.md): running a write once, with bounded memory.
 - [encryption](encryption.md): one key, no handshake, and no repeated nonce.
+- [identity](identity.md): a key for each pair of workloads, with no handshake and no longer header.
 - [restored-images](restored-images.md): a virtual machine that goes back in time.
 - [page-latency](page-latency.md): what a burst of pages costs, and the waves that pages were once sent in.
 - [awake-callers](awake-callers.md): starting a page without waking a CPU.
@@ -49,6 +51,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
+- [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
+- [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.

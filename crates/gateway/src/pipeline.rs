@@ -21,7 +21,7 @@ use oncue_cache::{VALUE_BYTES_MAX, shard_of};
 use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
-use crate::background::Share;
+use crate::background::{STALL_TIME, Share};
 use crate::calls::{Calls, Ended, News, ShardRead};
 use crate::memory::{Account, Charge};
 use crate::order::Order;
@@ -66,9 +66,11 @@ pub(crate) struct Pipeline<'a, Session> {
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
     pacer: Pacer<'a>,
-    /// Both last for one poll of the connection.
+    /// These three last for one poll of the connection.
     lag: Duration,
     turn: Option<Turn<'a>>,
+    /// The rest of a short pipeline has waited in the socket for a turn, with its time running.
+    is_catching_up: bool,
     /// Of the last request that was read.
     deadline: Time,
     /// Requests have waited for a turn in vain, and the socket has not been empty since. What is in
@@ -81,6 +83,10 @@ pub(crate) struct Pipeline<'a, Session> {
     bytes_read: usize,
     /// With what is still in the socket, the pipeline is over [`SHORT_PIPELINE_BYTES_MAX`].
     is_large: bool,
+    /// The size that it is known to have, with what is in the socket.
+    known_bytes: usize,
+    /// When a bulk load stopped to wait out a stall. The second is whether it still does.
+    stall: Option<(Time, bool)>,
     /// Whether its latest request to the store was a write, and if so whether with `noreply`.
     last_write: Option<bool>,
     /// A call has failed slowly since the client last paused. What was behind it in the socket has
@@ -107,12 +113,15 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             pacer: Pacer::new(&shared.window),
             lag: Duration::ZERO,
             turn: None,
+            is_catching_up: false,
             deadline: Time::ZERO,
             is_turned_away: false,
             value_bytes_mean,
             requests_read,
             bytes_read,
             is_large: false,
+            known_bytes: 0,
+            stall: None,
             last_write: None,
             has_waited,
             empty_since: None,
@@ -152,7 +161,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// write, so `unread` says how much. That takes a system call, and is asked ever more rarely.
     pub(crate) fn note_more(&mut self, unread: impl FnOnce() -> usize) {
         let asks = !self.is_large && self.requests_read.count_ones() <= 1;
-        self.is_large |= asks && self.bytes_read + unread() > SHORT_PIPELINE_BYTES_MAX;
+        if asks {
+            self.known_bytes = self.bytes_read + unread();
+            self.is_large = self.known_bytes > SHORT_PIPELINE_BYTES_MAX;
+        }
     }
 
     /// Clients that come and go could leave any number of writes behind. So while there are too
@@ -164,7 +176,8 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// How soon it must be polled even if no call ends.
     pub(crate) fn review_within(&self) -> Option<Duration> {
         let may_be_held_up = !self.calls.background.is_empty() && self.queue.requests() > 0;
-        may_be_held_up.then(|| self.shared.timeout / REVIEWS_PER_TIMEOUT)
+        (may_be_held_up || matches!(self.stall, Some((_, true))))
+            .then(|| self.shared.timeout / REVIEWS_PER_TIMEOUT)
     }
 
     /// The connection has a thread, after waiting `lag` for it.
@@ -174,7 +187,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// The connection is about to give up its thread.
     pub(crate) fn suspend(&mut self) {
-        self.turn = None;
+        (self.turn, self.is_catching_up) = (None, false);
         self.pacer.suspend();
     }
 
@@ -195,7 +208,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        if self.calls.background.is_full() {
+        if self.calls.background.is_full() || !self.waiting.has_room() {
             return false;
         } else if self.is_empty() {
             return true;
@@ -224,7 +237,23 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         // A `noreply` write is not lost by waiting, and a small pipeline must be read promptly
         // enough that a dead shard fails all of it in one timeout.
         let is_careful = self.is_large && self.last_write != Some(true);
-        !self.is_long() || is_lone || !is_writing || self.pacer.poll_room(context, is_careful, now)
+        !self.is_long()
+            || is_lone
+            || !is_writing
+            || !self.waits_out_stall(now) && self.pacer.poll_room(context, is_careful, now)
+    }
+
+    /// Whether a bulk load is left in its socket, since a shard that has just fallen silent may
+    /// only have stalled or be holding an election. No stock client sends a refused write again.
+    /// A dead shard may delay it by a timeout for each 32 KiB, of which a failure has taken one.
+    fn waits_out_stall(&mut self, now: Time) -> bool {
+        let is_load = self.is_large && self.last_write == Some(false);
+        let is_stall = is_load && self.shared.silence.has_begun_within(STALL_TIME, now);
+        let timeouts = self.known_bytes.max(self.bytes_read) / SHORT_PIPELINE_BYTES_MAX;
+        let patience = self.shared.timeout * timeouts.saturating_sub(1) as u32;
+        let since = self.stall.map_or(now, |(since, _)| since);
+        self.stall = is_stall.then_some((since, now - since < patience.min(STALL_TIME)));
+        matches!(self.stall, Some((_, true)))
     }
 
     /// While a request that has used half of its time holds up the reading, has the gateway find
@@ -267,10 +296,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// The socket is empty, so whatever comes next has waited behind nothing.
     pub(crate) fn note_drained(&mut self, now: Time) {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
-        self.is_turned_away = false;
+        (self.is_turned_away, self.is_catching_up) = (false, false);
         if self.is_empty() {
             (self.requests_read, self.bytes_read) = (0, 0);
-            self.is_large = false;
+            (self.is_large, self.known_bytes, self.stall) = (false, 0, None);
             self.queue.shrink();
             if self.calls.background.is_empty() {
                 self.order = Order::default();
@@ -280,9 +309,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, Request { command, noreply, frame }: Request, now: Time) {
+        if !(self.is_catching_up && self.requests_read < SHORT_PIPELINE_REQUESTS_MAX) {
+            // The store keeps a write's deadline only if those before it are no later.
+            self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
+        }
         self.requests_read += 1;
-        // The store keeps a write's deadline only if those before it are no later.
-        self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
         let command = match command {
             Command::Get { keys, .. } if keys.count() > self.shared.keys_max() => {
                 Command::Rejected(Rejection::TooManyKeys(self.shared.keys_max()))
@@ -321,8 +352,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             drop(charge);
             return self.start(request, deadline, oncue::now());
         }
+        let was_unread = !self.waiting.has_room();
         let Poll::Ready((requests, turn)) = self.waiting.poll(context) else { return };
         (self.is_turned_away, self.turn) = (turn.is_none(), turn);
+        self.is_catching_up = was_unread;
         let now = oncue::now();
         if self.turn.is_some() {
             self.shared.turns.note_started(requests.iter().map(|held| held.steps).sum());

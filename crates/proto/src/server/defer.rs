@@ -12,10 +12,7 @@ use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Class, Clearance, Event};
 use crate::message::Inbound;
-use crate::tuning::{
-    ANSWERS_A_REFUSAL, LOAD_FORECAST, RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS,
-    RETRANSMISSION_MARGIN, TEND_EVERY,
-};
+use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN, TEND_EVERY};
 use crate::wire::{Announce, Reason};
 
 impl Server {
@@ -25,13 +22,13 @@ impl Server {
         self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        let soonest_start = self.first_forecast(now, self.requests[key].target());
+        let soonest_start = self.first_forecast(now, key);
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
         self.give_notice(now, key, self.requests[key].granted_by());
         if !self.is_brief(key) && wait > self.settings.queue_target() {
-            self.send_soon(key);
+            self.send_soon(now, key);
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
@@ -66,14 +63,15 @@ impl Server {
     fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
         let (announce, target) = (self.requests[key].announce, self.requests[key].target());
         let reason = if self.is_excluded(now, key) {
-            let is_free = !self.is_brief(key) && announce.priority < u8::MAX;
+            let cutoff = self.link.service(target).overload.cutoff(now);
+            let is_free = !self.is_brief(key) && announce.priority < cutoff;
             self.count(target, Event::Shed, is_free.into());
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
-            self.note_loss(now, target, announce.timeout);
+            self.count_as_lost(now, key);
             self.count(target, Event::Lost, self.requests[key].followers.waiting());
             Reason::Busy
         } else {
@@ -85,30 +83,39 @@ impl Server {
         true
     }
 
+    fn count_as_lost(&mut self, now: Time, key: usize) {
+        if !std::mem::replace(&mut self.requests[key].is_lost, true) {
+            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
+        }
+    }
+
     pub(super) fn note_loss(&self, now: Time, target: Target, timeout: Duration) {
         self.link.service(target).overload.note_loss(now, (&self.link, self.lane), timeout);
     }
 
-    /// The soonest that a request which is being deferred could start. A forecast rests on a mean
-    /// cost, which says little of a method that has two, so at first it counts only under load.
-    fn first_forecast(&self, now: Time, target: Target) -> Time {
-        let overload = &self.link.service(target).overload;
-        let is_believed = overload.is_present() || overload.load() > LOAD_FORECAST;
-        if is_believed { now + self.workers.soonest_start_in(target) } else { now }
+    /// The soonest that a request which is being deferred could start. A mean cost says little of a
+    /// method that has two. So outside an overload it only warns the controller, and a request is
+    /// hopeless only if its line would be too long even at the least cost.
+    fn first_forecast(&mut self, now: Time, key: usize) -> Time {
+        let (target, time_left) =
+            (self.requests[key].target(), self.latest_start_at(key, 1.0) - now);
+        let wait = self.workers.soonest_start_in(target);
+        if wait > time_left {
+            self.count_as_lost(now, key);
+        }
+        if self.link.service(target).overload.is_present() {
+            now + wait
+        } else if self.workers.least_wait(target) > time_left {
+            Time::NEVER
+        } else {
+            now
+        }
     }
 
-    /// A refusal that no other send has taken along is about to become a timeout. A few of those
-    /// are worth an answer each.
+    /// A refusal that has found no spare time is about to become a timeout.
     pub(super) fn press_refusal(&mut self, now: Time, key: usize) {
-        if !self.requests[key].is_sending || now >= self.requests[key].deadline() {
-            return;
-        }
-        match self.answers_saved.checked_sub(ANSWERS_A_REFUSAL) {
-            Some(left) => {
-                self.answers_saved = left;
-                self.send(key);
-            }
-            None => self.review_in(now, key, self.settings.queue_target()),
+        if self.requests[key].is_sending && now < self.requests[key].deadline() {
+            self.send(key);
         }
     }
 
@@ -138,10 +145,13 @@ impl Server {
         })
     }
 
-    /// Sends word of a request that is not being answered. For a brief request that costs as much
-    /// as an answer, so it waits for spare time.
+    /// Sends word of a request that is not being answered. That waits for spare time if it costs as
+    /// much as an answer, or if it would keep other requests in the socket.
     pub(super) fn tell(&mut self, now: Time, key: usize) {
-        if self.is_brief(key) { self.send_later(now, key) } else { self.send(key) }
+        match self.is_brief(key) || self.backlog.is_present(now) {
+            true => self.send_later(now, key),
+            false => self.send(key),
+        }
     }
 
     /// Whether a request costs little more to answer than to write to its caller about.
@@ -155,7 +165,22 @@ impl Server {
         let request = &self.requests[key];
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
-        let load = if overload.is_present() { 1.0 } else { overload.load().powi(2) };
+        let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
+        let (latest, cost) = (self.latest_start_at(key, load), self.workers.cost(target));
+        if !overload.is_present() || cost <= self.settings.core_wait_max {
+            return latest;
+        }
+        // A long run may well meet a stall, and an overload has younger work for the core. So it
+        // waits only for half of its time, and for the rest of its page.
+        let timeout = request.announce.timeout;
+        let page_time =
+            Duration::from_secs_f32(overload.meter.page_time().min(timeout.as_secs_f32()));
+        latest.min(request.announced_at + timeout / 2 + page_time.saturating_sub(cost))
+    }
+
+    /// The same with this share of the margin.
+    fn latest_start_at(&self, key: usize, load: f32) -> Time {
+        let (request, target) = (&self.requests[key], self.requests[key].target());
         let (mut cost, half) = (self.workers.cost(target), request.announce.timeout / 2);
         // A cost is learned only from runs, so one that kept requests from a free core would stay.
         if cost > half && self.workers.start_in(target, Commitment::Committed).is_zero() {
@@ -203,23 +228,13 @@ impl Server {
     pub(super) fn review(&mut self, now: Time, key: usize) {
         if now >= self.requests[key].deadline() {
             // Its caller has stopped waiting, and needs no word.
-            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
+            self.count_as_lost(now, key);
             return self.discard(key, Reason::Forgotten);
         }
-        let request = &self.requests[key];
-        let waited = now - request.announced_at;
-        // A forecast counts if the line still bears it out when only the margin is left.
-        let believed_at = request.deadline() - request.announce.timeout / REFUSAL_MARGIN_PARTS;
-        let (until_believed, soonest_start) = if now < believed_at {
-            (believed_at - now, now)
-        } else {
-            let behind_all = now + self.workers.soonest_start_in(request.target());
-            (Duration::MAX, behind_all.min(request.announced_at + request.wait).max(now))
-        };
-        if !self.refuses(now, key, (waited, soonest_start)) && !self.hurry(now, key) {
+        let waited = now - self.requests[key].announced_at;
+        if !self.refuses(now, key, (waited, now)) && !self.hurry(now, key) {
             // The gaps between reviews double, so that a long line costs little to keep.
-            let gap = waited.max(self.settings.queue_target()).min(TEND_EVERY);
-            self.review_in(now, key, gap.min(until_believed));
+            self.review_in(now, key, waited.max(self.settings.queue_target()).min(TEND_EVERY));
         }
     }
 

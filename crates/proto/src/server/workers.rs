@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::wire::Announce;
-use crate::{Buffer, ErrorCode, MethodId, Status, Time};
+use crate::{Buffer, ErrorCode, Mark, MethodId, Status, Time};
 
 /// A method that this host runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub struct Claim {
     pub lane: usize,
     /// Which total it was added to.
     pub commitment: Commitment,
+    /// How many requests it is for.
+    pub requests: u32,
     /// How much was added.
     pub cost_ns: u64,
 }
@@ -61,6 +63,12 @@ pub trait Workers: Send + Sync {
     /// The soonest that one more request could start behind all its service's work, if nothing else
     /// wanted the cores. It is for refusals, which must not rest on a moment's shortage.
     fn soonest_start_in(&self, target: Target) -> Duration;
+
+    /// How long the method's deferred requests would take with all the cores, if each were as quick
+    /// as the quickest that it has ever run.
+    fn least_wait(&self, _target: Target) -> Duration {
+        Duration::ZERO
+    }
 
     /// How long a request is expected to hold a core.
     fn cost(&self, target: Target) -> Duration;
@@ -137,18 +145,20 @@ pub struct Ready {
     pub deadline: Time,
     /// Its page's priority, for any calls that it makes.
     pub priority: u8,
+    /// The workload that sent it.
+    pub caller: Mark,
 }
 
 impl Ready {
     pub(super) fn new(
-        (handle, target): (RequestHandle, Target),
+        (handle, target, caller): (RequestHandle, Target, Mark),
         (announce, announced_at): (&Announce, Time),
         payload: Buffer,
         arrived_at: Time,
     ) -> Self {
         let &Announce { method: MethodId { method, .. }, is_traced, priority, .. } = announce;
         let deadline = announced_at + announce.timeout;
-        Self { handle, target, method, payload, is_traced, arrived_at, deadline, priority }
+        Self { handle, target, method, payload, is_traced, arrived_at, deadline, priority, caller }
     }
 }
 

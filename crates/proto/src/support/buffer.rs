@@ -19,7 +19,8 @@ const LOCAL_BYTES_MAX: usize = 256 << 10;
 const LOCAL_BUFFERS_MAX: usize = 128;
 const SHARED_BYTES_MAX: usize = 8 << 20;
 
-const PREFETCH_AHEAD: usize = 4;
+/// Of the next buffer: about what one datagram writes.
+const PREFETCHED_BYTES_MAX: usize = 1536;
 
 type Shelf = Vec<Vec<u8>>;
 
@@ -46,25 +47,33 @@ impl Buffer {
     }
 
     /// An empty buffer with room for `bytes`.
+    #[inline]
     pub fn with_capacity(bytes: usize) -> Self {
-        if bytes <= INLINE_BYTES {
-            return Self::new();
-        }
+        if bytes <= INLINE_BYTES { Self::new() } else { Self::from_pool(bytes) }
+    }
+
+    fn from_pool(bytes: usize) -> Self {
         let capacity = bytes.next_power_of_two().max(1 << SMALLEST_LOG2);
         let recycled = class_of(capacity).and_then(take);
         recycled.unwrap_or_else(|| Vec::with_capacity(capacity)).into()
     }
 
     /// Makes room for `additional` more bytes.
+    #[inline]
     pub fn reserve(&mut self, additional: usize) {
         if self.0.capacity() - self.0.len() < additional {
-            let mut larger = Self::with_capacity(self.0.len() + additional);
-            larger.0.extend_from_slice(&self.0);
-            *self = larger;
+            self.grow(additional);
         }
     }
 
+    fn grow(&mut self, additional: usize) {
+        let mut larger = Self::with_capacity(self.0.len() + additional);
+        larger.0.extend_from_slice(&self.0);
+        *self = larger;
+    }
+
     /// Appends `bytes`.
+    #[inline]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
         self.reserve(bytes.len());
         self.0.extend_from_slice(bytes);
@@ -107,14 +116,14 @@ fn take(class: usize) -> Option<Vec<u8>> {
             let left = shared.len().saturating_sub(batch_of(class));
             local.extend(shared.drain(left..));
         }
-        // Another core used it last. Small buffers are taken in runs, so the misses can overlap.
-        if let Some(soon) = local.iter().nth_back(PREFETCH_AHEAD) {
-            [0, 64]
-                .map(|at| soon.as_ptr().wrapping_add(at))
-                .into_iter()
-                .for_each(prefetch_to_write);
+        let taken = local.pop();
+        // Another core may have used the next one last, and a locked instruction waits for every
+        // write before it.
+        if let Some(next) = local.last() {
+            let lines = (0..next.capacity().min(PREFETCHED_BYTES_MAX)).step_by(64);
+            lines.for_each(|at| prefetch_to_write(next.as_ptr().wrapping_add(at)));
         }
-        local.pop()
+        taken
     };
     LOCAL.try_with(from_shelves).ok().flatten()
 }
