@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use oncue_proto::{
-    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, packet_header_bytes,
+    Arrival, Buffer, Direction, Note, Ready, RequestHandle, Time, Transmit, packet_header_bytes,
 };
 use oncue_sched::{AfterRead, RECEIVES_A_READ, SENDS_A_VISIT, Visit, lanes_in};
 
