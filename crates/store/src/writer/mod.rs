@@ -526,6 +526,12 @@ impl<Tag> Writer<Tag> {
             Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
                 flight.withhold_after(0)
             }
+            // So it does here, and a flush that is denied can then fail alone.
+            Refusal::Denied
+                if flight.is_patient && flight.unknown > 0 && !flight.request.writes.is_empty() =>
+            {
+                flight.withhold_after(0)
+            }
             Refusal::NoRoom | Refusal::NoMemory => {
                 self.give_up();
                 self.waiting.bring_erasing_forward(&mut self.ended);

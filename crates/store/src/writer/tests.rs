@@ -46,6 +46,39 @@ fn a_heavy_request_is_split_and_stays_in_order() {
 }
 
 #[test]
+fn a_denied_flush_fails_alone_whether_or_not_an_answer_was_lost() {
+    for is_lost in [false, true] {
+        let mut writer = Writer::new(1, 3).shared(true);
+        writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });
+        let writes = [
+            (Write::new("*", crate::Change::FlushAll(Duration::ZERO)), "flush"),
+            (Write::delete("k"), "delete"),
+        ];
+        for (write, tag) in writes {
+            writer.push_with(write, Time::ZERO + RETRY_TIME, Retry::Patiently, tag);
+        }
+        let mut lost = is_lost.then_some(Answer::Unknown);
+        for now in (0..50).map(Time::from_millis) {
+            let attempt = match writer.poll(now) {
+                Step::Send(attempt) => attempt,
+                Step::Wait => continue,
+                Step::Pause => {
+                    writer.resume();
+                    continue;
+                }
+            };
+            let answer = match attempt.request.clone().refuse_flushes() {
+                Ok(it) => Answer::Done(vec![Reply::Deleted; it.writes.len()], Progress::default()),
+                Err(refusal) => Answer::Refused(refusal),
+            };
+            writer.handle_answer(lost.take().unwrap_or(answer));
+        }
+        let endings = [("flush", Ending::Busy), ("delete", Ending::Saved(Reply::Deleted))];
+        assert_eq!(writer.take_ended(), endings, "lost: {is_lost}");
+    }
+}
+
+#[test]
 fn the_caller_chooses_the_next_replica_unless_one_names_the_leader() {
     let mut writer = Writer::new(1, 3);
     writer.push(Write::delete("k"), Time::from_millis(22), ());
