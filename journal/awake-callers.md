@@ -78,3 +78,7 @@ On two CPUs the cores float, so there is no spinner. We did not find out why one
 We expected the wake-up to be much of the median call's 1,200 µs. It is about 150: it was the tail that it made. An earlier trial of spinners in the rig alone had gained the cluster most, and here it was the builder.
 
 A builder's first round is still handed over about 200 µs after the page's time, and its last after 580. Nearly all of that is one core making 300 calls and choosing their replicas.
+
+## When the cores poll
+
+A pinned host's cores poll from 5,000 calls a second, so a task on its executor starts at once, and all of them send a burst of pages.

@@ -41,3 +41,13 @@ On a full slice, three runs in turn, as percent of the cores in handlers and tra
 At first a batch's reads ran before its grants were sent, which kept a ranking call waiting for up to 100 µs more. Grants now go first. We did not time that by itself.
 
 The simulator's costs are unchanged, so there it saves only one step of 0.4 µs.
+
+## The rules as they stand
+
+| | |
+|---|---|
+| Which methods | Reads of a linked service that take up to 30 µs with their send, and whose last 16 calls each ended in one turn of under 500 µs. An async handler qualifies if it does not wait. |
+| Which requests | Those that come whole in one datagram, while under 250 µs of such reads wait on their lane. |
+| Shares | Each is charged to its service. Once anything has waited 250 µs for the core, a service that is over its share is queued like the rest. |
+| Runs | Other reads of a method that ends in one turn, linked or attached, are queued in *runs* of up to 150 µs, which any core may take. A page's answers then wait for each other, and share a send. |
+| Loss | A read whose answer is lost runs again. An answer that must wait for the link or for a grant is kept, as any other is. |

@@ -66,3 +66,11 @@ No window helps with a flush that stalls for a whole timeout.
 
 At a load of about 90, the eight pipelines then had 2,202 of 32,000 fail and took about a minute. With the data in tmpfs 1,372, 1,011 and 494 failed. So [it is still open](bugs/a-bulk-load-loses-writes-to-stalls.md). The audit found no late request.
 With the first small window a pipeline to frozen servers took four timeouts, since its first 32 requests were still read whatever was in flight, but now one at a time. A pipeline that is known to be large is no longer read so.
+
+## The window as it stands
+
+A loader is slowed down through TCP. The writes of all the pipelines of over 32 requests or 32 KiB share one window, and their connections take turns as it empties. Short pipelines and a lone large value do not wait for it.
+
+- **The window begins at one write**, and grows to what the store saves in about 10 ms, or in up to 15 if a flush alone takes that long. It is halved when a write fails or takes over 25 ms. Those times grow with `--timeout-ms`.
+- **On a disk whose flush takes over 15 ms it stays at one write**, so a load is slow there. Writes with `noreply`, and pipelines of under 32 KiB, may always have 256 KiB under way, counting 1 KiB for each write.
+- **Each write keeps its timeout**, so a stall of over 40 ms fails those that are under way. The rest of the load waits in its socket for up to 200 ms, or a timeout for each 32 KiB. Where a load must lose nothing, use `noreply`, or give the loader a gateway of its own with a longer `--timeout-ms`.

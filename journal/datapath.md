@@ -96,3 +96,9 @@ The server's own queue drained at about 830,000 small packets a second, and in o
 At first a pinned host took the direct path whenever it could. So whether the firewall applied depended on pinning, on the process's
 privileges and on the kernel's version, and an upgrade could change it with no more than a line in the log. The saving, about a quarter of
 the transport's CPU time, is not worth that surprise. Sockets are now the default, `auto` is gone, and the systemd unit grants no capabilities.
+
+## What the direct path leaves out
+
+Frames from loopback, group or zero addresses, or from the host's own, are left to the kernel's own checks.
+
+A lone datagram has no UDP checksum; its authentication tag is a stronger check.

@@ -90,3 +90,84 @@ With the shares taken out, five of the tests in `broken_peers.rs` fail. With the
 With the replay window and the smaller first grant, a seed of `loss_duplication_and_reordering_fail_no_call` failed. Over 1,500 seeds the code
 from before failed 10 calls too, all with `--grants none`. Progress did not bring a call's timer forward once it had backed off, a request for
 missing bytes did not count as progress, and a lost announcement took two probes to repair. With those mended, none of the 1,500 fails.
+
+## The construction in full
+
+The cipher is **AEGIS-256** ([RFC 10032](https://www.rfc-editor.org/rfc/rfc10032.html)) with a 128-bit tag, from libaegis.
+The code is `crates/proto/src/wire/seal.rs`, and the protocol has the header.
+
+| input | is |
+|---|---|
+| key | the secret's first key. With credentials, HKDF-SHA-256 of the authority's key and the names of the calling and the called workload |
+| nonce | an incarnation (12 bytes) and the half of the salt that follows it (4), the datagram's number (8), its direction (1), the other half (4), whether the header is short (1), and 2 zeros. The incarnation is the sender's in a long header, and the server's in a short one |
+| associated data | the header (44 or 28), and then toward a server the IPv6 or mapped address (16) and port (2) that were called, as little-endian integers; toward a caller 18 zeros |
+| message | the frames |
+
+**No nonce repeats.** Each end of each session draws a new incarnation, 96 random bits, and numbers its datagrams
+from 0. A server's incarnation belongs to one session, so with the direction it names one sender too. The generators are seeded by the kernel at each start, so an old disk or a wrong clock changes nothing. A resend is a new
+datagram with a new number. A `Reset` belongs to no session, so it gets an incarnation of its own. Each send also draws a
+64-bit *salt*, which keeps copies of one process apart. After 2⁴⁰ sessions under one key, of 2²⁰ datagrams each, the
+chance that any two nonces are equal is under 2⁻⁶⁰. If a broken server gives two sessions one incarnation, only the salt keeps their nonces apart.
+
+With credentials, the top 24 bits of the server's incarnation name the pair, and the caller's name its workload. That leaves 72 random bits, so the same chance is under 2⁻⁵⁰ after 2³² sessions of one pair.
+A first contact is sent once under each of the caller's keys.
+
+**There is no handshake**, since the key depends on no session. A read's first datagram carries its request. Opening
+needs no state, so it comes before any lock or table is touched.
+
+**A call is tied to its destination.** Otherwise a copy could be given to another server, whose answer the caller
+would believe. An answer is tied to its caller by that one's incarnation, which only the called server could accept, or by the incarnation that this server drew in return.
+
+Sealing or opening takes 0.1 to 0.3 µs.
+
+## What each replay does
+
+| a recorded datagram is played | and |
+|---|---|
+| to another server, or another caller | is dropped |
+| within its session | is dropped: each end remembers the last 256 numbers, and takes anything older as lost |
+| after a restart, or 90 idle seconds, and it named the server's incarnation | draws a `Reset` of 61 bytes, which is no more than itself, and does nothing else |
+| likewise, and it was a first contact | opens a session, once. Each read in it runs again and draws at most a prefix, 622 bytes, that the player cannot read. A `Ping` draws a `Pong` |
+| to a caller, from another life of the server than its session's | is dropped. Only a `Reset` ends a session, and only a server that has lost that session, or does not speak its version, sends one |
+
+A write is never in a first contact, so it never runs again. The price is a round trip before a session's first
+write, and one more for a first read whose response is over a prefix. **So declare as a write any method that changes
+something**, even if running it twice in a row is harmless: a read can be played a year later. The store's replication is a write.
+
+Answers go to wherever a session's newest datagram came from. So a copy with a forged source diverts them only until the
+caller speaks again, and a NAT may change a caller's port.
+
+## Each guard and its counter
+
+A peer is an IP address. Of each of a lane's tables it may hold only as much as is still free, so one peer gets half
+at most, and its calls to one service half of that. Each case has a test in `crates/proto/tests/protocol/broken_peers.rs`.
+
+| what it does | what stops it | counter |
+|---|---|---|
+| endless new incarnations | its share of 65,536 sessions | `turned_away` |
+| endless attempts | its share of 65,536 records, and 16,384 for one service | `turned_away` |
+| large requests never finished, or responses never collected | its share of 128 MiB, and for the responses of writes that have run, of 512 MiB more | `turned_away` |
+| giving up calls whose handlers go on | the same share, until each handler ends | `turned_away` |
+| announcements or replies that no data follows | a grant's lease, and then probation | `leases_expired`, `refused_on_probation` |
+| a trickle of request bytes, to keep its grants | a lease is renewed for 8 of its lengths at most | the same |
+| data that was never granted | it is dropped. A prefix counts for one packet at most, whatever is claimed | `stray_pieces` |
+| pieces that overlap or contradict | they can garble only its own message, and leave 128 gaps at most | `stray_pieces` |
+| absurd sizes | anything over 4 MiB and 64 KiB is refused before memory is taken | `oversized` |
+| asking for more answers than can be sent | 64 resets for a lane, and 8 refusals without a record for a session | `unanswered` |
+| asking a shard to remember its writes for ever | half of the shard's table of clients (`crates/store/tests/broken_client.rs`) | the store's `waiting` |
+| sending faster than a lane can take | the socket's buffer, and the lane's mail | `socket_drops`, `mail_dropped` |
+
+A sender goes on **probation** when it has let 16 leases run out, over 10 ms or more, and finished no granted message. A lease counts once for each MiB that it has begun.
+It then gets one grant at a time, until it finishes a message or has wasted none for 100 ms. Before that, for 10 ms or so,
+it can delay others' large messages or have them refused.
+
+## Telling why a server is silent
+
+A host never answers what it cannot open, so the caller sees timeouts. The receiver counts it, and each core logs the
+sender once a minute.
+
+The caller says so too, once, when a call times out at a server that has never answered it: that it has no secret, or which the server should have. Without
+a `tracing` subscriber that goes to standard error. `oncue cluster status`, `shard status`, `get`, `set`, `call` and `services` go further, and so can a program, with `Silence::of`. They send the port an empty datagram,
+which a machine refuses if nothing listens, and try the same port by TCP, to see that the machine is up. Behind a firewall that drops those refusals, a dead server can look like one with another secret.
+
+A process that was paused through a whole rotation is deaf for up to a quarter of a second, until it reads its file again.

@@ -79,3 +79,7 @@ At `28299fc`, each with one CPU of a busy machine for 20 minutes, `packet` ran 1
 Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in
 [what a recording can do](encryption.md#what-a-second-reading-found), nor that a client could ask a shard to remember it for
 ever. Reading did: no target states those promises.
+
+## What Shuttle does not reach
+
+Shuttle explores orders of execution, not weak memory. It does not reach memory that is shared with the kernel or with an attached process.

@@ -59,3 +59,35 @@ Leases and stale values need two bits on each item. They fit in the header's pad
 
 We learned the meaning of the flags from a running memcached 1.6.18, and a test sends both the same 6,000 random commands. The surprise was that flags act in order: `t T60` shows the old
 time to live, and `T60 t` the new. The version now starts with 1.6.18. That made `memccapable` fail, since it then expects `version` to ignore its arguments.
+
+## The rules as they stand
+
+A request has 40 ms from when the gateway reads its last byte, unless `--timeout-ms` gives more. That includes its wait for a thread, and for earlier requests
+for the same key. The gateway never looks at bytes without reading them, and reads only what it can take on. The rest stays in the
+socket, where TCP holds the client back and no clock runs.
+
+- **A pipeline of up to 32 requests** and 32 KiB has all its replies within one timeout of its arrival.
+- **A longer one** is read 128 bytes, or one value, at a time. Reading stops while a request waits for another, while one has used half
+  of its time, at the limits on what is in flight, while the window is full, and while the client is not reading its replies. So a pipeline of any length can succeed.
+- **A dead shard fails only its own requests.** Nothing waits for a request to another shard, though replies keep their order. While a pipeline is
+  held up, the gateway probes the shards with writes that change nothing, and with reads where those are refused. Once a call has gone unanswered, the requests that were waiting behind it are `busy` at once
+  if their shard is silent, until it answers again. So dead shards delay a pipeline by one timeout in all, and a bulk load a little longer.
+- **A full gateway says `busy`.** Threads that fall behind read the start of each pipeline, and start requests whenever they have nothing else to do. Those that have waited for under an eighth of the timeout go first, so what starts has time for the store.
+  One that has only a quarter of its time left by then is refused, with no work done on its keys, and so is what waited in the socket behind it. A few lone requests for one key may pass the line.
+  While it refuses, it reads long lines in pieces of up to 32 KiB, and the time of whatever comes with them starts too.
+  Reading and refusing take time too, so clients should pause after `busy`: 1,000 that did not left a gateway about half of its best rate.
+- **Large values wait for the link, and small reads pass them.** Values that do not fit in 64 KiB for each shard, or in 3 ms of the link for all, take a second call, and a gateway has only 3 ms of those on its link at a time, going by `--link-gbit`.
+
+Raise the timeout for replies of many megabytes, or for pipelines that alternate reads and writes of one key on slow disks:
+each write then needs a flush of its own, and up to 16 such pairs are read at once.
+
+Reads go to the store as one call for each shard, whether they come as one `get` of many keys or as a pipeline of `get`s or `mg`s.
+All connections share the reads of a hot key. Keys that were refused are asked for again, while there is time. If any key's shard still fails, the whole `get` is answered by one of
+those two lines, because the protocol could show that key only as a miss. With `mg`, each key has an outcome of its own.
+
+Replies that follow a `noreply` write wait for it for under half of a timeout. Such a write counts for 1 KiB beside its key and value, and a large value stays in the socket until there is memory for it.
+
+A value is counted from before it is asked for. Room for those of unknown size comes only from the pool's first quarter, and what does not fit
+in it takes a second call.
+
+TLS is read a record at a time, so up to 16 KiB of a pipeline that is held back waits in the gateway and not in its socket.

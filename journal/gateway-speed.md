@@ -104,3 +104,7 @@ These are the other loads before this change, in requests or pipelines a second,
 
 A lone `get` wakes six threads where twemproxy's wakes four, and its profile is flat. A large value takes a second call, and then the link that the host assumes. Neither gap is mended.
 A lone write's client is alike: starting it took 38 to 48 µs, with the waking of a core, and its task ran 52 to 57 µs after the answer. A thread that sent its own call while the cores sleep would save one waking, and connections that ran on the host's cores would save two.
+
+## In short
+
+With its defaults on loopback, a gateway served eight clients about 5,900 gets of 300 keys a second, on about four cores. twemproxy, with one thread, served 4,400, but is about three times as fast for lone `get`s and for values of 500 KB.

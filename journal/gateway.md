@@ -70,3 +70,9 @@ The parser now takes the line end with its request. Its fuzzer could not see thi
 would run as a command because its key was too long.
 
 **The version** starts with that of the dialect spoken, 1.4.39 at first, since clients choose commands by that number.
+
+## Bad requests
+
+Bad requests get the first error line that memcached 1.6 gives. Tests compare the two on those, on 6,000 random commands and on 2,000 binary ones. The errors for a long line, too many keys and a full pool name their limit, and the log names the one on connections. Unlike memcached, the gateway
+never takes the value of a rejected `set` for commands. It skips the value if its length is certain. Otherwise it gives the error, even with `noreply`, and closes the connection:
+after a line that is overlong or has the wrong number of words, as when the key has a space in it, and after a value that does not end where its length says.

@@ -56,3 +56,8 @@ The meta commands' `q` had the hole of the quiet binary writes, at `67ca83f` too
 
 That fix brought a wrong reply, which an audit under full disks found once in 23,664 answers. On a full shard a later delete passes the waiting writes that it would erase, and they used to share its reply, which `noreply` had hidden. So `ms … q` could get `NF`.
 Such a write now ends as superseded: it replies `busy`, since it never ran, and keeps its connection, since nothing is lost.
+
+## The probe as it stands
+
+A gateway asks one shard each second, and `/ready` fails after 20 failures in a row. A dead shard or an overload does not fail it, since other gateways would do no better.
+A gateway that no shard answers also logs that. Without `--http` it asks only once requests have failed.

@@ -74,3 +74,21 @@ The margin is thin: 450 of the first fetches are late, which is four fifths of w
 A seed whose first value is larger misses, and so does a run in which a value of 10 KB lasts for some milliseconds. Only more replicas, or callers that pass values on to each other, would change that.
 
 On a slice of `peak` each builder reads the hottest key 20 times a second, so there is little to share.
+
+## The rules as they stand
+
+Each core of a server counts its most read keys. A key is hot on a core once it is 16 reads ahead of the rate below, and for up to 100 ms after that.
+
+| its value | reads a second on one core |
+|---|---|
+| a few bytes | 6,250 |
+| 2 KiB | 3,125 |
+| 50 KB | 246 |
+| 1 MiB | 12 |
+
+The keys of a `get_batch`, which the memcached gateway uses, divide the first row's cost among those of one call.
+Reads that callers have answered by themselves count too, so a key does not cool because it is being shared.
+
+A page that reads one key three times or more, far beyond its reads of an average shard, asks once and holds the other reads back. If the key is not hot, they then make their own calls, a round trip late.
+
+A value that is about to expire is kept for only a millisecond, so it goes when any other would.

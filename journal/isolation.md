@@ -69,3 +69,19 @@ not restarted. No neighbour's call, of 25,000 each time, failed or took over 2 m
 - Handlers that awaited for ever used up the service's places for waiting requests, so a mended version was refused for a minute too.
   One process may now hold only half of them.
 - A turn with no answer in it was taken for one that waits. It now detaches the process.
+
+## The design as it stands
+
+```text
+   host process                                                service process
+   core n: read, admit, queue, pick ──► seat n: shared memory ──► worker n, pinned to the same CPU
+           sleep ◄───────────────────── answer, and new calls ◄── handler, then sleep
+   warden: ends a turn that is too long ── SIGURG ──────────────► pauses where it is
+```
+
+The queue stays in the host, so grants, shares and the 1 ms limit work as for a linked service, a new version inherits the queue, and
+nothing that a service writes can upset it. The worker looks at the clock once more before it calls the handler, and allows 8 ns for each byte that was copied. The code is in
+[`crates/attach`](../crates/attach/src/lib.rs).
+
+A core is taken back from any handler after 600 µs. That handler gets further turns of 200 µs within its service's share, and one in
+4 ms once its deadline has passed.

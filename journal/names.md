@@ -92,3 +92,11 @@ A second model then tried it on real etcds, with the tests in `crates/names/test
 
 Two more were found by reading, and were not reproduced. etcd's present source answers no probe while a watch starts at a revision that does not exist yet, so an idle etcd would look frozen; 3.5.16 still answers. A watch now starts at the last revision that it has seen.
 And a listing that came between the request for a watch and its answer hid that etcd had gone back, which left the watch waiting for a revision far ahead. The answer is now compared with the revision that was asked for.
+
+## What a process asks of etcd and DNS
+
+Open `Names` once in a process. It has one connection, one lease and one watch, however many services it finds and announces, and it reads nothing while nothing changes.
+When etcd is up but fails to answer, it tries again after waits that double to 8 s. After a broken connection it goes on from the last change that it heard.
+It also lists its services again, in case etcd was restored, within a second for every 50 hosts that it follows.
+
+The hosts keep their choice of the number of shards in `KEY/services/SERVICE/shards`. With DNS, a process asks the resolver about once a second.

@@ -46,3 +46,9 @@ microcode against SRBDS are reported to be far slower at `RDRAND`. We had none t
 
 No real hypervisor restored anything. The tests give real processes plain files in the formats of the two devices, which we
 took from the kernel's source. A real `/dev/kmsg` was opened and followed, but held no restore while we watched. We had no `/dev/vmclock0`.
+
+## The salt as it was built
+
+On x86-64 the salt comes from the processor, which no image holds, so two copies give datagrams
+of the same number the same nonce with a chance of 2⁻⁶⁴. Elsewhere it is SipHash-2-4 of all that the send holds and of its destination, keyed by the kernel. The kernel
+may repeat itself after a restore, but two sends that differ still have that same chance, and two that do not are only a duplicate.

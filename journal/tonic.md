@@ -76,3 +76,27 @@ tonic's repository, now `grpc/grpc-rust`, has a new official crate named `grpc`.
 So its name resolution, balancing and channel credentials would be left out, as tonic's are. Our envelope holds only gRPC's own headers and bytes, so a client of one library could call a server of the other.
 
 No adapter is written, since version 0.10 calls itself a preview that is not for production. Nothing outside `crates/tonic`, the gRPC gateway and the client for etcd would have to change when tonic goes.
+
+## How the gateway ends a connection
+
+- **Stopping.** On SIGTERM it tells its clients to go elsewhere, and gives their calls 20 s. Those that are still open then end as `DEADLINE_EXCEEDED`, or as `INTERNAL` if their response has begun or the socket has no room. Calls that come over a second after the signal do not run.
+  It ends when its clients have closed their connections, since until then their outcomes may be on the way. That is up to about 60 s for one that is frozen or gone, and 200 s for one that reads slowly. Its port is free at once.
+  A second signal ends it at once, also as process 1 of a container. That costs only such clients their outcomes.
+- A streaming call is refused once it has sent a message or ended its request. One that does neither waits for its deadline.
+
+| limit | |
+|---|---|
+| connections | 10,000, or `--connections-max`. Further ones are closed, and those that have made no call for 20 s are then asked to leave. Their own buffers are beyond the memory for calls: about 50 KiB each, and up to about 1 MiB for one that means harm. |
+| HTTP/2's tables | What a connection has needed beyond 320 calls at once, or 24 methods, counts as memory for calls until it closes. While that takes over a quarter of the memory, such connections are asked to leave, and have 80 s, or a second or two once no call is open. If it takes three quarters and the rest is full, they are cut off after 5 s. If all, one that needs more can open no further call. |
+| calls on a connection | 1,024, and 2,048 with the writes that it has given up. Such a call counts, with its memory, until its server has answered or its deadline has passed. |
+| what a connection has sent in vain | After a million frames that no call has read, or 512 streams that were reset for an error, it is asked to leave, and has 80 s. |
+| a request's metadata | 32 KiB. Several times that makes HTTP/2 close the connection, and its other calls end as `INTERNAL`. |
+| malformed or oversized requests on a connection | 64 more than its calls. It is then read no further, and is cut off as a silent client is. |
+| memory for calls | 256 MiB, or `--buffers-mib`, of which one connection gets half at most. Beyond it calls are `UNAVAILABLE`. At twice that, responses are lost, as `INTERNAL`. |
+| a client that leaves any response untaken | is cut off after 20 to 22 s. Its open calls first end as `DEADLINE_EXCEEDED`, which may wait up to 60 s for room in its socket. What is unfinished then is reset, which may wait as long. It keeps its place until it closes or is silent for 40 s, up to 60 s more. While it has a refusal for which there was no memory, its further calls stay unread. |
+| a client that is silent or gone | is cut off after 20 s in its TLS handshake or its preface, after 40 s without taking a byte that waits for it, and after 80 s if it answers no ping. If it has had an outcome in the last 60 s of those, it keeps its place for 40 to 60 s more. |
+
+## The interoperability tests
+
+`cargo xtask interop` runs the unary cases of [gRPC's interoperability specification](https://github.com/grpc/grpc/blob/master/doc/interop-test-descriptions.md) against a tonic server on oncue: from tonic on oncue,
+and from Python's `grpcio` through the gateway, with TLS and without. `interop/` is built apart from the workspace, by the unmodified `tonic-prost-build`.

@@ -78,3 +78,8 @@ A flag for one replica was built and removed (`11a471f7`). Such a shard cannot m
 
 A host's services are fixed as it starts, in the scheduler's arrays and each lane's queues. Making those grow would put an indirection on every call, and a spare service would change every host's shares.
 Calls already name their shard by its id, so an added cache uses the first cache's service. The price is that the two share cores and cutoffs.
+
+## Eviction as it stands
+
+Each use keeps a key warm for longer, and the cold keys that were stored first are evicted first. Warm keys cool only while they are over two thirds of a shard's keys, so a scan displaces none of them.
+A read on any replica counts. The leader chooses, and logs its choice, so all replicas hold the same keys.
