@@ -99,6 +99,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [separate-machines](separate-machines.md): what one machine had hidden.
 - [fuzzing](fuzzing.md): getting past tags and checksums, and what was found there.
 - [verdicts](verdicts.md): every promise, and what the last audit found of it.
+- [promise-tests](promise-tests.md): the tests of each promise, and what they leave out.
 - [audit](audit.md): the promises, held against what clients saw under faults.
 - [strict-tests](strict-tests.md): 21 tests that had been loosened, and what each is now.
 

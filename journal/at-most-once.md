@@ -32,3 +32,37 @@ of a read answer differently, so that stitching would show.
   a copy might have reached the last incarnation. The store retries those under its own request IDs.
 - The watermark also shuts out *older* attempts that have not arrived yet. Records are kept for at least
   50 ms so that one call with a short deadline cannot fail its neighbours.
+
+## The rules in full
+
+1. The caller sends with `server = 0`. Such a datagram may carry reads, never a write.
+2. The server opens a session and answers with its own incarnation. The caller's is a fresh nonce, so
+   that answer cannot be an old one. The caller ties the session to the first that it hears, for good, and turns to the short header. The server follows when it sees that.
+3. A write waits for that, behind a `Ping` if need be. It then names the one incarnation that may run it.
+4. A server answers a datagram for any other incarnation with `Reset`, under a new one, and does nothing else with it. For a short header, the `Reset` has the incarnation that was named in the caller's place.
+   The caller drops the session and opens another. Its reads start again. Its writes that had been
+   sent end as `Timeout`, since the last incarnation may have run them. Anything else from another incarnation is dropped.
+
+Each end takes a datagram's number once, and drops one that 256 others have overtaken. A server answers
+to the address of the highest.
+
+A call makes **attempts**, numbered upward within a session. A server runs each at most once:
+
+- It keeps an attempt's record, and its response or refusal, until the `Floor` passes it or a `Cancel` names it. A repeated
+  `Announce` gets the same answer again. A caller names, in its next send, each attempt that has ended behind an older one.
+- Without either the record goes at the deadline, or after 50 ms if that is later. The session's
+  watermark then rises past it, and an unknown attempt under the watermark is refused as *forgotten*,
+  unless it is in one of the last 64 runs of attempts that are known never to have come.
+- A [brief read](../docs/services.md#brief-reads) has no record, nor has a read in a run, and the watermark passes it at once. A probe for one that is open draws `Running`. One for an answer that has
+  gone is told *forgotten*, and the session's answers are then kept for 50 ms, since its path may lose more.
+- A session that has over 8,192 records loses its old finished ones in the same way, 50 ms after their answers at the soonest.
+
+A server may **defer** a request at any time before its handler starts. It drops the bytes and keeps the announcement. `Delayed` tells the caller
+neither to probe nor to hedge for that long, for half of its time left, or for a second, whichever is least. A `Grant`, with a `Resend` for what was dropped, recalls the request. `Delayed` is also sent
+for a response that waits for the server's outgoing link.
+
+With the notice of a deferral comes `Barred`, and again with each grant: the request has not run, and the server will take no copy of it until its caller sends `Unbar` with that number.
+The caller sends that with the bytes, when it is granted, or probes after the notice's time for a request that fits in one packet. Its other probes carry no bytes. So a call that reaches its deadline while it is barred, or before its last byte has left,
+ends as `Busy` without another word from its server. Such a write is also sent again after a `Reset`, or if it has been forgotten.
+
+A caller that gives an attempt up sends `Cancel`. A request whose deadline has passed when it is read is dropped, as if it had been lost.

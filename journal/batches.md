@@ -88,3 +88,9 @@ Its tail came after the grant, in the queue for the builder's own link: 2,635 µ
 
 None was kept. But granted bytes left that queue only when their lane had nothing else to send, so a lane that was short of CPU served all the small calls of later pages first. They are now released before each send.
 On a real builder, late ranking calls then fell from 2,086, 2,722 and 1,348 in each million of all calls to 992, 455 and 530. All calls within 2 ms were 98.40, 99.18 and 99.03%, against 98.41, 98.29 and 99.31.
+
+## Sizes and records
+
+A lone small call takes about 76 bytes besides its request and 57 besides its response, and a further one of the same method takes 3 or 4 each way.
+
+A caller keeps one record and one timer for a batch. A call gets its own only if it needs a grant, is overdue, or hears anything but its answer in order. Each call has its own outcome either way.

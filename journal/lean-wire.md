@@ -45,3 +45,18 @@ The change was not timed by itself, and is not expected to save CPU.
 
 A page's class needs no field, since it is a band of the priority. Cancellation has its frame. A credential for each workload needs a key's name in clear, so directions 3 and 4 are kept for a header that has one:
 servers can learn to open it before any caller sends it, with no stop. Three bits of the flags are ignored. A hot answer is marked in the cache's own response, so the transport has no bit for that.
+
+## Agreeing on a version
+
+A host speaks a range of versions, and each session uses one. Agreeing on it takes no round trip of its own.
+
+1. A caller's first contact is in the version that the server last chose, or else in the caller's oldest. `MaxVersion` offers a newer one.
+2. The server answers in the newest that both speak, and the caller takes that from the header of its first answer.
+3. A server answers an authentic datagram of a version that it does not speak with a `Reset`, in the nearest version that it does.
+   A caller that speaks that one starts again in it, as after any restart. Otherwise both [report it](../docs/security.md#when-hosts-do-not-hear-each-other), and the server counts as silent.
+
+So three things are the same in every version: both headers, their sealing, and `Reset`. A frame or a field that a receiver may ignore needs no new version.
+Anything else does, such as a new status, reason or part of a trailer. A release that adds a version keeps the one before it.
+
+A server of version 10 never answers another version. So once a second, a caller that is waiting for a server which has never answered sends it a datagram
+of version 10 with no frames. Only such a server answers that, with a `Reset`.

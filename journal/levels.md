@@ -118,3 +118,27 @@ The machine was far busier for the second column. What cost pages was a round tr
 - **The controllers have grown again.** Cutoffs went from 556 lines and 14 named constants to 631 and 17. Admission and grants went from 941 and 20 to 1,046 and 18, with what runs of reads added.
 - **A stop of 12 ms still makes calls time out:** 1.2% on `squalls`. Their refusals come too late, since the socket's backlog must be read first.
 - `a_caller_hears_that_an_overload_ended_while_it_was_not_calling` fails for about half of the gains near these. Its caller then holds no cutoff when the test begins to look, probably since a late answer has already told it of the end.
+
+## Special cases of the loop
+
+One cost explains many of the rules: a send takes about as long as a cache's whole answer. So for a *brief* request, of up to 30 µs, a refusal or a grant costs as much as running it. A refusal or a notice of delay rides on the next send to that caller. For a brief request, or on a lane that is behind, it gets a send of its own only in spare time or near the deadline.
+
+A request that came without a grant must leave a margin of about half of the limit. One that can still be prompt may be granted to land on twice the usual queue.
+
+A method's mean cost can be far off. So outside an overload, the forecast of whether a call can start by its deadline takes each waiting call to be as quick as the method's quickest.
+
+A service that uses less for its share than another counts as that much less full. The loop rests while a quarter of the cores have only just gone.
+
+In the loop's formulas, for large pages the 1 ms becomes the time that 32 of them take, and the 10 ms that of 8. A page that would run out of time behind the queue is shed too, unless it is critical.
+A request that takes longer than the limit waits only for half of its timeout, and for the rest of its page.
+
+A caller also remembers the cutoffs that later rounds of like pages have met.
+
+A read's response that waits for the outgoing link gets the same verdicts as a deferred request.
+
+- A deferred call costs a server about twice as much as a prompt one. On servers of two cores, overlapping pages defer a tenth of their calls at 60% of the cores, and a little more is their capacity.
+
+New requests are granted before deferred ones, with two exceptions. A request that has waited for half of its timeout competes with new ones, unless its service is losing calls. A small request of the top priority is granted after three times the limit, which is how heartbeats pass a flood.
+
+Callers that try again at once look like an endless flood, though all might be served if they waited. So a cutoff that has taken under a ninth of the pages for 2 s is lifted slowly, until the wait reaches half of the timeout.
+If the top priority is too much by itself, its calls are refused unless they can start promptly, or have over twice the timeout of those that were lost.

@@ -28,3 +28,35 @@ capped at an eighth of the time left. A test makes 20,000 calls at 1.5% loss, an
 
 **It forgot too fast for pages.** A page is one step up and fifty steps down for each method. At 1/1024 a
 step, a cluster of 8 hedged 2.6 to 3.9% of its calls. At 1/4096 it hedges 1.8 to 2.1%.
+
+## The rules in full
+
+Only the caller keeps a clock for loss. When an attempt is [overdue](../docs/control.md#recovery), it probes.
+
+| the caller has | its probe | the server |
+|---|---|---|
+| no `Reply` | `Announce` and, unless it stays barred, the prefix again | opens the attempt; or takes a deferred one's bytes; or sends `Delayed`; or `Grant` and a `Resend` for each gap; or `Running`; or its answer again |
+| part of the response | `Grant` and a `Resend` for each gap | sends those bytes |
+
+`Data` that overtakes its `Announce` or `Reply` is dropped, and repaired the same way.
+
+A read is **hedged** instead if it has an untried replica: another attempt starts there, marked as a hedge. A server with no room to spare
+ignores it without a word. Once every other attempt's server is silent the mark is dropped, since leaving a dead server adds no load.
+A call makes at most 6 attempts, counted afresh once it has followed another, and ends at its deadline whatever else has happened. Those that were declined, or told of no such method, do not count when it goes to a replica that has not refused it.
+A read that the others decline goes last to a silent one, unless that has been silent for longer than the read's whole time.
+
+A server that is silent while an attempt becomes overdue gets no new calls while its shard has another replica, and
+one that has been silent for 40 ms comes after those that are only late. It is pinged until it answers, at gaps that double from 5 to 20 ms.
+
+A caller that has attempts open sends at least a `Floor` every half second, so a server takes one that is silent for 2 s to be **gone**. It drops the bytes of
+that caller's unfinished requests, which go on if it comes back, and forgets its reads' responses. The rest, a write's response too, is kept until its deadline, unless its account is two thirds full or has spilled.
+A message that has stood still for a second is mentioned to its caller again, which repeats a `Cancel` that was lost.
+
+| `Refuse` | meaning | the caller |
+|---|---|---|
+| busy | the deadline cannot be met, or the top rank alone overloads its service | tries another replica if this one's load is low and half of its time is left, or else ends as `Busy` |
+| full | its [account](../docs/protocol.md#bounds) has no record to spare, or has had no room for its bytes until an eighth of its timeout was left | the same |
+| overloaded | it would have to wait, and its priority is under the cutoff | tries a replica whose cutoff it passes, or else ends as `Busy` |
+| deflected | the wait is longer than the one that the `Announce` named | goes to another replica at once |
+| declined | the handler declined, the server is draining, or the caller is on probation | tries again, elsewhere if it can |
+| forgotten | the server cannot tell whether it ran the attempt | makes a new attempt at a read, there and at once, even without retries; ends a write that may have run as `Timeout` |

@@ -80,3 +80,30 @@ A refusal must not count as proof of a full gate when the margin itself caused i
 
 A release build then had 0.44% of timeouts with 256 connections, at 122,000 saved a second. A silence counts once, though its request may hold dozens of writes, so the margin now also holds wherever requests of a kilobyte meet a queue.
 The one run after that, on a busier machine, had 0.41%, so its gain is not shown. No run of these designs had a quiet machine.
+
+## The rules of the gates
+
+With many shards the cores fill before any one line does, and refusing a write costs them nearly as much as saving it. So the excess waits at its sender: a `Cache` has a **gate** for each server, which limits the attempts that are open there.
+The numbers are in `crates/store/src/gate/`.
+
+A caller cannot tell a slow server from a flooded one, so the server's **usher** watches all callers' attempts, and adds a notice to each answer:
+
+| it says | which is |
+|---|---|
+| how long the replica held the attempt | The rest of the attempt's time, less the path's round trip, was spent in queues for cores or links, at either end. |
+| the places that the caller may keep | Its share of 32 open attempts, which are no flood however slow they are. None while a queue stands. |
+| how long to rest | Only in a flood of callers that mostly have one place each. They are given turns at 90% of the rate that was being served, which then grows until there is a queue again. Attempts that sat through a stall of 20 ms or more are not counted, and one burst of slow answers is no flood. |
+
+- While attempts queue for under 1 ms on average, the gate's **window** doubles with each round trip. So a slow disk closes no gate.
+- Otherwise the window moves, by up to a quarter in a round trip, towards where attempts take a third of their timeout, or a fifth if too many go unanswered. It keeps the places that it may, less the share of its writers that it refuses, until attempts take about half of their timeout.
+  Silence halves the window, and at one place it doubles the rest.
+- One attempt of 40 KiB or more may be too many. If those fail or are slow at a full gate of one place, it leaves a **gap** of up to 500 ms between them. Each quick save takes some off, and small writes pass meanwhile.
+- A shard that stays silent while another's write is prompt, with no answer having met a queue for 100 ms, is *stuck*. It has four places beside the window, and its silences are not counted. Until that is known, a shard that has not been silent may pass.
+- A gate with room sends any write that has as much time left as the quickest recent save took. Once 2% of its writers find no place, over 1 in 1,000 go unanswered, or requests of a kilobyte or more meet a queue, a write needs an attempt's mean and five mean deviations, up to five sixths of its timeout. Any other is `Busy`.
+- Where even that save took over an eighth of the timeout, or attempts queue and take a fifth, every writer waits for up to a millisecond, so that a pipeline's writes to a shard share one attempt.
+- Shards take turns. Within a shard the oldest goes first, unless some are being refused: then it is the one with the most time left.
+- A process keeps one waiting writer for each 15 µs of the timeout, and refuses further ones at once. A gate that has refused one over 4 ms late keeps an eighth as many for 100 ms.
+- An attempt has 12 ms, or longer at a server that is far, slow or has a queue. A patient caller adds three times the mean, up to 300 ms. Neither a refusal for load nor the silence of a server that is saving other writes, or has told of a flood, sends it to another replica. A server that is away holds nobody at its gate.
+
+Linearizable reads pass gates of their own in the same way.
+Replication does not pass a gate, and meets only the short queues that the gates leave. Once its frames take over two round trips, a link keeps about three small ones on their way, and what comes meanwhile shares the next.

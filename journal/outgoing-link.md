@@ -151,3 +151,11 @@ That holds up 7,200 calls. Calls that were refused or took over 5 ms, for two se
 
 Past the shaper's limit on packets a slice now degrades instead of stopping, but badly, since a refusal is a packet too. A pause of some milliseconds near capacity still costs
 a few hundred. A network card with a queue for each core has no such lock; we have not measured on one.
+
+## The rule today
+
+No receiver can pace a host's outgoing link, so each host reckons its own queue there. A message may join it while it is shorter than
+
+    40 µs × (1 + 2 / √packets + (1.5 if its service has no other waiting)) + time waited / 20
+
+So the small pass the large, and a hot key delays its own service. A read's response that waits here gets the same verdicts as a deferred request.

@@ -28,7 +28,7 @@ Those without a commit were judged on paper.
 
 ## The design
 
-[The protocol](../docs/protocol.md#small-paths) has the rules. These are the reasons for them.
+The rules are [below](#the-rules-in-full). These are the reasons for them.
 
 - **The route's MTU is only where a session starts.** It is read when a shard is made, which is on no call's path, and it serves both datapaths.
 - **Only a difference counts.** A round counts against a size only if a small probe, sent just after the large one, came back. So an outage proves nothing, and random loss must strike the large probe eight times running.
@@ -86,3 +86,20 @@ seed 1 keeps only 99.90 to 99.93% either way, and in the short runs one stalled 
 - A path that loses nothing still gets about one probe for 600 calls in the simulator, probably since a datagram that is overtaken counts as lost for a moment.
 - Grants still count the headers of packets of the configured size, so at 576 bytes they book the link for 14% too little.
 - A queue that drops only some packets of a segmented send reports nothing.
+
+## The rules in full
+
+No datagram is ever fragmented. A session uses one size in both directions, which its caller chooses.
+It starts at the caller's `mtu`, or at the MTU of the kernel's route or what an earlier session found, if that is less.
+The caller sends it in `MaxDatagram` on first contact unless it is 1,472, in each probe, and in each send during a search. A server whose own `mtu` is lower answers with that.
+
+| when | the caller |
+|---|---|
+| it misses a datagram's number, the server sends `Lost`, or a server has been silent for 5 ms and an attempt is overdue twice, or once after 5 ms | sends a small `MtuProbe`. The gaps between such checks double from 5 ms to 1 s, or to 100 ms for an overdue attempt |
+| the `MtuEcho` shows that datagrams have been lost | tests the size in use. Each round is a probe that is padded to that size, and then a small one. The server pads each echo as its probe was padded |
+| 8 rounds in a row bring only the small echo | drops to 512 bytes, and has its open attempts ask for what they have lost |
+| it has dropped, or a larger size has passed | tests the largest size that is allowed, and then bisects, with 3 rounds for each size, to within 16 bytes |
+| the session is in use and under its largest size | tests 16 bytes more, at gaps that double from 100 ms after a drop to 5 s |
+
+So calls go on about ten round trips after a loss is noticed, and messages that are under way continue at the new size.
+An outage brings no small echo, and so changes nothing. Nor does a lane that is behind with its socket, since it ignores probes. A path is counted and logged as small only if it still is at the first of those later tests.

@@ -63,3 +63,20 @@ Real cores take milliseconds to make 500 sends, so the burst of prefixes never a
 On older code and a noisy host, `--prefix fixed` did better for the neighbours than the adaptive prefix (94.7 to 99.0%
 against 77.4 to 91.3%), since half of the incasts are of 1,300 bytes and it spares them a grant. Only the simulator shows
 what it risks.
+
+## The rules of prefixes and leases
+
+A request starts with its `Announce` and up to 622 bytes. That is what lets 500 senders at once fit in
+three quarters of the port's buffer. Each report carries a budget for the next prefix to that service. One that is under seven eighths of that is believed for 5 ms.
+A server takes a prefix whole or not at all, and asks again for one that is longer than its own settings allow.
+
+Every request's prefix, and the start of a response of several packets, are charged to the link as they
+arrive. Grants get what those leave, headers included.
+
+Grants are cumulative, so any later one repairs a lost one. They are **leased**: if no new bytes come in time, their bytes and core time go back.
+Bytes that come later are still taken. They, or a probe, put the request back in line.
+
+**Responses** are granted by the caller. The first grant rides in the `Announce`. On first contact a read's is at most a prefix.
+A response that is larger than its first grant sends only its `Reply`, and all its bytes wait for a further one.
+Further grants are first come, first served, from the same link as requests. Their lease is a round trip and 10 ms at most.
+A server that has said nothing for that long since a grant gets pings instead, until it answers.

@@ -46,3 +46,22 @@ microcode against SRBDS are reported to be far slower at `RDRAND`. We had none t
 
 No real hypervisor restored anything. The tests give real processes plain files in the formats of the two devices, which we
 took from the kernel's source. A real `/dev/kmsg` was opened and followed, but held no restore while we watched. We had no `/dev/vmclock0`.
+
+## What no replica can tell
+
+This is the limit for a shard with nobody outside it: one in a cluster of three servers, or one whose [recorders](../docs/store.md#the-stewards-record) cannot reach it, or saw nothing of what it lost.
+
+Two machines that are restored from images of their memory are two bad disks, which promises 1 to 4 do not cover. Even so, they refuse a client that has seen what they lost, and a third replica that has it stops them,
+for as long as they [remember](../docs/store.md#what-is-promised) an entry between the fork and that position. A hash that differs is missed once in 65,536.
+
+No replica can do so for ever. Nothing in an image says when it was taken, so a fork may be at any entry. Suppose that a replica's state accepted every position of its own log, and no other.
+Then its whole log could be read back from that state: from the start, try each possible next entry, and ask whether the position that it gives is accepted. So the state would be as large as all the writes that were ever made.
+One that may miss now and then still needs some bits for every entry. In any smaller one, two different logs leave the same bits, and a position is sound after one and lost after the other. The replica must then refuse sound clients for their age, or answer both.
+
+Asking the client to take a new position is no way out. Nobody has the entry any more against which the old one could be checked, so taking a new one is answering both. Nor can the third help, since it was away.
+What is left is a sign from outside the images, and there need be none: their clocks are in them, and so may be every client that writes. Until one comes, the restored pair goes through the very steps of a sound one.
+
+So a replica [heeds the signs](bugs/restored-images-ignore-the-signs-of-a-restore.md) that do come: a client with a lost position, a pause, and a wall clock that is set forward. Ordinary faults give those too, so it only pins its latest entries, and [refuses nobody for them](bugs/a-clock-step-refuses-sound-clients.md).
+With no sign or a late one, and within a span that it remembers, [it answers](bugs/restored-images-pass-once-their-fork-is-forgotten.md).
+A third replica is another matter, since there is only one, and the pair can remember [what it was offered](bugs/a-third-follows-images-that-forgot-their-fork.md). One that has more stops the shard.
+But one replica alone cannot know what the other has sent, so if that is away the third keeps a copy of its data, and follows.

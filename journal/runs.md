@@ -91,3 +91,13 @@ Whole pages a second at `d977251f`, on four leaves with four pages open, on a gu
 
 Their reads join runs too. On a busy machine that took the leaves from 238 sends a page to 137, in one pair of runs. Each call is still handed over by itself.
 On floating threads they are by far the worst interface. Their pages had holes before runs too, on a busy machine, where linked ones also had. No quiet run compares the two, and the cause is not known.
+
+## The rules of followers
+
+A page can bring a server more work than it could start within the limit. Once a read needs a grant, the next attempts of its batch *follow* it, if they are reads of the same method and priority, of up to 4 KiB,
+and their page has at least eight other calls to that service there. They get no records, and share their leader's place in line. One leader has at most 255 followers, and an eighth of its timeout of work.
+
+`Followers` goes with all that is said of the leader. Those attempts are over, and have not run. Each time the leader is due, the server *recalls* as many as fill its queue to five eighths of the limit, and it grants the leader last.
+Their caller sends them whole, as new attempts, which are admitted as granted requests and keep their age. If the leader ends, the rest are sent as any read is, or end as `Busy` if only an eighth of their time is left.
+
+The answers to such a batch leave with its next recall or its last answer. They wait for three quarters of the limit at most, or until they are 48 KiB.

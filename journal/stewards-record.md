@@ -1,7 +1,7 @@
 # Somebody outside a shard remembers how far it got
 
 **Problem.** Two restored images of memory, two old disks, a replaced pair and an overruled pair [all gave wrong answers](bugs/only-a-shards-own-replicas-remember-it.md) while the third replica was away or knew no better.
-Three replicas [cannot close that](../docs/promises.md#what-no-replica-can-tell) by themselves. But a fleet has other servers.
+Three replicas [cannot close that](restored-images.md#what-no-replica-can-tell) by themselves. But a fleet has other servers.
 
 ## Options
 

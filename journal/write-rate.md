@@ -52,7 +52,7 @@ So such a server saves about 40,000 of its own and refuses the rest. An engine f
 **Options.** The second was built, and the first weighed by reasoning.
 
 1. Add the store's backlog to the transport's predicted start. That is kept for each service, so a cache's reads would wait for its writes, and one hot shard would shed the writes of all.
-2. Give each shard a line before its log, under the transport's rules: wait while there is time, refuse what would be late, and in a lasting overload refuse at once. [The control loop](../docs/control.md#writes) has the formulas.
+2. Give each shard a line before its log, under the transport's rules: wait while there is time, refuse what would be late, and in a lasting overload refuse at once. The formulas are [below](#the-rules-of-rounds).
 
 | at 120,000 a second | within 10 ms | calls that time out |
 |---|---|---|
@@ -86,3 +86,20 @@ The likely cause of that stop: the server led two of its shards again while the 
 
 A new map has ten shards for each server. One of three idle servers used 1.9% of a core and 29 MB with 3 shards, 2.3% and 34 MB with 30, and 5.5% and 45 MB with 300.
 Busy ones do cost: rounds are smaller, and a gateway's 300-key gets went from 7,400 a second with 3 shards to 6,500 with 30.
+
+## The rules of rounds
+
+A write's handler only hands it on, so its real queue is in the store. Each shard's leader keeps that as a **line** before its log, under the same rules. The numbers are in `crates/store/src/replica/rounds.rs` and `window.rs`.
+
+Writes leave the line in **rounds**. One starts when the last is committed, or is flushed on the leader while fewer than two are under way, or only small ones. A write weighs its bytes and 1 KiB, and a *small* round weighs up to 16 KiB, or what the core applies in 0.8 ms if that is less.
+With `round` the least of the last three rounds' times, and `base` a small round's, a write must be in a round by
+
+    its attempt's deadline − (round + (round − base)) − an eighth of its time
+
+or it is refused as *late*. Its session tries again with more time, if it has any. So flushing, replicating and applying all count, wherever they are slow.
+
+A round weighs no more than the **window**. That grows while full rounds take under `base + max(1 ms, base / 2)`, and shrinks when three in a row take longer and a write was refused in the last 200 ms.
+Before it shrinks, at most every 240 ms, two small rounds measure `base` again. So a slow disk makes rounds larger, and a full core makes them smaller.
+
+An overload is lasting once rounds have been full for 50 ms and a write has been late. Then each round takes the newest writes, and the rest are *shed* at once, mostly by the polling cores.
+A shed write waits at its sender for 12 ms if it has time for that and another attempt, and is otherwise `Busy`.

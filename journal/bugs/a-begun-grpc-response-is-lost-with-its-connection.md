@@ -15,6 +15,7 @@ A tester who attacked that lost 20 outcomes when the keep-alive ended a connecti
 
 **What is open.** A client that has been cut off has 60 s for room in its socket, as long again for the resets, and then 60 s to read on, or 40 s if it sends nothing. One that is slower still loses its outcomes, and so does one whose gateway is killed first.
 So does one whose responses have been in its socket for over 60 s when the gateway's ping, which waits behind them, is given up. [No bounded wait serves every reader](../../docs/promises.md#where-unavailable-cannot-be-helped).
+TCP delivers in order, so no outcome can overtake the bytes that are already in a socket, and without a limit, clients that do not read would keep their places and their memory for ever.
 
 **Test.** `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_client_whose_ping_waits_behind_an_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
 For what is open, `a_write_has_an_outcome_however_long_its_client_takes_to_read`, which is expected to fail.

@@ -10,7 +10,7 @@
 
 Two ways to have no limit at all were considered, and not built.
 
-- To believe what cannot be checked would let a false log answer once it had outlasted the position. [No bounded memory can check them all](../../docs/promises.md#what-no-replica-can-tell).
+- To believe what cannot be checked would let a false log answer once it had outlasted the position. [No bounded memory can check them all](../restored-images.md#what-no-replica-can-tell).
 - A span's name could carry a tag that changes only when a replica restarts, so that only the tags need be kept. But restored images of memory never restart, so their lost positions would pass.
 
 **Test.** `a_sound_position_is_held_however_many_spans_have_followed` passes the old limit, and `what_is_too_old_to_check_is_not_believed` checks every position on both sides of the new one.

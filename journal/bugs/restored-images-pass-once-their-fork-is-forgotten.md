@@ -17,7 +17,7 @@ Or the images were taken in the midst of its catch-up, so that they have the off
 
 **Fix.** [The stewards' record](../stewards-record.md) stops the pair, in all four cases below, if a server outside the shard has seen any of the lost entries. The rest of this page is about a shard with nobody outside.
 
-There no fix can be whole: [the promises](../../docs/promises.md#what-no-replica-can-tell) have the argument. Three attempts stay, and cover all but this:
+There no fix can be whole: [restored images](../restored-images.md#what-no-replica-can-tell) has the argument. Three attempts stay, and cover all but this:
 [fingerprints](restored-images-pass-within-their-span.md), [offers](a-third-follows-images-that-forgot-their-fork.md) and [doubts](restored-images-ignore-the-signs-of-a-restore.md).
 
 A fourth was made in `332d70d`, and [taken back](a-clock-step-refuses-sound-clients.md): after a step of the wall clock, refusing what was written without a follower and can no longer be checked.
