@@ -47,7 +47,7 @@ fn every_test_that_a_promise_names_exists() {
         .map(|folder| files(&root().join(folder), "rs"))
         .concat();
     let code = String::from_iter(paths.into_iter().map(read));
-    let promises = read("docs/promises.md");
+    let promises = read("docs/promises.md") + &read("journal/promise-tests.md");
     let is_name = |text: &&str| text.matches('_').count() >= 2 && !text.contains(' ');
     let mut names = Vec::from_iter(promises.split('`').skip(1).step_by(2).filter(is_name));
     assert!(names.len() > 50, "the page's form has changed, so change this test");
@@ -55,7 +55,7 @@ fn every_test_that_a_promise_names_exists() {
         Some(start) => !code.contains(&format!("fn {start}")),
         None => !code.contains(&format!("fn {name}(")) && !code.contains(&format!("pub {name}:")),
     });
-    assert!(names.is_empty(), "docs/promises.md names tests that are gone: {names:#?}");
+    assert!(names.is_empty(), "the promises name tests that are gone: {names:#?}");
 }
 
 #[test]
