@@ -59,3 +59,20 @@ The target of 30 is missed. The longest gaps are no longer at the failures, but 
 A failure itself costs 24 to 32 ms, unless pulses were late just before: after one that was 7 ms late, the silence was reported at 30 ms, and the gap was 42.
 
 An idle server of 30 shards took 3.7% of a core in a build without LTO.
+
+## The timers as built
+
+For 200 ms after a link has carried a client's write, its leader promises a note every 3 ms, and sends a bare *pulse* if it has nothing else. With more than 16 peers the gap grows by 1 ms for each eight. An idle server sends no pulses.
+
+| | a follower reports a silence after |
+|---|---|
+| on quiet machines | twice the gap and 2 ms, which is 8 ms |
+| after a pulse was late | three times that delay more, which halves each second |
+| when writes begin after a rest, or either server turns away over 40 a second for load | the usual 90 ms at first, and 20 ms three seconds after that has ended |
+| after two or more reports that were wrong | twice as long for each; one is forgiven every ten minutes |
+
+Both followers must report it. The one with the longer log then leads, or else the next in rank. A wrong report costs an election, and never a right answer.
+
+A client whose attempt has gone unanswered asks a follower every 2 ms who leads, and gives the attempt up only if that is another.
+
+A leader that hears nobody steps down after 400 ms. The lead returns to a shard's first replica once all three, and every other replica on its server, have caught up, and at most every half second.

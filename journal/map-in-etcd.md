@@ -88,3 +88,27 @@ The command itself searched every server's replicas for every shard, which at th
 
 A map that held only names could not be used while DNS is down, so it holds the last address too. If the stewards alone followed the names, a map that is a copy, or is mounted read-only, would never change.
 If every process did, 1,000 servers would make half a million look-ups a second. So readers of a file do it for themselves, and the stewards do it for etcd. Neither cost was measured.
+
+## The layout as built, and what grows with the fleet
+
+| key | holds |
+|---|---|
+| `/oncue/map` | The head. Its first line is JSON, with the map's version. The last change follows that line. |
+| `/oncue/map/data/…` | A snapshot of the map in pieces of 256 KiB, and up to 256 recent changes. |
+
+One transaction replaces the head, so a writer that dies leaves the map whole. Servers and clients watch the head, and are sent only what has changed.
+One that starts, or has been cut off, fetches the changes that its copy lacks, or the snapshot if it is too far behind. While nothing changes, each asks etcd
+every 30 s whether the head is the same, and fetches nothing. After a failure each waits for a random time that grows.
+
+Readers of a file look host names up every two seconds. With etcd, the stewards look up the servers that are silent.
+
+| | grows with |
+|---|---|
+| a server | its own calls, and its own replicas' heartbeats. Of other shards it has only the map |
+| a steward | the number of servers: one small call to each, every second, and four times that during moves. Its records take another call to each every 0.8 s, and about 35 bytes of disk for each shard |
+| a server's start | nothing, while a steward answers: it makes about 20 calls. Each steward meanwhile calls every server twice a second more |
+| etcd | the number of watchers, times the size of the changes to the map |
+
+[`lab/fleet/scale.py`](../lab/fleet/scale.py) measures a whole fleet of real processes on one machine. On a 32-core AMD EPYC virtual machine, with their clocks [slowed](../lab/fleet/slow-clock.c) eight times,
+1,000 servers with four empty caches were started and bootstrapped in 8.4 s of their own time. A change of the map took 0.64 MB from etcd in all. After a power cut that left ten servers off,
+99% of the shards that had all their replicas served within 11 s. That is one run, of `scale.py 1000 --caches 4 --threads 1 --pack --steps change,absent`, with the data on tmpfs.

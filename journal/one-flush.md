@@ -65,3 +65,10 @@ Three alternating runs on a machine that ran nothing else, before and after, in 
 
 So a lone write is at 2.8 times the floor, where the aim was 1.5. The log's thread now makes three system calls for a batch: the write, the flush, and the count in memory. It is woken once, and wakes a lane or the engine's thread once.
 A profile of it is half kernel, and the rest is flat: no function of ours or of the library has over 3%. What is left is the hand-overs between threads, which the floor does not have.
+
+## The stamp as built
+
+| the stamp is | while | it is flushed | and the log has lost writes if |
+|---|---|---|---|
+| open | batches land on filler | in the background; no acknowledgement leaves while it is over 100 ms behind | it has fewer flushes than the stamp, or its last sound batch is followed neither by filler nor by a batch in which a sector is still filler |
+| closed | batches are too large for the filler, at over 256 KiB; at the end of each log file of 16 MiB; after a clean stop | before each acknowledgement, so such a write takes two flushes | it has fewer flushes than the stamp |

@@ -60,3 +60,14 @@ Under 128 writers the profile is flat: the kernel has 23%, the transport 15%, re
 A round holds one or two writes there, since 128 writers are spread over 30 shards, and each round pays for its own envelopes, saves and views. Redis has one log for them all.
 
 **Sending a replica's standing as a difference was not built.** It is part of those 7%, and needs state for each shard on each stream that survives a lost frame. Larger rounds would gain more.
+
+## The link as built
+
+Two servers have one *link* for all the shards that they share. It has three ordered streams, for Raft's small messages, for entries and for snapshots, and none waits for another. The receiver takes in one chunk of a snapshot at a time, and all else passes those that wait.
+
+While clients write, a frame of up to 16 KiB goes in a one-way note, and its receipt rides on a later message. All of a server's peers together may have 64 KiB of notes on their way to it.
+Any other frame is an ordinary call, whose bytes are granted. So is a note that was lost: at once if a later one shows the gap, and otherwise after 4 to 6 ms.
+
+A write takes eight datagrams: its request and answer, and an append, an acknowledgement and a notice of the commit for each follower. Under load those share notes.
+
+Each stream has a window of 32 frames of 64 KiB. An idle follower answers every third heartbeat.

@@ -66,3 +66,18 @@ A steward's traffic grows with the fleet, as that of its surveys does. At ten ti
 ## What is left
 
 A pair that no recorder reaches goes on. So does one that lost only what came after the last record. A new steward knows nothing from before its first round, and a record from before a shard's last move is void.
+
+## The record as built
+
+Every 0.8 s a recorder shows each server its records. It moves a record on only to the last entry of a ready replica whose log has the recorded one. A server that starts asks the recorders too.
+
+| a replica finds that | it then |
+|---|---|
+| its log ends before the recorded entry | neither leads nor campaigns, and catches up if it can. If no running replica has the entry, the shard stops until one that has it is back, or an operator trusts one. |
+| it has applied another entry in that place | stops, and keeps its log for an operator to choose. |
+| it has no hash left for that entry, and the recorder holds a report that this process never made | stops in the same way, since it is a restored image of its memory. |
+| the record is of a later epoch | takes no part until it can join that epoch. |
+| the record is of an earlier epoch or roster, or of another founding | ignores it. |
+
+A record lags by up to a second. A recorder saves its records in the file `records`, after each round in a small cluster and every six seconds with 40,000 shards, so it may lag by that much more after a crash.
+A pair that loses only what came after the record is not noticed in this way. A recorder that loses the file starts again from what the shards say.

@@ -74,3 +74,16 @@ Counts within a tenth of the fair share are taken as equal. Otherwise each repli
 It is still linear in the servers for each move.
 
 On 50 real servers with four caches, on a machine that other work kept full, a tenth was repaired in 23 s and 11 versions, and added in 20 s and 11 versions (`lab/fleet/scale.py`, one run).
+
+## The finer rules as built
+
+**Peers.** A shard stops when two of its servers fail together, so each server should share shards with few others. A new map gives it four, and moves keep it to twelve.
+That costs some balance: expect servers to hold from nine tenths to six fifths of their fair share. A server gets a thirteenth peer only if a replica has no other place with under nine tenths of its memory used, or if a new server would otherwise stay short.
+
+Of the servers that suit a replica, it goes to the one that is then least full, in tenths of its limit. A newcomer that could not be filled is the last choice for five minutes. A move's ten seconds do not run while it waits for a replica that stays and is away.
+
+Repair also gives up a server that answers but stays unready, or keeps crashing before it is ready. The wait starts again whenever one of its unready replicas
+gets further than it has been, in the log or in a snapshot. A replica whose shard would not work without it may only be waiting for its peers, and does not count.
+A server that was given up is filled again once it answers, its disk has room, and whatever replicas it still has are ready.
+
+A server whose `can-stop` has passed for 30 s, and that has not stopped, fails it for up to 15 s, so that the others get a turn.
