@@ -30,7 +30,7 @@ Tried, with no gain: one round at a time (p50 1.42 ms against 1.42), longer turn
 Reusing log files is still off, for [the reason](audit.md) that it was. A bare test put its gain at 70 µs of a flush's mean.
 
 **Where it stands.** Three runs of `eeb0dad` saved 99.99, 99.77 and 99.98% within 10 ms, with medians of 1.88, 1.81 and 1.59 ms, so **the median of 1.5 ms is missed.** Two earlier runs of 10 s saved 99.57% and 99.99% within 10 ms, with medians of 1.50 and 1.34 ms, and all reads within 2 ms. **The 99.9% is not met reliably.**
-A run of 36 s, before the last change below, saved 98.9% within 10 ms. In it the server's memory went from 584 to 680 MiB and was still creeping up, and its folder from 443 MiB to between 630 and 850. [Half an hour](../docs/store.md#disk-and-memory) has since been run at a far lower rate, and both levelled off.
+A run of 36 s, before the last change below, saved 98.9% within 10 ms. In it the server's memory went from 584 to 680 MiB and was still creeping up, and its folder from 443 MiB to between 630 and 850. [Half an hour](#disk-and-memory-under-lasting-writes) has since been run at a far lower rate, and both levelled off.
 
 **The profile.** The leader's engine is 61% busy, each follower's 38%, and each log thread 20%. Of the leader's engine:
 
