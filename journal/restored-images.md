@@ -21,6 +21,19 @@ handler and each send.
 **The process exits.** It could instead draw new incarnations and distrust its replicas, but every layer, and the user's own
 code, would need a second way to forget. A restart is the way that all of them have, and that the fault tests exercise.
 
+## What a log remembers, to tell a fork
+
+A position names the log that it is from, and not only an index. Each leader opens a *span* of the log with a random number, and the state remembers where the last 262,144 spans began.
+A leader that is restored from an image of its memory goes on in its span, so a position also has the log's hash at its own entry, and at the last multiple of 1,024. The state remembers the last 32,768 of each,
+and as many earlier entries that are *pinned*: those just before a follower was lost or moved, or a client or a clock suggested that the leader had gone back. Beyond that, the span alone decides.
+Reads, writes and linearizable reads all carry their client's position. A replica whose log has something else there, as after two disks went back unnoticed, gives that client an error and serves the others.
+So does one that no longer remembers the span. A token with another position than the session's own is checked too, which costs a read one more call, once, and a write too if several are waiting. The error lasts until the shard has a new epoch, or the session or gateway is started again.
+
+A replica keeps the 16,384 hashes after each other replica's mark, in its snapshots too, and a leader opens a new span when it loses a follower or has it again. That nearly always tells an absent replica from a fork.
+A leader sends it nothing further on without first saving an *offer*, so one that no hash can judge, and that has more than it was offered, counts as another log.
+If it has no more, as when it died just after a snapshot, or if the leader cannot ask its other peer, the absent one sets its data aside before a snapshot replaces it. So does a running replica that finds that it has gone back.
+A leader that finds another entry of its own term in the place of an uncommitted one is such a replica, also if it has restarted since. It counts as one bad disk, and the other two go on.
+
 ## Nonces
 
 The log tells late, and some hypervisors never tell. So nonces must be safe without being told.
@@ -46,16 +59,3 @@ microcode against SRBDS are reported to be far slower at `RDRAND`. We had none t
 
 No real hypervisor restored anything. The tests give real processes plain files in the formats of the two devices, which we
 took from the kernel's source. A real `/dev/kmsg` was opened and followed, but held no restore while we watched. We had no `/dev/vmclock0`.
-
-## What a log remembers, to tell a fork
-
-A position names the log that it is from, and not only an index. Each leader opens a *span* of the log with a random number, and the state remembers where the last 262,144 spans began.
-A leader that is restored from an image of its memory goes on in its span, so a position also has the log's hash at its own entry, and at the last multiple of 1,024. The state remembers the last 32,768 of each,
-and as many earlier entries that are *pinned*: those just before a follower was lost or moved, or a client or a clock suggested that the leader had gone back. Beyond that, the span alone decides.
-Reads, writes and linearizable reads all carry their client's position. A replica whose log has something else there, as after two disks went back unnoticed, gives that client an error and serves the others.
-So does one that no longer remembers the span. A token with another position than the session's own is checked too, which costs a read one more call, once, and a write too if several are waiting. The error lasts until the shard has a new epoch, or the session or gateway is started again.
-
-A replica keeps the 16,384 hashes after each other replica's mark, in its snapshots too, and a leader opens a new span when it loses a follower or has it again. That nearly always tells an absent replica from a fork.
-A leader sends it nothing further on without first saving an *offer*, so one that no hash can judge, and that has more than it was offered, counts as another log.
-If it has no more, as when it died just after a snapshot, or if the leader cannot ask its other peer, the absent one sets its data aside before a snapshot replaces it. So does a running replica that finds that it has gone back.
-A leader that finds another entry of its own term in the place of an uncommitted one is such a replica, also if it has restarted since. It counts as one bad disk, and the other two go on.
