@@ -47,6 +47,16 @@ A fifth of all that is the allocator's. The engine is full at about 100,000 writ
 **What does not grow with cores.** There is still one engine. A slice leads its shards and follows none; a server of a fleet that leads 60,000 writes a second also follows 120,000, which by these figures needs 1.4 engines.
 So such a server saves about 40,000 of its own and refuses the rest. An engine for each group of shards would lift that, at the price of the frames and flushes that shards now share. It was [built later](engines.md).
 
+## Disk and memory under lasting writes
+
+**Disk.** A shard's log is replaced by a snapshot once it passes both 16 MiB and half of the shard's size. More than three replicas share three times that, down to 1 MiB each.
+A replaced snapshot is cut short before it goes, so a copy of a running server's folder may be found damaged. Allow two and a half times
+the data, 300 MiB, and 1 MiB for each replica. A log file goes once every shard in it has a later snapshot, and the server asks for those as the log nears half of its share.
+If the log nears the whole of it, the server's *snapshots are behind*, and no write counts on its disk. So writes are `Busy` while two are behind, and one alone is sent nothing until it has room.
+
+**Half an hour of writes** at `2c520e6` replaced 200,000 values of 1,000 bytes, which count as 209 MiB, some 30 times each. That was three servers with 30 shards, their folders in memory, and 3,800 writes a second on average.
+Each server levelled off at about 330 MiB of memory within three minutes, and at 365 once other programs took its CPUs and it had elections. Each folder peaked at 362 to 389 MiB in every minute from the second on, where the rule above allows 820. The gateway stayed at 26 MiB.
+
 ## The overload
 
 **Options.** The second was built, and the first weighed by reasoning.
@@ -86,13 +96,3 @@ The likely cause of that stop: the server led two of its shards again while the 
 
 A new map has ten shards for each server. One of three idle servers used 1.9% of a core and 29 MB with 3 shards, 2.3% and 34 MB with 30, and 5.5% and 45 MB with 300.
 Busy ones do cost: rounds are smaller, and a gateway's 300-key gets went from 7,400 a second with 3 shards to 6,500 with 30.
-
-## Disk and memory under lasting writes
-
-**Disk.** A shard's log is replaced by a snapshot once it passes both 16 MiB and half of the shard's size. More than three replicas share three times that, down to 1 MiB each.
-A replaced snapshot is cut short before it goes, so a copy of a running server's folder may be found damaged. Allow two and a half times
-the data, 300 MiB, and 1 MiB for each replica. A log file goes once every shard in it has a later snapshot, and the server asks for those as the log nears half of its share.
-If the log nears the whole of it, the server's *snapshots are behind*, and no write counts on its disk. So writes are `Busy` while two are behind, and one alone is sent nothing until it has room.
-
-**Half an hour of writes** at `2c520e6` replaced 200,000 values of 1,000 bytes, which count as 209 MiB, some 30 times each. That was three servers with 30 shards, their folders in memory, and 3,800 writes a second on average.
-Each server levelled off at about 330 MiB of memory within three minutes, and at 365 once other programs took its CPUs and it had elections. Each folder peaked at 362 to 389 MiB in every minute from the second on, where the rule above allows 820. The gateway stayed at 26 MiB.
