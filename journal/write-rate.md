@@ -30,7 +30,7 @@ Tried, with no gain: one round at a time (p50 1.42 ms against 1.42), longer turn
 Reusing log files is still off, for [the reason](audit.md) that it was. A bare test put its gain at 70 µs of a flush's mean.
 
 **Where it stands.** Three runs of `eeb0dad` saved 99.99, 99.77 and 99.98% within 10 ms, with medians of 1.88, 1.81 and 1.59 ms, so **the median of 1.5 ms is missed.** Two earlier runs of 10 s saved 99.57% and 99.99% within 10 ms, with medians of 1.50 and 1.34 ms, and all reads within 2 ms. **The 99.9% is not met reliably.**
-A run of 36 s, before the last change below, saved 98.9% within 10 ms. In it the server's memory went from 584 to 680 MiB and was still creeping up, and its folder from 443 MiB to between 630 and 850. [Half an hour](../docs/store.md#disk-and-memory) has since been run at a far lower rate, and both levelled off.
+A run of 36 s, before the last change below, saved 98.9% within 10 ms. In it the server's memory went from 584 to 680 MiB and was still creeping up, and its folder from 443 MiB to between 630 and 850. [Half an hour](#disk-and-memory-under-lasting-writes) has since been run at a far lower rate, and both levelled off.
 
 **The profile.** The leader's engine is 61% busy, each follower's 38%, and each log thread 20%. Of the leader's engine:
 
@@ -46,6 +46,16 @@ A fifth of all that is the allocator's. The engine is full at about 100,000 writ
 
 **What does not grow with cores.** There is still one engine. A slice leads its shards and follows none; a server of a fleet that leads 60,000 writes a second also follows 120,000, which by these figures needs 1.4 engines.
 So such a server saves about 40,000 of its own and refuses the rest. An engine for each group of shards would lift that, at the price of the frames and flushes that shards now share. It was [built later](engines.md).
+
+## Disk and memory under lasting writes
+
+**Disk.** A shard's log is replaced by a snapshot once it passes both 16 MiB and half of the shard's size. More than three replicas share three times that, down to 1 MiB each.
+A replaced snapshot is cut short before it goes, so a copy of a running server's folder may be found damaged. Allow two and a half times
+the data, 300 MiB, and 1 MiB for each replica. A log file goes once every shard in it has a later snapshot, and the server asks for those as the log nears half of its share.
+If the log nears the whole of it, the server's *snapshots are behind*, and no write counts on its disk. So writes are `Busy` while two are behind, and one alone is sent nothing until it has room.
+
+**Half an hour of writes** at `2c520e6` replaced 200,000 values of 1,000 bytes, which count as 209 MiB, some 30 times each. That was three servers with 30 shards, their folders in memory, and 3,800 writes a second on average.
+Each server levelled off at about 330 MiB of memory within three minutes, and at 365 once other programs took its CPUs and it had elections. Each folder peaked at 362 to 389 MiB in every minute from the second on, where the rule above allows 820. The gateway stayed at 26 MiB.
 
 ## The overload
 
