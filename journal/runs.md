@@ -90,4 +90,4 @@ Whole pages a second at `d977251f`, on four leaves with four pages open, on a gu
 ## Attached services
 
 Their reads join runs too. On a busy machine that took the leaves from 238 sends a page to 137, in one pair of runs. Each call is still handed over by itself.
-On floating threads they are by far the worst interface. Their pages had holes before runs too, on a busy machine, where linked ones also had. No quiet run compares the two, and the cause is not known.
+Their holes did not come with runs. [Any closed loop has them](bugs/a-deep-closed-loop-has-holes.md) once its pages queue for over half of their timeout.
