@@ -94,6 +94,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
 - [where-calls-miss](where-calls-miss.md): which calls are late on each rig, and what each redesign gained.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
+- [older-results](older-results.md): the figures of earlier commits.
 - [racks](racks.md): a rack that dies at peak, and uplinks that are oversubscribed.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.

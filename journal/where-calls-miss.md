@@ -50,6 +50,31 @@ Retesting only mild cutoffs then took those timeouts to 0.24, 0.22 and 0.17%, wi
 
 All of them together, at `c3d0215e`, took a server's CPU at 1,200 from 1.78 times bare UDP's to 1.60 on sockets, and from 1.45 to 1.24 on the direct path.
 
+## After `f7a83ed5`
+
+Against `67ca83f`, that commit had one regression that we had not known of. On `contended` the worst neighbour fell from 99.80% to 98.64%, in one quiet run of each.
+
+| change | row | without | with |
+|---|---|---|---|
+| requests made by the host's cores, and a cheaper hand-over | builder, % | 96.18, 98.79, 98.77 | 97.89, 98.96, 99.32 |
+| those, and pages on the host's cores, which help each other | builder, % | 98.74, 98.32, 98.19 | 99.11, 98.77, 98.85 |
+| **the rig:** played servers use brief reads | builder, % | 99.11, 98.77, 98.85 | 99.10, 99.37, 99.66 |
+| the help alone | builder, % | 98.77, 98.68, 98.78 | 99.10, 99.37, 99.66 |
+| ranking calls as a first round | builder, ranking's misses | 2,344, 1,464, 810 | 826, 663, 1,175 |
+| requests made by the host's cores, alone | builder, median in µs | 815, 827, 811 | 751, 759, 759 |
+| runs of a batch's reads, on one lane | cluster at 1,600, % | 99.74, 99.62, 99.57 | 99.82, 99.70, 99.88 |
+| | pages a second to four leaves; batched tonic has 543 | 446, 458, 470 | 487, 495, 505 |
+| floating threads that wake apart | a page to four leaves, median in ms | 7.58, 7.23, 7.21 | 3.42, 3.10, 2.81 |
+| the new shedding, as tried at `5466f942` | `swamped`, timeouts in % | 0.48, 0.11, 0.33 | under 0.005 |
+| | `contended`, worst neighbour, % | 96.95, 98.42, 98.50 | 99.60, 99.86, 99.80 |
+| an engine for each group of shards | thousands of writes a second, 8 CPUs, four clients | 78, 84, 93 | 132, 139, 141 |
+| leaner gets, with a new table of keys | gateway, gets a second | 5,618, 5,555, 5,545 | 5,933, 5,924, 6,128 |
+
+Two runs eased the rig, to see what is left. With links of 40 Gbit/s the builder went from 98.97, 98.68 and 98.25% to 99.72, 99.38 and 98.95.
+With its data folders in memory the cluster went from 99.42, 99.76 and 99.66% to 99.57, 99.91 and 99.95. In the two quiet runs, calls other than writes then missed half as often or less. We do not know why.
+
+**All the changes together cost CPU.** On `peak-thirds` at 3,000, builders went from 61 to 66% busy to 67 to 78%, and two runs of three fell from 99.2% in time to under 97.
+
 ## Under real steal
 
 One guest lost up to 22% of its time throughout a comparison of `5593d6e` and `41fa6e1d`. Bare UDP at 1,200 kept 0% in three runs of six, and 88 to 99% in the others.
@@ -86,4 +111,6 @@ In three runs that logged every suspicion of a peer, none fell in that time. All
 - **A guest's speed drifts by a tenth within minutes.** The same commit took 67, 66 and 57% of the cores, while bare UDP took 39, 39 and 35. Only ratios to a floor in the same run compare.
 - **Real steal is far worse than injected noise.** With 9 to 10% stolen, and the old cutoffs, 47 and 81% of calls were refused while the cores were under half busy.
   A thread that takes a tenth of each core in short stalls cost under 2%.
+- **One client hid a gain.** Engines for groups of shards seemed to gain nothing, with 128 writers in one process. Four such processes showed 1.65 times the rate.
+- **Two guests seemed to show a regression,** from 54,000 writes a second to 47,000. In turn on one guest, both commits had 44,000 to 49,000.
 - **We once reported a regression that was none.** The candidate had branched before batches were merged, and its baseline had them. Compare a branch with its merge base.
