@@ -41,8 +41,9 @@ pub(crate) struct Generator {
     pub(super) ledger: Arc<Ledger>,
     /// The hosts that build pages: one, or on a slice thousands.
     builders: Vec<Box<dyn Calls>>,
-    /// One for each core.
+    /// One for each core, tokio's included, so that a seed gives every system the same load.
     streams: Vec<Stream>,
+    polling_cores: usize,
     incasts: Vec<Incast>,
     /// Where whole pages are built, and tokio if that is there.
     spawner: Option<Spawner>,
@@ -101,10 +102,10 @@ impl Generator {
         let builders = callers(&clients, &reach, spawner.as_ref())?;
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let generator =
-            Self::with_callers(ledger.clone(), node, spec, builders, |senders, shard| {
+            Self::with_callers(ledger.clone(), node, spec, (builders, tasks), |senders, shard| {
                 callers(&extra[..senders], &Reach::new(&plan, node, Some(shard))?, None)
             })?;
-        Ok(Self { caches: reach.caches().collect(), spawner, ..generator.with_tasks(tasks) })
+        Ok(Self { caches: reach.caches().collect(), spawner, ..generator })
     }
 
     /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
@@ -112,10 +113,11 @@ impl Generator {
         ledger: Arc<Ledger>,
         node: &NodeSpec,
         spec: &BuilderSpec,
-        builders: Vec<Box<dyn Calls>>,
+        (builders, tasks): (Vec<Box<dyn Calls>>, Option<Tasks>),
         incast_callers: impl Fn(usize, usize) -> Result<Vec<Box<dyn Calls>>>,
     ) -> Result<Self> {
-        let (plan, clock, cores) = (ledger.plan.clone(), ledger.clock.clone(), node.cores.count());
+        let (plan, clock) = (ledger.plan.clone(), ledger.clock.clone());
+        let cores = node.cores.count() + tasks.as_ref().map_or(0, |it| it.own_cores);
         let streams = (0..cores as u64).map(|core| {
             let stream = u64::from(spec.number) << 32 | core;
             let arrivals = Arrivals::new(&plan, stream, spec.page_share / cores as f64);
@@ -140,24 +142,21 @@ impl Generator {
             let senders = incast_callers(incast.senders, shard)?;
             incasts.push(Incast { event, senders, next: <_>::default() });
         }
-        let (spawner, tasks, caches, answered_at_caller_in_warm_up) = Default::default();
+        let (caches, answered_at_caller_in_warm_up) = Default::default();
         Ok(Self {
             plan,
             clock,
             ledger,
             builders,
             streams,
+            polling_cores: node.cores.count(),
             incasts,
-            spawner,
+            spawner: tasks.as_ref().map(Tasks::spawner),
             tasks,
             is_on_a_server: node.server.is_some(),
             caches,
             answered_at_caller_in_warm_up,
         })
-    }
-
-    pub(super) fn with_tasks(self, tasks: Option<Tasks>) -> Self {
-        Self { spawner: tasks.as_ref().map(Tasks::spawner), tasks, ..self }
     }
 
     /// Adds to the host's `stats` the work that it does on other threads.
@@ -280,7 +279,9 @@ impl Poller for Generator {
             self.answered_at_caller_in_warm_up.get_or_init(|| self.answered_at_caller());
         }
         let own = &self.streams[core];
-        let mut next_ns = self.run_stream(own, now_ns, CALLS_PER_TURN_MAX);
+        let run = |stream| self.run_stream(stream, now_ns, CALLS_PER_TURN_MAX);
+        let streams = self.streams[core..].iter().step_by(self.polling_cores);
+        let mut next_ns = streams.map(run).fold(u64::MAX, u64::min);
         // Another's stream costs more than its own, so a core that is behind leaves those alone.
         if next_ns > now_ns {
             next_ns = next_ns.min(self.take_over(own, now_ns));

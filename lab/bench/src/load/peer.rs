@@ -111,11 +111,9 @@ impl Generator {
             senders.map(caller).map(boxed).collect()
         };
         let page_callers = callers(0..builders, tasks.as_ref());
-        let generator =
-            Self::with_callers(ledger.clone(), node, spec, page_callers, |senders, _| {
-                Ok(callers(builders..builders + senders, None))
-            })?;
-        Ok(generator.with_tasks(tasks))
+        Self::with_callers(ledger.clone(), node, spec, (page_callers, tasks), |senders, _| {
+            Ok(callers(builders..builders + senders, None))
+        })
     }
 }
 

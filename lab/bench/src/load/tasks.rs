@@ -21,7 +21,7 @@ const WORKERS_MIN: usize = 2;
 pub(crate) struct Tasks {
     runtime: Runtime,
     /// The cores that the host gave up for it.
-    own_cores: usize,
+    pub(super) own_cores: usize,
     spawner: Spawner,
 }
 
