@@ -1,4 +1,88 @@
-# The promises, and their verdicts at `4610934`
+# The promises, and their verdicts
+
+## The check up to `8d0c16c2`
+
+A model that wrote none of the code checked the changes since `f7a83ed5`, with every node as its own process on one machine.
+**No saved write was lost, none ran twice or out of order, and no answer was wrong.** It found seven other faults, which are [listed below](#what-it-found).
+The machine's 32 CPUs were shared with builds and tests, at a load of up to 170. So this check says little about time, and nothing was run at peak load.
+
+### The gateway's recorder
+
+It made 31 runs, with 7,056,876 requests and 398 faults. The seeds were random, and no run was repeated. Two series were stopped early, for a later build. `swamp` was not run.
+
+| build | seed | profiles | checks that failed |
+|---|---|---|---|
+| `849af3a3` | 426304 | crash, disk, network, fleet, chaos, large | In `disk` the gateways' CPUs stalled for too much of the run, 21%. |
+| `4d67ce13` | 843056 | device, disk, storm | None. |
+| a trial merge | 299249 | crash, large, calm | The same stalls in the last two, 50 and 37%. |
+| `7ac2cbba` | 586669 | calm, crash, disk, device, network | In `disk`, 3 of 154,344 requests took over 50 ms, and 56 at most (P1). During a rotation 4 of 3,783 failed (P113). The other three rotations failed none. |
+| `5a81cfda` | 272240 | all but storm and swamp | In `fleet`, 7 of 203,067 took over 50 ms, and 77 at most. In `flood`, 194 of 89,604 did, and 99 at most. [Bug](bugs/gateways-that-share-cpus-reply-late.md). |
+| `8d0c16c2` | 415716 | crash, disk, network, chaos, fleet | In `crash` the CPUs stalled for 32% of the run. At its end each server was asked twice for each key, and for 32 of 1,799 only one answered in time (P3). Every answer was right, and all replicas were ready. |
+
+The last failure looks like lateness, but the record cannot prove that those keys had a second copy.
+
+### Two new recorders
+
+Neither is in the repository.
+
+**Caches and backups.** Clients set, delete, swap, append to and read keys through two gateways for each cache, and read two large keys without pause. A durable cache and up to two volatile ones share the servers, and a backup is taken about every two seconds.
+Servers are killed alone, in pairs and all together, and come back with 1 to 9 threads and with kept, old or empty folders. They are paused and cut off, shards move, rights are revoked, and datagrams are lost, repeated and delivered late.
+Twelve runs had 9,160,181 outcomes, 306 faults and 661 backups, and no breach. Two of them were of `8d0c16c2`. When a record was spoiled on purpose, eleven of the checks failed, as they should.
+
+**Pages.** Pages of 3 to 900 plain calls mix five methods, lazy requests and large messages, and a tenth are dropped half way. Each answer is a hash of its request, and servers log each write's start and end. Other pages make 300 reads and three writes of the store.
+Seven runs had 58 million outcomes, of which 36 million were answers, and no breach. One was of `8d0c16c2`. The plain calls overloaded their servers, and many were refused.
+
+### The new promises
+
+"Last" is the latest build on which a promise was tried.
+
+| | promise | verdict | last | evidence |
+|---|---|---|---|---|
+| P143 | Each call of a batch has exactly one outcome, its own, also in runs and with held answers. | held: recorder | `8d0c16c2` | Pages. |
+| P144 | Shared reads of a hot key keep every promise on reads. | held: recorder | `8d0c16c2` | Both recorders read large keys at high rates. They did not count the reads that were shared. |
+| P145 | A write that takes a bypass runs at most once, and never after a later write to its key through that gateway. | held: recorder | `8d0c16c2` | In three runs on one shard, 674 appends timed out and yet ran, each in order. The order against a flush is only tested by `so_do_writes_that_pass_the_request_that_is_under_way`. |
+| P146 | A dead leader is replaced after 8 ms of silence. | not checked | | The older limit of 200 ms held (P52). |
+| P147 | Folders of `67ca83f` open whole. | held: probe | `5a81cfda` | 3,000 keys, with a flush, a delete, flags, an expiry and a version. |
+| P148 | Servers upgrade one at a time. The format rises only once all can read it, and an earlier release then refuses the map and the folders. | held: probe | `5a81cfda` | The next release was played by this one. |
+| P149 | A map follows host names, in a file and in etcd. | held: probe | `849af3a3` | Addresses were changed and swapped. |
+| P150 | Shards move under load with the map in etcd, and any number of engines can open a folder. | held: recorder | `8d0c16c2` | Caches and backups. |
+| P151 | A volatile cache gives a client its own write, a later one or a miss. A `cas` never stores over a replaced value. | held: recorder | `8d0c16c2` | Also with oversized sets, and gateways that reached only a replica that was left behind. A renewal forgets a delayed flush, as the manual now says. |
+| P152 | A volatile shard comes back by itself. | **broken** | `8d0c16c2` | It always did in the record. But after old or lost folders it can refuse running clients. [Bug](bugs/new-disks-repeat-a-volatile-epoch.md). [Bug](bugs/a-volatile-shard-runs-out-of-epochs.md). |
+| P153 | A volatile cache never blocks a durable one. | held: probe | `7ac2cbba` | After two fixes. |
+| P154 | No change of a class, a name or a quota loses a durable key. | held: probe | `849af3a3` | Maps were edited by hand and set back, a name was used again, and a quota was lowered. |
+| P155 | A backup has each shard as of one moment, with every write that was saved before it began. | held: recorder | `8d0c16c2` | Each of the 661 was read by the checker's own parser. |
+| P156 | A restore keeps binary keys, flags, expiry and a pending flush, and can be repeated. A cut or damaged file changes nothing. | held: probe | `5a81cfda` | It was killed once, and repeated through crashes and loss, under a gateway that kept running. |
+| P157 | A restore that cannot fit changes nothing. | held: probe | `7ac2cbba` | After two fixes. |
+| P158 | Cancellation never cuts a write short. | held: recorder | `8d0c16c2` | Pages. That reads are dropped was not checked. |
+| P159 | A workload can do only what the policy lists, and a denied flush fails alone. | held: probe | `8d0c16c2` | After two fixes. The rights of three workloads on two caches were last tried at `7ac2cbba`. |
+| P160 | An overload sheds all of one class of pages before any of the next. | not checked | | |
+
+### What it found
+
+| fault | now |
+|---|---|
+| `restore --replace` deleted a cache's keys, and then failed, since one shard's part of the quota was too small. | Fixed. Its author had found it too. |
+| It did the same to two caches that fitted the memory limit only one at a time. 178 of 600 keys were not restored. | Fixed. |
+| With every folder put back to before its last renewal, a volatile shard took the same epoch again, and refused running clients. | [Open](bugs/new-disks-repeat-a-volatile-epoch.md), and rarer. |
+| A volatile cache of one replica kept its servers from being drained or replaced, even dead ones. | Such caches had been removed meanwhile. |
+| While a durable shard of 357 MiB moved to a server that a volatile cache had filled, 73 durable writes were refused. | Fixed. |
+| One denied `flush_all noreply` made every write through its gateway `busy` for a minute. | Fixed. |
+| After that fix it still did if an answer was lost, and up to 12 of 450 `noreply` increments did not run. | Fixed in `d154e32c`. All 450 then ran, in each of three runs. |
+
+Two more things may surprise an operator. The backup of a cache that is at its quota is refused by that same cache, until the quota is raised.
+And a delayed flush that is pending in an empty cache deletes what is restored into it, unless the restore has `--replace`.
+
+One guess was wrong: that a full volatile cache would stop the repair of a durable one. It did not, in three tries.
+
+### Tests that were changed
+
+The changed test files were read, and are as strict as before, but for these three.
+
+- `a_swamped_server_lets_under_one_call_in_a_thousand_time_out` ran on a real slice, and is now a simulation with the same bound. [Its page](bugs/a-swamped-server-lets-calls-time-out.md) has real figures, but no test repeats them.
+- The protocol's fuzzer now lets a forging caller repeat an unsalted nonce in two of its own sessions. The sound caller and the server are checked as before, and real nonces also have a salt of 64 bits.
+- `one_caches_methods_reach_no_shard_of_another` went with its mechanism. Rights are now checked against the shard's own cache, which `a_cluster_runs_on_credentials_*` tests.
+
+## The first 142 promises, at `4610934`
 
 These are the promises that the brief and the documents made at `98c567c`, in the words of the list that was made then. A document's limits do not weaken one.
 Someone who did not write the code checked them, with every node as its own process on one machine. **55 of the 142 are broken**, as they are worded there.
@@ -19,7 +103,7 @@ That includes all the probes of plain, attached, named and gRPC calls, though th
 | **broken**: no page | Both checks found it, and no bug's page has it. | 1 | 1 |
 | not checked |  | 1 | 0 |
 
-## The record
+### The record
 
 The recorder ran its eleven profiles on a release build, with the new random seeds 433945, 774447 and 500190: 33 runs, 9,227,597 requests and 387 faults. No run was repeated.
 **No saved write was lost, none ran twice or out of order, and no answer was wrong.** But 12 runs failed a check of time or of refusals.
@@ -35,7 +119,7 @@ Two runs went on side by side, each on eight CPUs of its own, while the machine'
 The earlier check had a more crowded machine, so the better figures do not show that the code is quicker.
 One more check fails, and the recorder tolerates it: of 134,198 requests in long pipelines, 82,156 waited over 50 ms from when they were sent, and the longest 1.05 s.
 
-## What has changed since `652b176`
+### What has changed since `652b176`
 
 - **Five known issues were closed.** [A new leader forgave a stall](bugs/a-new-leader-forgives-a-stall.md), which was tried again here (P50). These four were not: [full gRPC tables](bugs/open-grpc-calls-keep-full-tables.md),
   [a trusted shard that stayed stopped](bugs/a-trusted-shard-stays-stopped-in-a-move.md), [a power cut after a founding](bugs/a-power-cut-just-after-a-founding-stops-a-shard.md) and [an async method that turned slow](bugs/an-async-method-that-turns-slow-takes-every-core.md).
@@ -46,7 +130,7 @@ One more check fails, and the recorder tolerates it: of 134,198 requests in long
 - **Five verdicts changed.** P52 held this time, with no fix. P113 is now held by the record. P80 is left with its limit, P119 has an open bug, and P126 is broken by the cost of a fix.
 - **Some breaches that were reproduced here are in no known issue** at `4610934`. The worst is P64's: a forced `trust` of a replica that is behind leaves saved keys only in `set-aside/`. The others are those of P50, P91, P109 and P128.
 
-## The list
+### The list
 
 | | promise | verdict | again | evidence |
 |---|---|---|---|---|
