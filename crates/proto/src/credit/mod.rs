@@ -12,9 +12,10 @@ mod send_queue;
 mod service;
 mod uplink;
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use oncue_sync::atomic::AtomicU64;
 
 pub use downlink::Downlink;
 pub(crate) use meter::{Event, Reading};

@@ -1,8 +1,10 @@
 //! What a host's lanes share about each of its services, and the cutoffs that it tells callers of.
 
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
+
+use oncue_sync::atomic::AtomicU64;
 
 use super::Downlink;
 use super::meter::{Reading, Sample};

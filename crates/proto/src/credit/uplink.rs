@@ -1,8 +1,9 @@
 //! The queue for a host's outgoing link, reckoned from what the host sends.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use oncue_sync::atomic::AtomicU64;
 
 use crossbeam_utils::CachePadded;
 
