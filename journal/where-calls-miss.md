@@ -74,6 +74,9 @@ Two runs eased the rig, to see what is left. With links of 40 Gbit/s the builder
 With its data folders in memory the cluster went from 99.42, 99.76 and 99.66% to 99.57, 99.91 and 99.95. In the two quiet runs, calls other than writes then missed half as often or less. We do not know why.
 
 **All the changes together cost CPU.** On `peak-thirds` at 3,000, builders went from 61 to 66% busy to 67 to 78%, and two runs of three fell from 99.2% in time to under 97.
+We suspected the executor. But on another guest it kept 98.66 and 98.84% in the quiet runs, and tokio's pages 97.33 and 98.25%.
+
+At `5a81cfda` one run of `faults` in three had a gap in writes of 228 ms, with seed 1597898440. It began 2.5 s after the last kill, while that server was still catching up. We did not trace it.
 
 ## Under real steal
 
