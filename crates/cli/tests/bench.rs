@@ -253,3 +253,16 @@ fn children_of(parent: u32) -> Vec<String> {
     };
     names.filter(is_child).collect()
 }
+
+#[test]
+#[ignore = "known bug, at times: writes-stop-while-a-server-catches-up"]
+fn writes_stop_for_under_200_ms_while_servers_fail_and_return() {
+    let (folder, workload) = (tempfile::tempdir().unwrap(), "/../../workloads/faults.toml");
+    let path = folder.path().join("r.json");
+    let mut command = oncue();
+    command.arg("bench").arg(env!("CARGO_MANIFEST_DIR").to_owned() + workload);
+    command.args("--on cluster --servers 8 --scale 0.25 --seed 1597898440 --json".split(' '));
+    assert!(command.arg(&path).status().unwrap().success());
+    let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    assert!(report["write_gap_max_ms"].as_f64().unwrap() <= 200.0, "{}", report["write_gaps"]);
+}

@@ -1,0 +1,11 @@
+# Writes can stop while a server catches up
+
+This is open.
+
+**How it showed.** On `faults`, with 8 servers on a quiet guest, the longest gaps in writes at `5a81cfda` were 52, 228 and 43 ms, where 200 are promised. The long one began 2.5 s after a kill, while that server was still catching up.
+With a fifth or more of the CPU time stolen, earlier commits had gaps of 1.0 to 1.5 s at the same point. On a machine with several times more work than CPUs they reached 3 to 5 s. Nothing was lost.
+
+**Cause.** The 228 ms were not traced. In traces on a starved machine, stalls of 20 to 100 ms were stretched mostly by the client's gate, which made 80 to 90% of the refusals.
+Three causes at the servers were mended: one stall passed for a trend, heartbeats queued behind the chunks of snapshots, and the lead returned to a server that was still being filled. The rig's servers also share one disk.
+
+**Test.** `writes_stop_for_under_200_ms_while_servers_fail_and_return`, which needs root and 32 quiet cores to mean anything.
