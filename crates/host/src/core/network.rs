@@ -83,7 +83,7 @@ impl Core<'_> {
             let (read_at, count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(read_at, lane, Visit::caller_sends(count));
+                had_work |= self.drive(read_at, lane, match oncue_sync::knob!("SENDS") { 0 => Visit::caller_sends(count), n => Visit::caller_sends(count).min(n as usize) });
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}

@@ -89,7 +89,7 @@ impl Caller {
                     right.get_or_init(|| request.write(&mut payload));
                     payload
                 };
-                match call.is_large() {
+                match call.is_large() && oncue::knob!("EAGER") == 0 {
                     true => Asked::Answer(page.call_lazily(shard, *method, make), answer),
                     false => Asked::Answer(page.call(shard, *method, make()), answer),
                 }

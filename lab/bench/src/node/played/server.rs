@@ -49,7 +49,8 @@ impl PlayedServer {
         let scheduler = Arc::new(Scheduler::new(services, cores, config.lending, core_wait_max));
         let link = Arc::new(Downlink::new(&settings, 1));
         let protocol =
-            Server::new(settings, 0, scheduler.clone(), link, rand::random()).with_brief_reads();
+            Server::new(settings, 0, scheduler.clone(), link, rand::random());
+        let protocol = if oncue::knob!("NOBRIEF") == 0 { protocol.with_brief_reads() } else { protocol };
         let (handlers, running) = (handlers.clone(), Vec::new());
         Self { index, protocol, scheduler, handlers, core_wait_max, running, reads: Vec::new() }
     }
