@@ -36,6 +36,8 @@ mod spans;
 mod trace;
 mod trailer;
 
+#[doc(hidden)]
+pub use oncue_sync::knob;
 pub use attachment::Attachment;
 #[doc(hidden)]
 pub use client::Messenger;

@@ -25,3 +25,7 @@ pub use {
     shuttle::sync::{MutexGuard, atomic},
     shuttle::{thread, thread_local},
 };
+
+/// Trial: a switch.
+#[macro_export]
+macro_rules! knob { ($name:literal) => {{ static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap())); *IT }} }

@@ -23,6 +23,7 @@ impl Core<'_> {
 
     pub(super) fn idle(&mut self) {
         if self.should_poll() || self.urgent_lanes != 0 {
+ (0..oncue_sync::knob!("PAUSE")).for_each(|_| std::hint::spin_loop());
             return;
         }
         let (shared, now) = (self.shared, self.meter.now());

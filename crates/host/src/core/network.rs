@@ -57,7 +57,7 @@ impl Core<'_> {
             had_work |= self.attend(lane);
         }
         had_work |= self.cover_for_others(had_work);
-        had_work |= self.share_sends(now, had_work);
+        had_work |= oncue_sync::knob!("NOHELP") == 0 && self.share_sends(now, had_work);
         self.stand_in(now, had_work) || had_work
     }
 
@@ -84,7 +84,7 @@ impl Core<'_> {
             let (read_at, count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(read_at, lane, Visit::caller_sends(count));
+                had_work |= self.drive(read_at, lane, match oncue_sync::knob!("SENDS") { 0 => Visit::caller_sends(count), n => Visit::caller_sends(count).min(n as usize) });
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}
