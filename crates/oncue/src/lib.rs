@@ -35,6 +35,8 @@ mod service;
 mod trace;
 mod trailer;
 
+#[doc(hidden)]
+pub use oncue_sync::probe;
 pub use attachment::Attachment;
 #[doc(hidden)]
 pub use client::Messenger;

@@ -114,6 +114,7 @@ impl Core<'_> {
     fn read(&mut self, index: usize) -> (Time, usize, u64) {
         let (shared, lane) = (self.shared, &self.shared.lanes[index]);
         let is_home = index == self.home;
+        let t0 = oncue_sync::probe::draw().then(os::now);
         let Some(batch) = self.port.receive(self.meter.now(), index, is_home) else {
             return (self.meter.now(), 0, 0);
         };
@@ -138,6 +139,7 @@ impl Core<'_> {
                 }
             }
         }
+        if let Some(t0) = t0 { oncue_sync::probe::note("#in", os::now() - now); oncue_sync::probe::note("#rcv", now - t0); for _ in &batch.received { oncue_sync::probe::note("#msg", Duration::ZERO) } }
         (now, batch.received.len(), addressed_lanes)
     }
 
@@ -226,13 +228,16 @@ impl Core<'_> {
         let mut had_work = None;
         for _ in 0..sends_max {
             self.keep_home(now);
+            let t0 = oncue_sync::probe::draw().then(os::now);
             let Some(is_sending) = station.step_with(now, inputs, outputs, &mut self.transmit)
             else {
                 break;
             };
             had_work = had_work.max(Some(is_sending || !outputs.is_empty()));
+            let t1 = t0.map(|t0| { oncue_sync::probe::note("#step", os::now() - t0); os::now() });
             if !outputs.is_empty() {
                 take(self, outputs);
+                if let Some(t1) = t1 { oncue_sync::probe::note("#out", os::now() - t1) }
             }
             if is_sending {
                 self.send(now, lane);
@@ -248,11 +253,14 @@ impl Core<'_> {
     /// A send that fails is a loss, which the protocol recovers from.
     fn send(&mut self, now: Time, lane: usize) {
         self.figures.sends.add(1);
+        let t0 = oncue_sync::probe::draw().then(os::now);
         self.cipher.seal(&mut self.transmit);
+ let t1 = t0.map(|_| os::now());
         self.restore.exit_if_restored();
         if let Err(error) = self.port.send(now, lane, &self.transmit) {
             self.note_send_error(now, &error);
         }
+        if let Some((t0, t1)) = t0.zip(t1) { oncue_sync::probe::note(if self.transmit.bytes().len() > 1500 { "#big" } else { "#snd" }, os::now() - t1); oncue_sync::probe::note("#seal", t1 - t0); }
         if self.transmit.is_mtu_lowered && is_due(&mut self.network.warn_of_mtu_at, now) {
             let to = self.transmit.remote;
             let mtu = self.transmit.datagram_bytes + packet_header_bytes(to);

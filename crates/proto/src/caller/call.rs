@@ -48,6 +48,7 @@ pub(super) struct OpenCall<T> {
     /// The time on this host's link that is kept for its response.
     pub(super) booking: Booking,
     retry_at: Time,
+    pub(super) t: [Time; 5],
 }
 
 impl Call {
@@ -120,12 +121,14 @@ impl<T> Caller<T> {
             is_vouched_for: false,
             booking: Booking::default(),
             retry_at: Time::NEVER,
+ t: [now; 5],
         });
         self.hold.fresh.push(key);
     }
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
+self.calls[key].t[1] = now;
         let OpenCall { call, following, .. } = &self.calls[key];
         let route = &call.replicas.routes[call.first_replica];
         if *following == Following::Left && now >= call.deadline - call.margin() {
@@ -175,6 +178,17 @@ impl<T> Caller<T> {
     fn end_unopened(&mut self, key: usize, ending: Ending) {
         self.timers.cancel(key);
         let open = self.calls.remove(key);
+        if matches!(ending, Ending::Response(..)) && !open.call.is_write {
+            let (s, t, (arr, now)) = (open.call.started_at, open.t, self.probe_at);
+            let large = open.call.payload.len() > 1500;
+            let put = |names: &[&'static str], times: &[Time]| names.iter().zip(times.windows(2)).for_each(|(n, w)| oncue_sync::probe::note(n, w[1] - w[0]));
+            let (l, m) = ([s, t[0], t[2], t[3], t[4], arr, now], [s, t[0], t[1], t[2], arr, now]);
+            if oncue_sync::probe::draw() {
+                if large { put(&["L1lane", "L2ann", "L3grant", "L4data", "L5net", "L6sock"], &l) } else { put(&["S1lane", "S2hold", "S3send", "S4net", "S5sock"], &m) }
+            }
+            if large && now - s > Duration::from_micros(1800) { put(&["!L1", "!L2", "!L3", "!L4", "!L5", "!L6"], &l) }
+            if !large && now - s > Duration::from_micros(1700) { put(&["!S1", "!S2", "!S3", "!S4", "!S5"], &m) }
+        }
         let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
         open.call.count(self.lane, Event::Served, (!is_lost).into());
         self.endings.push_back((open.token, ending));

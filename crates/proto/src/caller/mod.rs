@@ -177,6 +177,7 @@ pub struct Caller<T> {
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
     counters: Counters,
+ probe_at: (Time, Time),
 }
 
 impl<T> Caller<T> {
@@ -204,6 +205,7 @@ impl<T> Caller<T> {
             unheard: None,
             proxy: None,
             counters: Counters::default(),
+ probe_at: (Time::ZERO, Time::ZERO),
         }
     }
 
@@ -236,7 +238,7 @@ impl<T> Caller<T> {
 
 impl<T> Machine for Caller<T> {
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
-        self.backlog.note_read(now, arrival);
+        self.backlog.note_read(now, arrival); self.probe_at = (arrival.at, now);
         if self.receive(now, datagram).is_none() {
             self.counters.ignored += 1;
         }

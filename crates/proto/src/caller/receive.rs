@@ -173,7 +173,7 @@ impl<T> Caller<T> {
             _ if !attempt.was_announced => {}
             Frame::Grant { limit, .. } => {
                 let is_empty = self.calls[attempt.call].call.payload.is_empty();
-                attempt.request.grant(limit);
+                attempt.request.grant(limit); self.calls[attempt.call].t[3] = now;
                 attempt.owes_announce |= is_empty;
                 attempt.owes_unbar = true;
                 // A grant that a probe has drawn out again is no sign that data is getting through.

@@ -131,7 +131,8 @@ impl<T> Caller<T> {
         }
         pack_cancels(&mut session.cancels, floor, &mut packer);
         let note_sent = |open: &mut OpenCall<T>| {
-            if !std::mem::replace(&mut open.was_sent, true) {
+            open.t[4] = now;
+            if !std::mem::replace(&mut open.was_sent, true) { open.t[2] = now;
                 open.call.note_own_wait(now, own_wait);
             }
         };

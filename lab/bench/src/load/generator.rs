@@ -173,6 +173,7 @@ impl Generator {
             while self.run_incast(incast, now_ns) <= now_ns {}
         }
         self.tasks.iter().for_each(Tasks::wait_until_offered);
+        oncue::probe::dump();
         let mut tally = self.ledger.tally();
         let in_warm_up = self.answered_at_caller_in_warm_up.get().unwrap_or(&0);
         tally.add_answered_at_caller(self.answered_at_caller() - in_warm_up);
@@ -267,7 +268,7 @@ impl Poller for Generator {
         let Some(epoch) = self.clock.epoch() else { return now + Duration::from_millis(10) };
         let Some(now_ns) = now.as_nanos().checked_sub(epoch.as_nanos()) else { return epoch };
         if now_ns >= self.plan.measure_from_ns() {
-            self.answered_at_caller_in_warm_up.get_or_init(|| self.answered_at_caller());
+            self.answered_at_caller_in_warm_up.get_or_init(|| { oncue::probe::ON.store(true, Relaxed); self.answered_at_caller() });
         }
         let own = &self.streams[core];
         let mut next_ns = self.run_stream(own, now_ns, CALLS_PER_TURN_MAX);

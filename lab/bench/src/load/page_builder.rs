@@ -60,11 +60,15 @@ impl Caller {
             let endings = view.offers().map(|offer| (offer, Ending::TimedOut, start_ns));
             return ledger.close_page(view.origin.page(), endings.collect(), start_ns);
         }
+        let mark = |name| oncue::probe::note(name, std::time::Duration::from_nanos(clock.now_ns() - view.intended_ns));
+        mark("a");
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
         let mut asked = Vec::with_capacity(view.calls.len());
         for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
             asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
+            mark(if round[0].is_large() { "b" } else { "d" });
             page.send();
+            mark(if round[0].is_large() { "c" } else { "e" });
         }
         ledger.offer_all(view.offers(), Some(clock.now_ns()));
         drop(unoffered);

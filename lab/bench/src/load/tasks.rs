@@ -40,6 +40,7 @@ impl Tasks {
         }
         let cores = node.cores.count();
         let workers = (cores / CORES_A_WORKER).max(WORKERS_MIN).min(cores / 2).max(1);
+        let workers = std::env::var("WORKERS").map_or(workers, |it| it.parse().unwrap());
         let (cpus, own_cores) = match &mut node.cores {
             CoreSpec::Pinned(cpus) if node.server.is_none() && cpus.len() > workers => {
                 (cpus.split_off(cpus.len() - workers), workers)

@@ -151,6 +151,8 @@ impl Page {
             return;
         }
         let now = crate::now();
+        let (mut last_mark, is_big) = (now, unsent.len() > 100);
+        let mut mark = |name| { let at = crate::now(); if is_big { oncue_sync::probe::note(name, at - last_mark); } last_mark = at; };
         self.stages.resize_with(self.stages.len() + unsent.len(), || Stage::Open { sent_at: now });
         let reviewers = unsent.complete_drafts(&self.client);
         let Unsent { calls, steps, .. } = &mut unsent;
@@ -172,8 +174,8 @@ impl Page {
             return steps.drain(..).for_each(refuse);
         }
         if !calls.is_empty() {
-            oncue_proto::plan_page(now, calls, &mut rand::rng());
-            self.client.identity.link.start_page(calls, &round, &mut self.tickets);
+mark("s1"); oncue_proto::plan_page(now, calls, &mut rand::rng()); mark("s2");
+            self.client.identity.link.start_page(calls, &round, &mut self.tickets); mark("s3");
         }
         steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
     }
