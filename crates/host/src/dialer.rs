@@ -13,6 +13,7 @@ use smallvec::smallvec;
 
 use crate::Sink;
 use crate::awake::Awake;
+use crate::executor::Tasks;
 use crate::lane::{Command, Duties, HostCaller, Piece, Station, finish_at_once};
 use crate::notes::Notes;
 use crate::os::RouteMtus;
@@ -48,6 +49,7 @@ pub struct Dialer {
     pub(crate) callers: Box<[Station<HostCaller>]>,
     /// One for each of those.
     pub(crate) duties: Box<[Arc<Duties>]>,
+    pub(crate) tasks: Tasks,
     pub(crate) link: Arc<Downlink>,
     pub(crate) sleep: Sleep,
     pub(crate) awake: Awake,
@@ -75,6 +77,7 @@ impl Dialer {
         Self {
             callers: (0..lanes).map(station).collect(),
             duties,
+            tasks: Tasks::new(lanes),
             link: Arc::new(Downlink::new(&settings, lanes)),
             sleep,
             awake: Awake::default(),

@@ -16,6 +16,7 @@ mod core;
 mod dialer;
 mod direct;
 mod error;
+mod executor;
 mod guest;
 mod handler;
 #[cfg(all(test, shuttle))]
@@ -41,6 +42,7 @@ pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use config::{Config, Cores, Datapath};
 pub use dialer::{Dialer, Ticket, new_cancel_id};
 pub use error::Error;
+pub use executor::Executor;
 pub use guest::{Guest, Order, Unfinished, this_core};
 pub use handler::{Handler, Hosted, Poller, Request, Started, panicked};
 pub use lane::finish_at_once;

@@ -17,7 +17,7 @@ use crate::direct::Direct;
 use crate::lane::Lane;
 use crate::restore::RestoreWatch;
 use crate::sleep::Sleep;
-use crate::{Config, Datapath, Dialer, Error, Hosted, Poller, Reactor, Stats, os};
+use crate::{Config, Datapath, Dialer, Error, Executor, Hosted, Poller, Reactor, Stats, os};
 
 /// Time for callers to hear that a host is leaving, and for the calls that they had sent to end.
 const DRAIN_NOTICE: Duration = Duration::from_millis(250);
@@ -62,6 +62,11 @@ impl Runtime {
     /// The host's calling side.
     pub fn dialer(&self) -> &Arc<Dialer> {
         &self.dialer
+    }
+
+    /// What runs tasks on its cores.
+    pub fn executor(&self) -> Executor {
+        Executor(Arc::clone(&self.dialer))
     }
 
     /// Starts the cores.
@@ -141,6 +146,7 @@ impl Drop for Runtime {
             let _ = thread.join();
         }
         self.dialer.end_all();
+        self.dialer.tasks.drop_ready();
     }
 }
 

@@ -11,7 +11,7 @@ use oncue_attach::Door;
 use oncue_host::Runtime;
 
 use crate::part::Tenure;
-use crate::{AttachConfig, Client, Config, Error, Poller, Service, Stats};
+use crate::{AttachConfig, Client, Config, Error, Executor, Poller, Service, Stats};
 
 /// Cores and a UDP port, shared by services and clients. A process usually has one.
 ///
@@ -61,6 +61,11 @@ impl Host {
         Client::new(self.runtime.dialer(), Some(source), self.identities.fetch_add(1, Relaxed))
     }
 
+    /// What runs an application's tasks on this host's cores, so that its pages start sooner.
+    pub fn executor(&self) -> Executor {
+        self.runtime.executor()
+    }
+
     /// Gets ready to stop. Callers are told to prefer other replicas, and a quarter of a second
     /// later new requests are declined. It then blocks for up to `limit`, until the requests that
     /// it has taken are answered, and says whether they were. The host's own calls go on working.
@@ -102,6 +107,11 @@ impl Binding {
     /// As [`Host::client_from`].
     pub fn client_from(&self, source: IpAddr) -> Client {
         self.host.client_from(source)
+    }
+
+    /// As [`Host::executor`]. Its tasks wait for the start.
+    pub fn executor(&self) -> Executor {
+        self.host.executor()
     }
 
     /// Adds a service.

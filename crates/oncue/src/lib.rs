@@ -36,7 +36,7 @@ mod trace;
 mod trailer;
 
 #[doc(hidden)]
-pub use oncue_sync::probe;
+pub use oncue_sync::{knob, probe};
 pub use attachment::Attachment;
 #[doc(hidden)]
 pub use client::Messenger;
@@ -48,8 +48,9 @@ pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable, STORE_SERVICE};
 pub use oncue_host::{
-    CallError, Config, Cores, Datapath, Error, ErrorKind, MethodStats, Outcome, Poller, Rotation,
-    Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation, now,
+    CallError, Config, Cores, Datapath, Error, ErrorKind, Executor, MethodStats, Outcome, Poller,
+    Rotation, Secret, ServiceStats, Silence, Sink, Stats, Times, Unanswered, machine_generation,
+    now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,

@@ -72,3 +72,7 @@ pub mod probe {
         file.write_all((text + "\n").as_bytes()).unwrap();
     }
 }
+
+/// Trial: a switch.
+#[macro_export]
+macro_rules! knob { ($name:literal) => {{ static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap())); *IT }} }

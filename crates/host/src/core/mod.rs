@@ -103,8 +103,9 @@ impl<'a> Core<'a> {
         let moved_datagrams = self.attend_lanes();
         let now = self.meter.lap(if moved_datagrams { Spent::Network } else { Spent::Polling });
         let ran_handler = self.run_until(Planner::handlers_until(began_at, now));
+        let ran_task = self.run_spawned();
         self.end_overdue_calls();
-        let is_idle = !moved_datagrams && !ran_handler;
+        let is_idle = !moved_datagrams && !ran_handler && !ran_task;
         self.shared.presences[self.index].time.note_idle(began_at, is_idle);
         self.review();
         if is_idle {

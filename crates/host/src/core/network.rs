@@ -55,6 +55,36 @@ impl Core<'_> {
         for lane in lanes_in(std::mem::take(&mut self.urgent_lanes)) {
             had_work |= self.attend(lane);
         }
+        use std::sync::atomic::Ordering::Relaxed;
+        let shared = self.shared;
+        let (vacant, count) = (shared.vacant.load(Relaxed), shared.lanes.len());
+        for lane in lanes_in(vacant) {
+            // The three cores after it share it, and a busy one leaves it to the others for longer.
+            let distance = (self.home + count - lane) % count;
+            let after = Duration::from_micros(if had_work { 40 } else { 12 * (distance as u64).saturating_sub(1) });
+            if distance <= 3 && shared.lanes[lane].take_over(os::now(), after) {
+                self.meter.lap(if had_work { super::Spent::Network } else { super::Spent::Polling });
+                had_work |= self.attend(lane);
+            }
+        }
+        if oncue_sync::knob!("HELP") > 0 {
+            let (behind, own) = (shared.behind.load(Relaxed), 1 << self.home);
+            let is_behind = had_work && shared.dialer.callers[self.home].due_at() <= now;
+            if is_behind != (behind & own != 0) {
+                shared.behind.fetch_xor(own, Relaxed);
+            }
+            if !had_work {
+                let order = lanes_in(behind & !(2 * own - 1)).chain(lanes_in(behind & (own - 1)));
+                for lane in order {
+                    let claim = &shared.lanes[lane].is_claimed;
+                    if shared.dialer.callers[lane].due_at() <= now && !claim.load(Relaxed) && !claim.swap(true, Relaxed) {
+                        had_work |= self.drive_caller(lane, 2);
+                        claim.store(false, Relaxed);
+                        break;
+                    }
+                }
+            }
+        }
         self.stand_in(now, had_work) || had_work
     }
 
@@ -81,7 +111,7 @@ impl Core<'_> {
             let (read_at, count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(read_at, lane, Visit::caller_sends(count));
+                had_work |= self.drive(read_at, lane, match oncue_sync::knob!("HELP") { 0 => Visit::caller_sends(count), n => Visit::caller_sends(count).min(n as usize) });
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}
@@ -95,7 +125,7 @@ impl Core<'_> {
     }
 
     /// Offers the lane to the next core that scans, unless the others may all be asleep.
-    fn hand_on(&mut self, lane: usize) {
+    pub(super) fn hand_on(&mut self, lane: usize) {
         if self.should_poll() {
             self.shared.lanes[lane].note_left();
         } else {

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(super) review: Review,
     pub(super) overdue: Overdue,
+    pub(super) behind: CachePadded<std::sync::atomic::AtomicU64>,
+ pub(super) vacant: CachePadded<std::sync::atomic::AtomicU64>,
     pub(super) presences: Box<[CachePadded<Presence>]>,
     pub(super) figures: Box<[CachePadded<CoreFigures>]>,
     /// By core, then by service.
@@ -65,7 +67,7 @@ impl Shared {
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler),
-            overdue: Overdue::default(),
+            overdue: Overdue::default(), behind: Default::default(), vacant: Default::default(),
             presences: (0..cores).map(|_| CachePadded::default()).collect(),
             figures: (0..cores).map(|_| CachePadded::default()).collect(),
             config,
@@ -91,7 +93,7 @@ impl Shared {
     }
 
     pub(super) fn has_queued_work(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.queue.is_empty())
+        self.lanes.iter().any(|lane| !lane.queue.is_empty()) || !self.dialer.tasks.ready.is_empty()
     }
 
     /// When some core should next attend to a long queue.

@@ -83,6 +83,19 @@ impl Core<'_> {
         true
     }
 
+    /// Gives one of the application's tasks a turn on this core. Returns whether there was one.
+    pub(super) fn run_spawned(&mut self) -> bool {
+        let Some(task) = self.shared.dialer.tasks.ready.pop_in_turn() else { return false };
+        // Making a page takes hundreds of microseconds, for which nothing else should wait.
+        self.flush(None);
+        self.shared.vacant.fetch_or(1 << self.home, std::sync::atomic::Ordering::Relaxed);
+        self.restore.exit_if_restored();
+        task.run();
+        self.shared.vacant.fetch_and(!(1 << self.home), std::sync::atomic::Ordering::Relaxed);
+        self.meter.lap(Spent::Transport);
+        true
+    }
+
     pub(super) fn pick(&mut self, may_run: impl Fn(&usize) -> bool) -> Option<Work> {
         self.planner.pick(self.meter.now(), &self.shared.scheduler, &mut &**self.shared, may_run)
     }

@@ -34,6 +34,7 @@ pub(crate) struct Lane {
     pub(crate) queue: Queue,
     attended_at_ns: CachePadded<AtomicU64>,
     drops: AtomicU32,
+    pub(crate) is_claimed: CachePadded<std::sync::atomic::AtomicBool>,
 }
 
 impl Lane {
@@ -45,6 +46,7 @@ impl Lane {
             server: Station::new(server),
             queue: Queue::new(services, wait_max),
             attended_at_ns,
+ is_claimed: Default::default(),
             drops,
         }
     }

@@ -77,6 +77,7 @@ impl Generator {
         spec: &BuilderSpec,
         (binding, tasks): (&Binding, Option<Tasks>),
     ) -> Result<Self> {
+        let _ = super::tasks::HOST.set(binding.executor());
         let workers = tasks.as_ref().map(Tasks::workers);
         let ledger = Arc::new(Ledger::new(plan.clone(), clock, node, spec, workers));
         let callers = |clients: &[Client], reach: &Reach, tasks: Option<&Tasks>| {

@@ -37,8 +37,14 @@ enum Asked<'a> {
 
 impl Calls for PageBuilder {
     fn start(&self, calls: &[Call], intended_ns: u64, id: u64, origin: Origin) {
-        if !calls.is_empty() {
-            let view = View { calls: calls.to_vec(), intended_ns, id, origin };
+        if oncue::knob!("ORDER") == 3 {
+            for calls in calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
+                let view = View { calls: calls.to_vec(), intended_ns, id, origin: if calls[0].is_large() { Origin::Single } else { origin } };
+                self.spawner.spawn(|unoffered| Arc::clone(&self.caller).build(view, unoffered));
+            }
+        } else if !calls.is_empty() {
+            let mut view = View { calls: calls.to_vec(), intended_ns, id, origin };
+            if oncue::knob!("ORDER") == 2 { view.calls.rotate_left(calls.iter().take_while(|it| it.is_large()).count()); }
             self.spawner.spawn(|unoffered| Arc::clone(&self.caller).build(view, unoffered));
         }
     }
@@ -67,7 +73,7 @@ impl Caller {
         for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
             asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
             mark(if round[0].is_large() { "b" } else { "d" });
-            page.send();
+            if oncue::knob!("ORDER") != 1 || !round[0].is_large() { page.send(); }
             mark(if round[0].is_large() { "c" } else { "e" });
         }
         ledger.offer_all(view.offers(), Some(clock.now_ns()));

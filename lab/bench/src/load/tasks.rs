@@ -42,6 +42,7 @@ impl Tasks {
         let workers = (cores / CORES_A_WORKER).max(WORKERS_MIN).min(cores / 2).max(1);
         let workers = std::env::var("WORKERS").map_or(workers, |it| it.parse().unwrap());
         let (cpus, own_cores) = match &mut node.cores {
+ _ if oncue::knob!("HOST") > 0 => (node.spare_cores.clone(), 0),
             CoreSpec::Pinned(cpus) if node.server.is_none() && cpus.len() > workers => {
                 (cpus.split_off(cpus.len() - workers), workers)
             }
@@ -92,6 +93,7 @@ impl Spawner {
         Task: Future<Output = ()> + Send + 'static,
     {
         self.unoffered.fetch_add(1, Relaxed);
+        if oncue::knob!("HOST") > 0 { return HOST.get().unwrap().spawn(task(Unoffered(Arc::clone(&self.unoffered)))).unwrap(); }
         self.handle.spawn(task(Unoffered(Arc::clone(&self.unoffered))));
     }
 }
@@ -101,3 +103,4 @@ impl Drop for Unoffered {
         self.0.fetch_sub(1, Relaxed);
     }
 }
+pub(super) static HOST: std::sync::OnceLock<oncue::Executor> = std::sync::OnceLock::new();

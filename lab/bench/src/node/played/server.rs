@@ -26,7 +26,7 @@ pub(super) struct PlayedServer {
 struct Running {
     ends_at: Time,
     handle: RequestHandle,
-    claim: Claim,
+    claim: Option<Claim>,
     handled: Handled,
 }
 
@@ -45,6 +45,7 @@ impl PlayedServer {
         let scheduler = Arc::new(Scheduler::new(services, cores, config.lending, core_wait_max));
         let link = Arc::new(Downlink::new(&settings, 1));
         let protocol = Server::new(settings, 0, scheduler.clone(), link, rand::random());
+        let protocol = if oncue::knob!("BRIEF") > 0 { protocol.with_brief_reads() } else { protocol };
         let (handlers, running) = (handlers.clone(), Vec::new());
         Self { index, protocol, scheduler, handlers, core_wait_max, running }
     }
@@ -75,7 +76,7 @@ impl PlayedServer {
         for Running { handle, claim, handled, .. } in
             self.running.extract_if(.., |running| running.ends_at <= now)
         {
-            self.scheduler.settle(claim, handled.work);
+            if let Some(claim) = claim { self.scheduler.settle_turn(claim, handled.work, oncue_sched::Course::default()); }
             self.protocol.answer(now, handle, handled.answer);
             counts.calls_answered.fetch_add(1, Relaxed);
         }
@@ -98,7 +99,17 @@ impl PlayedServer {
             counts.core_wait_max_ns.fetch_max(waited.as_nanos() as u64, Relaxed);
             let handled = self.handlers.handle(self.index, claim.target, &payload, waited + unread);
             let ends_at = now + handled.work + handled.wait;
-            self.running.push(Running { ends_at, handle, claim, handled });
+            self.running.push(Running { ends_at, handle, claim: Some(claim), handled });
+        }
+        while self.protocol.has_brief_reads() {
+            let (mut reads, first, mut ends_at) = (Vec::new(), self.running.len(), now);
+            self.protocol.take_brief_reads(Duration::from_micros(100), &mut reads);
+            for read in reads {
+                let handled = self.handlers.handle(self.index, read.target, &read.payload, unread);
+                ends_at = ends_at + handled.work;
+                self.running.push(Running { ends_at, handle: read.handle, claim: None, handled });
+            }
+            self.running[first..].iter_mut().for_each(|it| it.ends_at = ends_at);
         }
         // Every job has started by now, so none can be dropped.
         while self.protocol.poll_abandoned().is_some() {}
