@@ -62,6 +62,10 @@ pub(crate) fn run(shared: &Arc<Shared>, index: usize) {
     {
         tracing::warn!(cpu, %error, "cannot pin a core, so it floats; check the cgroup's cpuset");
     }
+    if std::env::var_os("APART").is_some() && !shared.guests.is_empty() {
+        let own = os::allowed_cpus().into_iter().skip(index).step_by(shared.config.cores.count());
+        let _ = os::pin_to(own);
+    }
     THIS_CORE.set(Some(index));
     let mut core = Core::new(shared, index);
     let turns = catch_unwind(AssertUnwindSafe(|| {
