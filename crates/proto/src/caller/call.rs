@@ -354,10 +354,13 @@ impl<T> Caller<T> {
         let is_urgent = call.may_be_hedged_cheaply()
             && self.attempts[slow].delayed_until.is_none()
             && estimate.can_afford_a_hedge();
+        // A second copy only feeds a full network.
+        let is_dead = rounds > 2 && call.replicas.routes[self.attempts[slow].replica].is_silent();
         let is_useful = !call.is_write
             && call.may_hedge
             && attempts.last() == Some(&slow)
-            && (is_urgent || rounds > 1);
+            && (is_urgent || rounds > 1)
+            && (is_dead || call.replicas.origin.network_cutoff(now) == 0);
         let has_hedged = is_useful && self.try_elsewhere(now, key);
         if has_hedged {
             let call = &self.calls[key].call;

@@ -62,8 +62,10 @@ impl Call {
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
         self.may_meet_a_cutoff(now).then_some(())?;
         let theirs = self.replicas.cutoffs(now, self.method.service);
-        let own = Some(self.overload().cutoff(now)).filter(|&it| it > 0);
-        let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
+        let calls = self.overload().cutoff(now).max(self.replicas.origin.network_cutoff(now));
+        if calls == 0 {
+            return theirs.map(|it| (it, Refusal::Overloaded));
+        }
         let (calls, why) = match theirs {
             Some(theirs) if theirs.calls >= calls => (theirs.calls, Refusal::Overloaded),
             _ => (calls, Refusal::CallerOverloaded),

@@ -13,7 +13,7 @@
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
-//! | `cutoffs` | refusing the calls and pages that an overload has no room for |
+//! | `cutoffs`, `congestion` | refusing what an overload, or a full network, has no room for |
 //! | `detour` | getting reads past a stalled lane of their server |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
@@ -24,6 +24,7 @@ mod attempt;
 mod batch;
 mod call;
 mod cancel;
+mod congestion;
 mod cover;
 mod cutoffs;
 mod detour;
@@ -53,6 +54,7 @@ use self::attempt::Attempt;
 use self::batch::Batches;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
+use self::congestion::Lump;
 pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::Line;
@@ -183,6 +185,7 @@ pub struct Caller<T> {
     unbooked_sent: Unbooked,
     unbooked_received: Unbooked,
     lessons: Lessons,
+    lump: Lump,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -210,6 +213,7 @@ impl<T> Caller<T> {
             unbooked_sent: Unbooked::default(),
             unbooked_received: Unbooked::default(),
             lessons: Lessons::default(),
+            lump: Lump::default(),
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,

@@ -76,6 +76,8 @@ pub(super) struct Session {
     pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
+    /// The least of its samples, and the latest.
+    samples: (Duration, Duration),
     /// The echo that it was last measured by.
     last_echo: Option<u16>,
     pub(super) probation: Probation,
@@ -88,6 +90,11 @@ pub(super) struct Session {
 }
 
 impl Session {
+    /// How much of the latest round trip was spent in queues.
+    pub(super) fn queueing(&self) -> Duration {
+        self.samples.1.saturating_sub(self.samples.0)
+    }
+
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
     }
@@ -209,6 +216,7 @@ impl Sessions {
             return;
         }
         let sample = now.since_stamp(report.echo);
+        self[key].samples = (self[key].samples.0.min(sample), sample);
         // A stall at either end makes one long sample, and says nothing of the path. So the mean
         // falls faster than it rises, and a sample counts for no more than a doubling.
         let blend = |mean: Duration| match sample < mean {
@@ -263,6 +271,7 @@ impl Sessions {
                 lost_on_the_way_out: 0,
                 mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
+                samples: (Duration::MAX, Duration::ZERO),
                 last_echo: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,
