@@ -48,9 +48,9 @@ pub(crate) const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 /// within a deadline has cost no call its answer.
 pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
-/// An overload begins when the share of the capacity that has lately been lost is over the first of
-/// these, and the second times the share of the time without a queue.
-pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 2.0);
+/// An overload begins when a queue has lost this much work since it last went away. A stall or one
+/// burst loses less, and so do callers that wait for their answers.
+pub(crate) const ONSET_LOSS: Duration = Duration::from_millis(10);
 
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;

@@ -49,8 +49,6 @@ pub(crate) struct Sample {
     pub(super) arrived: [f32; FLOORS.len()],
     pub(super) arriving: f32,
     pub(super) capacity: f32,
-    /// The calls lost of late, as a share of the capacity.
-    pub(super) loss: f32,
 }
 
 /// Lanes share it without a lock, and count in cache lines of their own.
@@ -64,7 +62,8 @@ pub(crate) struct Meter {
     queued_for: Gauge,
     load: Gauge,
     arriving: Gauge,
-    loss: Gauge,
+    /// The seconds of work that have been lost.
+    pub(super) loss: Gauge,
     /// The calls served of late, and the time that they would have taken with none of it idle.
     served: Gauge,
     busy: Gauge,
@@ -133,8 +132,9 @@ impl Meter {
         self.served.set(self.served.get() * kept + served);
         self.busy.set(self.busy.get() * kept + busy.min(ran));
         let capacity = self.capacity();
-        let lost_share = lost / (capacity * LOAD_MEMORY.as_secs_f32()).max(MEAN_RESPONSES);
-        self.loss.set(self.loss.get() * decay(gap) + lost_share);
+        // While the queue stands, a loss of a hundredth of the capacity just adds up to an overload.
+        let lost_work = lost / capacity.max(MEAN_RESPONSES / LOAD_MEMORY.as_secs_f32());
+        self.loss.set(self.loss.get() * decay(gap - queued) * (-queued).exp() + lost_work);
         if pages > 0.0 {
             self.calls_a_page.blend(calls / pages, 0.25);
         }
@@ -145,7 +145,6 @@ impl Meter {
             arrived: std::array::from_fn(|class| by_class[class..].iter().sum::<f32>().min(taken)),
             arriving: self.arriving.blend(taken / gap, 1.0 - decay(6.0 * gap)),
             capacity,
-            loss: self.loss.get(),
         })
     }
 

@@ -22,7 +22,9 @@ impl Server {
         self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        let soonest_start = self.first_forecast(now, key);
+        // One that has been let in before keeps its place, so the line says nothing of its start.
+        let is_new = !self.requests[key].was_let_in;
+        let soonest_start = if is_new { self.first_forecast(now, key) } else { now };
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
