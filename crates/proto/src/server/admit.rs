@@ -13,7 +13,7 @@ use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
 use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
+use crate::tuning::{ADMISSION_SHARE, TEND_EVERY};
 use crate::wire::{Announce, Frame, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -148,11 +148,6 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
-        if start_at > now + self.settings.core_wait_max {
-            // A long round trip hides this wait, but its caller would take the silence for a loss.
-            self.give_notice(now, key, start_at);
-            self.send_later(now, key);
-        }
         self.join_line(now, key, Class::Prompt, start_at);
     }
 
@@ -162,7 +157,6 @@ impl Server {
         let target = self.requests[key].target();
         let start_in = self.workers.start_in(target, self.place(now, key, Commitment::Committed));
         let wait = (now - arrived_at) + start_in;
-        self.note_queue(now, target, start_in);
         let was_granted = self.requests[key].was_granted;
         let is_late = Some(start_in) > self.queue_max(now - arrived_at, was_granted, false);
         let should_move = !was_granted && self.should_move(now, key, wait);
@@ -206,14 +200,6 @@ impl Server {
         // A batch has few datagrams for its work.
         let trusted = if is_batched { ADMISSION_SHARE } else { self.trusted_share() };
         Some(scale(scale(limit, ADMISSION_SHARE).checked_sub(waited)?, trusted))
-    }
-
-    /// Notes that a whole request has found this queue.
-    pub(super) fn note_queue(&mut self, now: Time, target: Target, start_in: Duration) {
-        if start_in > self.settings.queue_target() && self.workers.is_brief(target) {
-            let until = now + start_in.min(self.settings.core_wait_max);
-            self.answering_until = self.answering_until.max(until);
-        }
     }
 
     /// The share of the predicted pace that admission counts on. A burst takes a core for its own
@@ -315,7 +301,6 @@ impl Server {
             is_sending: false,
             told_at: Time::ZERO,
             notice_of_delay: None,
-            probe_due_at: at + RETRANSMISSION_MARGIN,
             bar: Bar::default(),
             followers: <_>::default(),
             stage: Stage::Refused(Reason::Busy),

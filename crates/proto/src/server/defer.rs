@@ -7,12 +7,11 @@
 
 use std::time::Duration;
 
-use super::request::{Arriving, Request, Stage};
+use super::request::Stage;
 use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Class, Clearance, Event};
-use crate::message::Inbound;
-use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, RETRANSMISSION_MARGIN, TEND_EVERY};
+use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Announce, Reason};
 
 impl Server {
@@ -34,30 +33,6 @@ impl Server {
         }
         self.counters.deferred += 1;
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
-    }
-
-    /// A probe brings a small request's bytes with it. If there is room for them now, taking them
-    /// saves the grant, which costs as much as a cache's answer. That passes others in the line, so
-    /// it is not done for a probe that comes sooner than it should.
-    pub(super) fn take_again(&mut self, now: Time, arrived_at: Time, key: usize, bytes: u32) {
-        let Request { announce, ref stage, .. } = self.requests[key];
-        let Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }) = stage else {
-            return;
-        };
-        if arrived_at < self.requests[key].probe_due_at
-            || self.requests[key].followers.waiting() > 0
-        {
-            return;
-        }
-        self.requests[key].probe_due_at = arrived_at + RETRANSMISSION_MARGIN;
-        let start_in = self.workers.start_in(self.requests[key].target(), Commitment::Granted);
-        if bytes == announce.size
-            && (now - arrived_at) + start_in <= self.admissible_queue()
-            && self.take_room(key)
-        {
-            let inbound = Inbound::new(bytes, (bytes, bytes), bytes);
-            self.enter(key, Stage::Arriving(Arriving::new(inbound)));
-        }
     }
 
     /// Turns down a request that should not wait here, given the `wait` that is predicted for it
@@ -168,16 +143,7 @@ impl Server {
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
         let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
-        let (latest, cost) = (self.latest_start_at(key, load), self.workers.cost(target));
-        if !overload.is_present() || cost <= self.settings.core_wait_max {
-            return latest;
-        }
-        // A long run may well meet a stall, and an overload has younger work for the core. So it
-        // waits only for half of its time, and for the rest of its page.
-        let timeout = request.announce.timeout;
-        let page_time =
-            Duration::from_secs_f32(overload.meter.page_time().min(timeout.as_secs_f32()));
-        latest.min(request.announced_at + timeout / 2 + page_time.saturating_sub(cost))
+        self.latest_start_at(key, load)
     }
 
     /// The same with this share of the margin.
@@ -211,7 +177,7 @@ impl Server {
             return;
         }
         let has_acted = !self.backlog.is_over(now, self.settings.queue_target())
-            && (self.recall(now) || now >= self.answering_until && self.sessions.hurry_next());
+            && (self.recall(now) || self.sessions.hurry_next());
         let is_done = self.sessions.unhurried.is_empty() && self.line.has_no_deferred();
         self.spare_time_at = match is_done {
             true => Time::NEVER,
@@ -242,13 +208,11 @@ impl Server {
 
     /// The answer to a request that met a queue waits about as long again for its caller's others.
     /// In a burst a send for each would take a good part of the cores, and it is the last that
-    /// counts. In an overload the cutoff is steered by the rate of calls, which this would make
-    /// uneven.
+    /// counts.
     pub(super) fn send_response(&mut self, now: Time, key: usize) {
         let request = &self.requests[key];
         self.watch(now, request.target(), &request.announce);
-        let has_company = self.sessions[request.session].running > 0;
-        if !has_company || self.link.service(request.target()).overload.is_present() {
+        if self.sessions[request.session].running == 0 {
             return self.send(key);
         }
         let longest = self.settings.queue_target();

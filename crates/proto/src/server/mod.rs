@@ -87,8 +87,6 @@ pub struct Server {
     line: Line,
     send_queue: SendQueue,
     backlog: Backlog,
-    /// Until when the cores have a queue of brief requests, as last predicted.
-    answering_until: Time,
     spare_time_at: Time,
     last_page: LastPage,
     jobs: VecDeque<Job>,
@@ -130,7 +128,6 @@ impl Server {
             line: Line::default(),
             send_queue: SendQueue::default(),
             backlog: Backlog::default(),
-            answering_until: Time::ZERO,
             spare_time_at: Time::NEVER,
             last_page: LastPage::default(),
             jobs: VecDeque::new(),

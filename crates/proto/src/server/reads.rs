@@ -261,7 +261,6 @@ impl Server {
                 self.reads.is_claim_short = true;
             }
             Place::NewRun(run) => {
-                self.note_queue(now, target, run.start_in);
                 let expected = run.reads_max.min(u32::from(announce.siblings) + 1);
                 let mut requests = SmallVec::with_capacity(expected as usize);
                 requests.push(ready);

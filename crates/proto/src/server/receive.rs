@@ -100,9 +100,6 @@ impl Server {
         match frame {
             Frame::Unbar { round, .. } => self.requests[key].bar.note_lifted(round),
             Frame::Data { .. } if self.requests[key].bar.is_down() => return None,
-            Frame::Data { offset: 0, length, .. } => {
-                self.take_again(now, arrival.at, key, length.into())
-            }
             _ => {}
         }
         match (frame, &mut self.requests[key].stage) {

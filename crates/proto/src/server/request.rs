@@ -54,8 +54,6 @@ pub(super) struct Request {
     pub(super) told_at: Time,
     /// Until when it may wait, if its caller is yet to be told.
     pub(super) notice_of_delay: Option<Time>,
-    /// Its caller has no reason to probe before this.
-    pub(super) probe_due_at: Time,
     pub(super) bar: Bar,
     pub(super) followers: Followers,
     pub(super) stage: Stage,

@@ -163,10 +163,10 @@ fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, Cut
     }
 }
 
-/// A request is barred only once its caller is told, so until then a probe's bytes are welcome.
+/// A request is barred only once its caller is told.
 fn pack_notice(now: Time, request: &mut Request, packer: &mut Packer<'_>) {
     let Some(until) = request.notice_of_delay.take() else { return };
-    (request.told_at, request.probe_due_at) = (now, until);
+    request.told_at = now;
     packer.frame(Frame::Delayed { attempt: request.announce.attempt, by: until - now });
     if request.is_at_its_sender() {
         request.bar.lower();
