@@ -59,9 +59,6 @@ pub(crate) const FULL: f32 = 0.9;
 /// prompt ones, so their queue feeds itself unless it is met at once.
 pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(1);
 
-/// It is at least the time of this many pages, since a few that come together are no excess.
-pub(crate) const QUEUE_PAGES: f32 = 32.0;
-
 /// Up to this level nothing is shed, since chance alone raises it so far.
 pub(crate) const LEVEL_SLACK: f32 = 0.3;
 
@@ -72,8 +69,9 @@ pub(crate) const LEVEL_MAX: f32 = 6.0;
 /// callers take to hear of it.
 pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 
-/// It is at least the time of this many pages, so that no one of them moves a cutoff far.
-pub(crate) const LAG_PAGES: f32 = 8.0;
+/// That and [`QUEUE_UNIT`] are at least the time of this many pages, since a few that come together
+/// are no excess.
+pub(crate) const UNIT_PAGES: f32 = 8.0;
 
 /// Callers that try again at once keep any cutoff up. So one that takes under a ninth of the pages
 /// is lifted after a while, until a deadline is in danger again.

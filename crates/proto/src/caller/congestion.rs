@@ -9,7 +9,9 @@ use std::time::Duration;
 use super::{Caller, Origin};
 use crate::class::FLOORS;
 use crate::credit::cutoff_at;
-use crate::tuning::{CONGESTION_LOSS, CONGESTION_MEMORY, LEVEL_SLACK, PING_EVERY, RETEST_LEVEL};
+use crate::tuning::{
+    CONGESTION_LOSS, CONGESTION_MEMORY, LEVEL_SLACK, PING_EVERY, QUEUE_UNIT, RETEST_LEVEL,
+};
 use crate::{PageClass, Time};
 
 /// A lane tells the others of this many datagrams at once.
@@ -19,7 +21,7 @@ const LUMP_DATAGRAMS: u8 = 32;
 #[derive(Default)]
 pub(super) struct Lump {
     datagrams: u8,
-    losses: u8,
+    losses: f32,
 }
 
 impl Origin {
@@ -33,7 +35,11 @@ impl Origin {
     pub(super) fn network_cutoff(&self, now: Time) -> u8 {
         let level = (self.congestion(now).0 - CONGESTION_LOSS.0) / CONGESTION_LOSS.1;
         let [lowest, end] = [PageClass::Normal, PageClass::Critical].map(|it| FLOORS[it as usize]);
-        if level > 0.0 { cutoff_at((LEVEL_SLACK + level).min(RETEST_LEVEL), lowest, end) } else { 0 }
+        if level > 0.0 {
+            cutoff_at((LEVEL_SLACK + level).min(RETEST_LEVEL), lowest, end)
+        } else {
+            0
+        }
     }
 }
 
@@ -42,18 +48,20 @@ impl<T> Caller<T> {
     /// those are, they count once, so a server that was cut off for a while changes little.
     pub(super) fn note_datagram(&mut self, now: Time, session: usize, shows_loss: bool) {
         let session = &self.sessions[session];
-        let is_queued =
-            || session.queueing() > self.settings.queue_target() + self.backlog.wait(now);
         self.lump.datagrams += 1;
-        self.lump.losses += u8::from(shows_loss && is_queued());
+        if shows_loss {
+            // A shallow buffer adds little delay, so it has to lose more to be believed.
+            let queueing = session.queueing().saturating_sub(self.backlog.wait(now));
+            self.lump.losses += queueing.div_duration_f32(QUEUE_UNIT / 4).min(1.0).powi(2);
+        }
         if self.lump.datagrams < LUMP_DATAGRAMS {
             return;
         }
         let (origin, losses) = (&session.origin, std::mem::take(&mut self.lump).losses);
         let (share, age) = origin.congestion(now);
         // While all is well nothing is written, since all lanes read it.
-        if losses > 0 || share > CONGESTION_LOSS.0 / 8.0 {
-            let sample = f32::from(losses) / f32::from(LUMP_DATAGRAMS);
+        if losses > 0.0 || share > CONGESTION_LOSS.0 / 8.0 {
+            let sample = losses / f32::from(LUMP_DATAGRAMS);
             let weight = age.min(PING_EVERY).div_duration_f32(CONGESTION_MEMORY);
             origin.congestion.set(now, share + weight * (sample - share));
             if origin.network_cutoff(now) > 0 {

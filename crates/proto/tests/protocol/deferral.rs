@@ -142,17 +142,17 @@ fn a_host_of_two_cores_admits_only_what_one_of_them_could_start() {
 }
 
 #[test]
-fn a_probe_that_finds_room_needs_no_grant() {
+fn a_deferred_request_comes_back_by_one_grant_and_not_by_its_probes() {
     let mut world = World::new(1, Settings::default(), 1);
     world.warm_up();
-    // This queue is too long for a grant, so only the probe can bring the request back.
     world.host.workers.set_start_us(READ, 600);
     let call = world.call(0, READ, (8, 8));
     world.run_for(micros(100));
+    // This queue is too long for a grant, until the request has waited for half of its time.
     world.host.workers.set_start_us(READ, 300);
     world.assert_drains();
     assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
-    assert_eq!((world.counters().deferred, world.counters().grants), (1, 0));
+    assert_eq!((world.counters().deferred, world.counters().grants), (1, 1));
 }
 
 #[test]
