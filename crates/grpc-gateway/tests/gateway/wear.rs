@@ -4,7 +4,7 @@ use oncue_grpc_gateway::Limits;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use crate::outsiders::{frame, literal, read_frame, start_put};
+use crate::frames::{frame, literal, read_frame, start_put};
 use crate::{EMPTY_NOTE, Site};
 
 const DATA: u8 = 0;
