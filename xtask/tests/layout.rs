@@ -34,7 +34,9 @@ fn every_test_is_either_quick_or_slow() {
 /// Then a newcomer can read them in some order. A folder counts as its `mod.rs`.
 #[test]
 fn the_modules_of_the_stores_server_and_client_import_each_other_in_no_circle() {
-    ["crates/cache/src/server", "crates/cache/src/client"].into_iter().for_each(expect_no_circle);
+    for folder in ["server", "server/disk", "client"] {
+        expect_no_circle(&format!("crates/cache/src/{folder}"));
+    }
 }
 
 fn expect_no_circle(folder: &str) {

@@ -82,14 +82,6 @@ pub(super) fn walk_from<'a>(
     end
 }
 
-/// Whether the last file of copies, which is sound up to `end`, may just have been torn there.
-///
-/// A purge deletes nothing until its copies are flushed. If it is rot after all, then some shard's
-/// entries or promises are found missing.
-pub(super) fn is_torn_copy(file: &[u8], file_number: u64, end: usize) -> bool {
-    super::search::batches_from(file, end, file_number, None).next().is_none()
-}
-
 /// Where the entries and the index are, by the header at `at`, if they fit in `bytes`.
 pub(super) fn frame(bytes: &[u8], at: usize) -> Option<Frame> {
     let rest = bytes.get(at..)?;
@@ -109,6 +101,7 @@ mod tests {
     use oncue_store::{Entry, Promises, Save};
 
     use super::super::Log;
+    use super::super::search::is_torn_copy;
     use super::*;
 
     #[test]

@@ -6,18 +6,11 @@
 
 use std::{fs, io};
 
-use super::{Disk, MAP_FILE};
+use super::folder::MAP_FILE;
+use super::open::{Disk, SavedMap};
 use crate::{Error, ShardMap};
 
 const COMPLETE_FILE: &str = "complete";
-
-/// What is known of the folder's copy of the map.
-#[derive(Clone, Copy, Default)]
-pub(in crate::server) struct SavedMap {
-    /// `None` while the copy is being replaced, and after that has failed.
-    pub(in crate::server) digest: Option<u64>,
-    pub(in crate::server) is_complete: bool,
-}
 
 impl Disk {
     pub(in crate::server) fn saved_map(&self) -> SavedMap {

@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 
 use oncue_store::{Epoch, Limits, Recovery, Seen, Settings, Snapshot, Table, Value};
 
+use super::folder::{MAP_FILE, is_corruption, snapshot_path};
 use super::log::SERVER_GROUP;
 use super::rescue::Findings;
 use super::salvage::{Salvage, ShardLog, log_files};
-use super::{MAP_FILE, identity, owner, proof, snapshot_path, snapshots, stamp};
+use super::{identity, owner, proof, snapshots, stamp};
 use crate::{Error, ShardMap};
 
 /// The keys in a stopped server's data folder, or in one of the things inside its `set-aside/` or
@@ -112,7 +113,7 @@ impl Export {
 
     fn read_folder(&mut self, folder: &Path) -> Result<Vec<Shard>, Error> {
         let lock = File::open(folder).map_err(Error::at(folder))?;
-        if super::lock(|| lock.try_lock_shared()).is_err() {
+        if super::folder::lock(|| lock.try_lock_shared()).is_err() {
             let folder = folder.display();
             return Err(Error::Invalid(format!("a server is using {folder}; stop it first")));
         }
@@ -193,7 +194,7 @@ impl Export {
     fn read_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Option<Snapshot>> {
         let chunks_max = if self.skips_keys { 1 } else { usize::MAX };
         match snapshots::read_start(path, (shard_id, rand::random()), chunks_max) {
-            Err(error) if super::is_corruption(&error) => {
+            Err(error) if is_corruption(&error) => {
                 self.gaps.push(format!("{} is damaged", path.display()));
                 snapshots::salvage(path).map(Some)
             }

@@ -8,7 +8,9 @@ use std::io;
 use std::path::PathBuf;
 
 use super::export::shard_of;
-use super::{Disk, Log, dated};
+use super::folder::dated;
+use super::log::Log;
+use super::open::Disk;
 
 const FOLDER: &str = "set-aside";
 const DRAFT: &str = "draft";

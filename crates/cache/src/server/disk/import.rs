@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use oncue_store::{Epoch, InvalidWrite, Save, Snapshot, Table};
 use parking_lot::Mutex;
 
+use super::folder::snapshot_path;
 use super::identity::Identity;
+use super::log::Log;
 use super::stamp::{Stamp, Stamped};
-use super::{Log, owner, snapshot_path, snapshots};
+use super::{owner, snapshots};
 use crate::{CacheEntry, Error, ShardMap};
 
 /// Founds every shard of `map` in new data folders, one for each of its servers, with the keys that

@@ -16,11 +16,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::filler::Filler;
 use super::floor::{self, FLOOR, Floor};
+use super::folder::is_corruption;
 use super::format;
 use super::ledger::Ledger;
+use super::log_file::LOG_FILE_BYTES;
 use super::log_files::LogFiles;
+use super::pins::Pins;
 use super::proof::{FlushCount, Proof};
-use super::purge::Pins;
 use super::rescue::LastFlush;
 use super::tail::Tail;
 use super::tally::Tally;
@@ -33,9 +35,6 @@ const TALLY: &[u8] = b"tally";
 pub(super) const IDENTITY: &[u8] = b"identity";
 /// The group that holds what is not about one shard. A shard's id is a hash, and is never this.
 pub(super) const SERVER_GROUP: u64 = 0;
-
-/// A file is closed once it has this much.
-pub(in crate::server) const LOG_FILE_BYTES: u64 = 16 << 20;
 
 /// Keeps a batch of the largest entries well within what the library takes.
 const COPIED_ENTRIES_MAX: usize = 256;
@@ -297,7 +296,7 @@ impl Log {
     pub(super) fn copy_to(&self, other: &Self, shard_id: u64) -> io::Result<()> {
         let mut entries = Vec::new();
         match self.replay(shard_id, |entry| entries.push(entry)) {
-            Err(error) if !super::is_corruption(&error) => return Err(error),
+            Err(error) if !is_corruption(&error) => return Err(error),
             _ => {}
         }
         let promises = self.promises(shard_id).unwrap_or_default();
@@ -441,7 +440,7 @@ mod tests {
         // The first start leaves a file for the second to read.
         let folder = tempfile::tempdir().unwrap();
         let [_, error] = [(); 2].map(|()| Log::open(folder.path()).err().unwrap());
-        assert!(!super::super::is_corruption(&error) && error.to_string().contains("thread"));
+        assert!(!is_corruption(&error) && error.to_string().contains("thread"));
     }
 
     #[test]

@@ -6,50 +6,15 @@ use std::sync::Arc;
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 
-use super::batches::file_number;
+use super::log_file::LogFile;
 use super::tail::Tail;
 
-type Descriptor = <DefaultFileSystem as FileSystem>::Handle;
-
 pub(super) struct LogFiles(pub(super) Arc<Tail>);
-
-pub(super) struct LogFile {
-    pub(super) descriptor: Arc<Descriptor>,
-    pub(super) number: u64,
-    /// Only a purge writes to such a file.
-    has_copies: bool,
-}
 
 pub(super) struct LogWriter {
     file: Arc<LogFile>,
     tail: Option<Arc<Tail>>,
     position: usize,
-}
-
-impl LogFile {
-    fn new(descriptor: Descriptor, path: &Path) -> Self {
-        let has_copies = path.extension() != Some("raftlog".as_ref());
-        Self { descriptor: descriptor.into(), number: file_number(path), has_copies }
-    }
-
-    pub(super) fn write_all_at(&self, bytes: &[u8], position: usize) -> Result<()> {
-        let is_whole = self.descriptor.write(position, bytes)? == bytes.len();
-        if is_whole { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
-    }
-}
-
-impl Handle for LogFile {
-    fn truncate(&self, offset: usize) -> Result<()> {
-        self.descriptor.truncate(offset)
-    }
-
-    fn file_size(&self) -> Result<usize> {
-        self.descriptor.file_size()
-    }
-
-    fn sync(&self) -> Result<()> {
-        self.descriptor.sync()
-    }
 }
 
 impl FileSystem for LogFiles {

@@ -13,8 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::identity::{self, Identity};
 use super::rescue::Findings;
 use super::salvage::{self, Salvage};
-use super::stamp::Stamped;
-use super::{Disk, stamp};
+use super::stamp::{self, Stamped};
 use crate::{Error, ServerConfig};
 
 const OWNER_FILE: &str = "owner";
@@ -81,12 +80,5 @@ pub(super) fn keep(folder: &Path, owner: &Identity) {
     let bytes = [&owner[..], &xxh3_64(&owner).to_le_bytes()].concat();
     if let Err(error) = oncue_files::replace(&path, |file| file.write_all(&bytes)) {
         tracing::warn!("cannot write {}, and goes on without: {error}", path.display());
-    }
-}
-
-impl Disk {
-    /// Comes once the log names this server, so that a start that is refused claims no data.
-    pub(in crate::server) fn keep_owner(&self) {
-        keep(&self.folder, &self.owner);
     }
 }

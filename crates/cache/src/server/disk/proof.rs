@@ -48,7 +48,7 @@ impl Proof {
         let path = record_path(memory_dir, &record_name(cluster, server))?;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        super::lock(|| file.try_lock())?;
+        super::folder::lock(|| file.try_lock())?;
         let mut bytes = [0; size_of::<Record>()];
         let last = file.read_exact_at(&mut bytes, 0).ok().map(|()| zerocopy::transmute!(bytes));
         // This takes the record's memory, so that no later write can fail for want of it.

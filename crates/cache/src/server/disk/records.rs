@@ -6,7 +6,7 @@ use std::{fs, io};
 use oncue_store::{decode_record, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Disk;
+use super::open::Disk;
 use crate::server::records::Records;
 
 const RECORDS_FILE: &str = "records";

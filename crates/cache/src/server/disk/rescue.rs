@@ -9,12 +9,12 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::filler::{self, Filler};
+use super::folder::{dated, files};
 use super::headers::drop_from_page_cache;
 use super::proof::FlushCount;
-use super::scrub::files;
 use super::stamp::{BEYOND_ALL, Stamped};
 use super::tally::Tally;
-use super::{batches, dated, search};
+use super::{batches, search};
 use crate::Error;
 
 /// What a log's files show of themselves.
@@ -107,7 +107,7 @@ fn examine(
         let is_damaged = !filler::is_room(&bytes, end, filler);
         let mut is_torn = is_damaged
             && Some(path) == last_copy.as_ref()
-            && batches::is_torn_copy(&bytes, number, end);
+            && search::is_torn_copy(&bytes, number, end);
         if path.extension() == Some("raftlog".as_ref()) {
             let is_joined = next_file == Some(number);
             let seam = last.filter(|_| is_joined).zip(tallies.first());

@@ -1,17 +1,15 @@
 //! Measuring a data folder, and giving its space back.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use nix::fcntl::{FallocateFlags, fallocate};
-
-use super::Disk;
 use super::budget::{Sizes, Usage, Verdict};
-use super::purge::COPIES;
+use super::open::Disk;
+use super::pins::COPIES;
+use super::spare::{SPARE, give_up_spare_if_needed, take_spare};
 
-const SPARE: &str = "spare";
 /// What a purge needs besides the entries that it copies.
 const PURGE_BYTES: u64 = 1 << 20;
 /// Fewer bytes of copies are not worth a purge.
@@ -81,27 +79,7 @@ impl Disk {
     }
 }
 
-/// Holds blocks back for when something else has taken the disk's last byte. Its length stays 0,
-/// so a copy of the folder is no larger for it.
-fn take_spare(folder: &Path, bytes: u64) -> io::Result<()> {
-    let file = File::options().append(true).create(true).open(folder.join(SPARE))?;
-    Ok(fallocate(&file, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, bytes as i64)?)
-}
-
-pub(super) fn give_up_spare_if_needed(folder: &Path, free_bytes: u64, reserve_bytes: u64) {
-    if free_bytes < reserve_bytes / 8 {
-        // There may be none.
-        let _ = fs::remove_file(folder.join(SPARE));
-    }
-}
-
-pub(super) fn free_bytes(folder: &File) -> u64 {
-    let space = nix::sys::statvfs::fstatvfs(folder);
-    // If the system cannot say, a write that fails will.
-    space.map_or(u64::MAX, |space| space.blocks_available().saturating_mul(space.fragment_size()))
-}
-
 fn bytes_in(folder: &Path, extension: &str) -> u64 {
-    let paths = super::scrub::files(folder, extension).unwrap_or_default();
+    let paths = super::folder::files(folder, extension).unwrap_or_default();
     paths.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
 }

@@ -13,10 +13,10 @@ use protobuf::Message;
 use super::batches::{self, Batch};
 use super::filler::{self, Filler};
 use super::floor::{self, FLOOR};
+use super::folder::files;
 use super::headers::HEADER_BYTES;
 use super::log::{FLUSHES, IDENTITY, PROMISES, hash_of_promises};
 use super::rescue::LastFlush;
-use super::scrub::files;
 use super::search;
 use super::tally::Tally;
 
@@ -116,7 +116,7 @@ impl Salvage {
         let has_tallies = path.extension() == Some("raftlog".as_ref());
         let mut at = batches::walk(&bytes, number, |batch| self.take_framed(&batch, !has_tallies));
         if filler::is_room(&bytes, at, self.log_id.map(|log_id| Filler::new(log_id, number)))
-            || is_last_copy && batches::is_torn_copy(&bytes, number, at)
+            || is_last_copy && search::is_torn_copy(&bytes, number, at)
         {
             return Ok(());
         }

@@ -11,8 +11,10 @@ use raft_engine::internals::LogQueue;
 
 use super::device::{DeviceReader, Pace};
 use super::filler;
+use super::folder::{files, is_corruption};
+use super::open::Disk;
 use super::tally::Tally;
-use super::{Disk, batches, is_corruption, snapshots};
+use super::{batches, snapshots};
 use crate::Error;
 
 const LOG_DRAFT: &str = "log.new";
@@ -146,15 +148,6 @@ impl Disk {
         let name = path.file_name().expect("it is inside the folder");
         Ok(folder.join(name).with_extension(inode.to_string()))
     }
-}
-
-/// In the order of their names.
-pub(super) fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
-    let mut paths =
-        fs::read_dir(folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension() == Some(extension.as_ref()));
-    paths.sort();
-    Ok(paths)
 }
 
 /// A sector that cannot be read is damage too. A file that has gone was no longer needed.

@@ -17,6 +17,14 @@ const STRIDE_BYTES: usize = 64;
 const POLYNOMIAL: u32 = 0xedb8_8320;
 const ONE: u32 = 1 << 31;
 
+/// Whether the last file of copies, which is sound up to `end`, may just have been torn there.
+///
+/// A purge deletes nothing until its copies are flushed. If it is rot after all, then some shard's
+/// entries or promises are found missing.
+pub(super) fn is_torn_copy(file: &[u8], file_number: u64, end: usize) -> bool {
+    batches_from(file, end, file_number, None).next().is_none()
+}
+
 /// The sound batches from `from` on, each with where it ends. A value may look like a batch, but it
 /// cannot have a log's tally, so with a `log_id` only those count that do.
 pub(super) fn batches_from(

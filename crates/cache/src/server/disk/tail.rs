@@ -14,8 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::filler::{Filler, MARK_BYTES, SECTOR_BYTES};
-use super::log::LOG_FILE_BYTES;
-use super::log_files::LogFile;
+use super::log_file::{LOG_FILE_BYTES, LogFile};
 use super::stamp::Stamper;
 use super::tally::Tally;
 

@@ -5,17 +5,24 @@ mod one_flush;
 mod owners;
 mod upgrades;
 
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use oncue_store::{Entry, Epoch, Promises, Save, Table, decode, encode};
 use oncue_testing::{Need, require};
 use tempfile::TempDir;
 
+use super::identity::Identity;
 use super::salvage::Salvage;
+use super::stamp::{Stamp, Stamped};
 use super::tally::Tally;
 use super::*;
-use crate::ServerEntry;
 use crate::server::children::alone;
+use crate::{Error, ServerConfig, ServerEntry, ShardMap};
 
 const SHARD: u64 = 7;
 
@@ -164,7 +171,7 @@ fn copies_that_a_start_finds_are_kept_while_they_are_needed_and_are_not_copied_o
     write(&disk, 1, &vec![1; 16 << 20]);
     write(&disk, 2, b"in the next file");
     assert!(disk.purge_to(1));
-    let copies = || scrub::files(&folder.path("log"), "rewrite").unwrap();
+    let copies = || folder::files(&folder.path("log"), "rewrite").unwrap();
     assert_eq!(copies().len(), 1);
     drop(disk);
     let (disk, mut left_bytes) = (folder.open(), 0);
@@ -491,7 +498,7 @@ fn a_next_file_that_a_full_disk_left_without_a_header_is_no_damage_to_the_scrub(
         let disk = folder.open();
         write(&disk, 1, b"copied");
         purge_all(&disk);
-        let open = scrub::files(&folder.path("log"), kind).unwrap().pop().unwrap();
+        let open = folder::files(&folder.path("log"), kind).unwrap().pop().unwrap();
         let next = ledger::path(&folder.path("log"), batches::file_number(&open) + 1, kind);
         fs::write(next, vec![0; zeros]).unwrap();
         write(&disk, 2, b"rotten");

@@ -232,7 +232,7 @@ fn after_every_report_a_kill_is_no_damage_and_the_loss_of_the_last_batch_is() {
         assert!(!findings.is_damaged() && findings.stamped == Some(flushes), "{index}");
         open_stamps += usize::from(stamp.is_open);
 
-        let path = scrub::files(&folder.path("log"), "raftlog").unwrap().pop().unwrap();
+        let path = folder::files(&folder.path("log"), "raftlog").unwrap().pop().unwrap();
         let copy = Folder(tempfile::tempdir_in("/dev/shm").unwrap());
         let (bytes, mut last_bytes) = (fs::read(&path).unwrap(), 0);
         let end = batches::walk(&bytes, batches::file_number(&path), |it| last_bytes = it.len());

@@ -67,7 +67,7 @@ fn a_crash_at_any_step_of_a_conversion_costs_neither_data_nor_the_proof() {
     for name in ["format-11/stopped", "format-11/killed"] {
         let folder = Folder::new();
         let released = Released::unpack(name, &folder);
-        let log = scrub::files(&released.path("log"), "raftlog").unwrap().pop().unwrap();
+        let log = folder::files(&released.path("log"), "raftlog").unwrap().pop().unwrap();
         let paths = [released.path("owner"), log.clone(), released.path("stamp")];
         let read = || paths.each_ref().map(|path| fs::read(path).unwrap());
         let (values, [old_owner, old_log, old_stamp]) = (released.values(), read());
