@@ -12,13 +12,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use oncue_store::{Entry, Epoch, Promises, Save, Table, decode, encode};
+use oncue_store::{Entry, Epoch, Promises, Save, Snapshot, Table, decode, encode};
 use oncue_testing::{Need, require};
 use tempfile::TempDir;
 
 use super::identity::Identity;
+use super::proof::Proof;
 use super::salvage::Salvage;
-use super::stamp::{Stamp, Stamped};
+use super::stamp::Stamped;
 use super::tally::Tally;
 use super::*;
 use crate::server::children::alone;
