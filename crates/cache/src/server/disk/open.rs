@@ -25,7 +25,7 @@ pub(in crate::server) const OTHER_FOUNDING: &str = "the data folder and the map 
 
 /// What a map changes in the folder.
 pub(in crate::server) struct Change {
-    identity: Identity,
+    pub(super) identity: Identity,
     /// The shards that leave, by their ids.
     pub(in crate::server) departures: Vec<u64>,
 }
