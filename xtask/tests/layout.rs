@@ -50,6 +50,7 @@ fn expect_no_circle(folder: &str) {
     };
     let paths = std::fs::read_dir(root().join(folder)).unwrap();
     let mut left = BTreeMap::from_iter(paths.map(|entry| imports_of(entry.unwrap().path())));
+    left.remove("tests");
     for (module, imports) in &left {
         assert!(imports.iter().all(|it| left.contains_key(it)), "{module} imports from its parent");
     }

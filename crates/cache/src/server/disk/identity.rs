@@ -7,7 +7,7 @@ use std::path::Path;
 use oncue_store::{Epoch, Member, Roster, decode, decode_record, encode};
 use serde::{Deserialize, Serialize};
 
-use super::MAP_FILE;
+use super::folder::MAP_FILE;
 use super::format::{self, FORMAT};
 use crate::server::holding::{Holding, all_shards};
 use crate::{Error, ServerConfig, ShardMap};
