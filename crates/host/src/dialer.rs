@@ -144,7 +144,7 @@ impl Dialer {
         cancel_id: Option<u64>,
     ) -> usize {
         let (lane, too_large) = (self.lane_of(&call), call.bytes_if_too_large());
-        let is_flooded = self.is_flooded(lane, &call);
+        let (now, is_flooded) = (call.started_at, self.is_flooded(lane, &call));
         let mut piece = Piece::new(sink, cancel_id, 1);
         piece.push(call, token);
         if let Some(bytes) = too_large {
@@ -153,7 +153,7 @@ impl Dialer {
             self.note_shed(1);
             piece.refuse(self, || Ending::Busy(Refusal::CallerOverloaded));
         } else {
-            self.post(lane, piece);
+            self.post(now, lane, piece);
         }
         lane
     }
@@ -208,7 +208,7 @@ impl Dialer {
             calls_left[lane] -= 1;
             let is_ready = |it: &mut Piece| calls_left[lane] == 0 || it.len() == PIECE_CALLS_MAX;
             if let Some(piece) = pieces[lane].take_if(is_ready) {
-                self.post(lane, piece);
+                self.post(started_at, lane, piece);
             }
         }
         self.awake.note_page(started_at);
@@ -241,15 +241,19 @@ impl Dialer {
         }
     }
 
-    fn post(&self, lane: usize, piece: Piece) {
+    fn post(&self, now: Time, lane: usize, piece: Piece) {
         if self.is_stopped() {
             return piece.refuse(self, || Ending::Busy(Refusal::Stopped));
         }
         let (duties, refusal) = (&self.duties[lane], || Ending::Busy(Refusal::CallerOverloaded));
         let Some(duty) = duties.reserve() else { return piece.refuse(self, refusal) };
         let (positions, mut outcomes) = (0..piece.len(), Vec::new());
+        let joins_mail = self.callers[lane].mail_weight() > 0;
         let posted = self.callers[lane].post(thread_stripe(), piece.into_command(duties, duty));
-        let Err(Command::Start { calls, .. }) = posted else { return self.wake(lane) };
+        let Err(Command::Start { calls, .. }) = posted else {
+            self.kick(lane);
+            return self.sleep.wake_for_call(now, joins_mail);
+        };
         self.count_unsent(calls.iter().map(|call| call.method), &refusal());
         if let Some(sink) = duties.report(duty, positions.map(|at| (at, refusal())), &mut outcomes)
         {
@@ -296,12 +300,16 @@ impl Dialer {
 
     /// Tells the cores about what has been queued.
     fn wake(&self, lane: usize) {
+        self.kick(lane);
+        self.sleep.wake_one();
+    }
+
+    /// The same, for those that are awake.
+    fn kick(&self, lane: usize) {
         self.callers[lane].kick();
         if self.is_stopped() {
             self.callers[lane].drop_mail();
             self.duties[lane].end_all();
-        } else {
-            self.sleep.wake_one();
         }
     }
 

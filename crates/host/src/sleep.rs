@@ -1,5 +1,6 @@
 //! Where cores wait when there is nothing to do.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,6 +10,7 @@ use crossbeam_utils::CachePadded;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use oncue_proto::Time;
+use oncue_sched::tuning::TAKE_OVER_AFTER;
 use oncue_sync::Mutex;
 use oncue_sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -58,6 +60,17 @@ impl Sleep {
         if self.sleepers.load(SeqCst) > 0 {
             // The count is never read: every write is an edge, and 2⁶⁴ of them are out of reach.
             let _ = self.bell.write(1);
+        }
+    }
+
+    /// The same for a call that starts `now`. To wake a core takes far longer than to make a call.
+    /// So one that `joins_mail` relies on the core that its thread has just woken, until that may
+    /// have stalled.
+    pub(crate) fn wake_for_call(&self, now: Time, joins_mail: bool) {
+        thread_local!(static RUNG_AT: Cell<Time> = const { Cell::new(Time::ZERO) });
+        if !joins_mail || now - RUNG_AT.get() > TAKE_OVER_AFTER {
+            RUNG_AT.set(now);
+            self.wake_one();
         }
     }
 

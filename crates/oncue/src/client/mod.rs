@@ -8,6 +8,7 @@ mod notes;
 mod page;
 mod pending;
 mod pool;
+mod rank;
 mod shard;
 
 use std::net::{IpAddr, SocketAddr};
@@ -40,7 +41,7 @@ pub struct Client {
     timeout: Option<Duration>,
     deadline: Time,
     class: PageClass,
-    /// Without one, each page and each single call draws its own from that class.
+    /// Without one, each page and each burst of single calls draws its own from that class.
     priority: Option<u8>,
     may_hedge: bool,
     may_retry: bool,
@@ -202,6 +203,9 @@ impl Client {
     }
 
     /// Starts one call at once. Dropping the result gives the call up.
+    ///
+    /// Calls that a thread starts back to back share a rank, and their servers treat them as a
+    /// page's. A [`Page`] still costs less.
     pub fn call<Request, Response>(
         &self,
         shard: &Shard,
@@ -287,6 +291,7 @@ impl Client {
     ) -> Ticket {
         let now = crate::now();
         let mut call = self.describe(shard, method, payload, self.deadline_from(now));
+        call.priority = self.priority_or(|| rank::draw(now));
         let sink = crate::spans::watch(self.trace.as_deref(), (&mut call, token), sink);
         if call.deadline <= now {
             self.identity.link.count_unsent([call.method], Ending::Timeout);
@@ -301,11 +306,11 @@ impl Client {
     }
 
     #[inline]
-    fn draw_priority(&self) -> u8 {
-        self.priority.unwrap_or_else(|| self.class.priority(rand::random()))
+    fn priority_or(&self, draw: impl FnOnce() -> u16) -> u8 {
+        self.priority.unwrap_or_else(|| self.class.priority(draw()))
     }
 
-    /// A call whose first replica is still to be chosen.
+    /// A call whose first replica is still to be chosen, as its rank is if this client has none.
     #[inline]
     fn describe<Request, Response>(
         &self,
@@ -325,7 +330,7 @@ impl Client {
             is_traced: trailer::append(&mut payload, self.trace.as_deref(), shard.1),
             payload,
             deadline,
-            priority: self.draw_priority(),
+            priority: self.priority.unwrap_or_default(),
             may_hedge: self.may_hedge,
             may_retry: self.may_retry,
         }

@@ -155,6 +155,9 @@ impl<T> Caller<T> {
         let path = if self.sessions.has_measured() { round_trip } else { unknown() };
         self.sessions.keep_alive(now, session_key, time_left);
         let session = &mut self.sessions[session_key];
+        if !open.was_sent {
+            session.burst.add(call);
+        }
 
         let is_again = open.following != Following::Never && open.attempts_made == 0;
         let (prefix_bytes, queue) = match open.following {

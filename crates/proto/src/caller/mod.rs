@@ -6,6 +6,7 @@
 //! | modules | their job |
 //! |---|---|
 //! | `batch` | the calls that leave together, for as long as all goes well |
+//! | `burst` | single calls that count as a page |
 //! | `followers` | the rest of a batch, while its server has one call of it wait |
 //! | `call`, `attempt` | when to make another attempt; opening and closing one |
 //! | `session`, `receive`, `transmit` | speaking to one server |
@@ -22,6 +23,7 @@
 
 mod attempt;
 mod batch;
+mod burst;
 mod call;
 mod cancel;
 mod cover;
@@ -79,7 +81,8 @@ pub struct Call {
     pub first_replica: usize,
     /// How many lanes beyond that replica's usual one it leaves from. Zero but for [`plan_page`].
     pub stripe: u8,
-    /// Its page's other calls to the same service of that replica. Zero but for [`plan_page`].
+    /// Its page's other calls to the same service of that replica, as [`plan_page`] counts them.
+    /// If it is zero, the like calls that are open beside this one are counted.
     pub siblings: u8,
     /// What to run.
     pub method: MethodId,

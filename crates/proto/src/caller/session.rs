@@ -11,6 +11,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::burst::Burst;
 use super::path_mtu::PathMtu;
 use super::unasked::Credit;
 use super::{Origin, Route};
@@ -43,6 +44,7 @@ pub(super) struct Session {
     pub(super) batches: Window,
     /// The one that calls may still join.
     pub(super) unsent_batch: Option<usize>,
+    pub(super) burst: Burst,
     /// Those that are in no batch.
     pub(super) attempts: Window,
     pub(super) next_attempt: u64,
@@ -242,6 +244,7 @@ impl Sessions {
                 origin: Arc::clone(origin),
                 batches: Window::default(),
                 unsent_batch: None,
+                burst: Burst::default(),
                 attempts: Window::default(),
                 next_attempt: 0,
                 is_detour,

@@ -123,6 +123,7 @@ impl<T> Caller<T> {
         let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
+        session.burst.limit_to(session.next_attempt - floor);
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
         let (bytes, is_searching) = (session.mtu.bytes(), session.mtu.is_searching());
@@ -137,6 +138,7 @@ impl<T> Caller<T> {
         pack_cancels(&mut session.cancels, floor, &mut packer);
         let note_sent = |open: &mut OpenCall<T>| {
             if !std::mem::replace(&mut open.was_sent, true) {
+                session.burst.introduce(&mut open.call);
                 open.call.note_own_wait(now, own_wait);
             }
         };

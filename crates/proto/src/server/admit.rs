@@ -164,7 +164,8 @@ impl Server {
         let wait = (now - arrived_at) + start_in;
         self.note_queue(now, target, start_in);
         let was_granted = self.requests[key].was_granted;
-        let is_late = Some(start_in) > self.queue_max(now - arrived_at, was_granted, false);
+        let is_late = Some(start_in) > self.queue_max(now - arrived_at, was_granted, false)
+            && !self.passes_followers(now, key, wait);
         let should_move = !was_granted && self.should_move(now, key, wait);
         let start_by =
             if was_granted { self.latest_start(key) } else { self.requests[key].deadline() };
@@ -190,6 +191,15 @@ impl Server {
         self.enter(key, Stage::Running { has_handler: true });
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         self.jobs.push_back(Job { claim, requests: [ready].into() });
+    }
+
+    /// A recall fills the queue beyond what a new request may join. One that is in no batch joins
+    /// it all the same, or else it would wait for the last of the followers.
+    fn passes_followers(&self, now: Time, key: usize, wait: Duration) -> bool {
+        let request = &self.requests[key];
+        !self.is_batched(&request.announce)
+            && wait <= scale(self.settings.core_wait_max, ADMISSION_SHARE)
+            && self.link.service(request.target()).has_recalled(now)
     }
 
     /// The longest queue that a whole request may join, once it has `waited` in this machine.

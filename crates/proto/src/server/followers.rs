@@ -180,6 +180,7 @@ impl Server {
         self.workers.resize(&mut claim, calls);
         self.link.book(now, bytes);
         self.link.exchange(0, bytes);
+        self.link.service(target).note_recall(now + self.settings.core_wait_max);
         self.link.service(target).note_grant(
             now,
             announced_at,

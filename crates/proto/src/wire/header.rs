@@ -35,6 +35,10 @@ pub fn header_bytes(datagram: &[u8]) -> usize {
     if is_short { SHORT_HEADER_BYTES } else { LONG_HEADER_BYTES }
 }
 
+pub(super) fn is_to_server(datagram: &[u8]) -> bool {
+    datagram[DIRECTION_OFFSET] == Direction::ToServer as u8
+}
+
 /// Where a header of this size has the halves of its salt. Machines leave them zero, and a half
 /// that follows an incarnation is read as its high bytes.
 pub(super) fn salt_places(header_bytes: usize) -> [Range<usize>; 2] {

@@ -10,8 +10,8 @@ use std::ops::BitXor;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::header::{SHORT_HEADER_BYTES, header_bytes, new_incarnation};
-use super::{Address, DIRECTION_OFFSET, Direction, Header, Incarnation, Keys, Rejection, Transmit};
+use super::header::{SHORT_HEADER_BYTES, header_bytes, is_to_server, new_incarnation};
+use super::{Address, Header, Incarnation, Keys, Rejection, Transmit};
 use crate::MethodId;
 
 /// An incarnation's random bytes, and the mark's that follow them.
@@ -219,10 +219,6 @@ impl PairKeys {
     }
 }
 
-fn is_to_server(datagram: &[u8]) -> bool {
-    datagram[DIRECTION_OFFSET] == Direction::ToServer as u8
-}
-
 /// The mark of a datagram's pair, and whether it is a first contact.
 fn pair_of(datagram: &[u8]) -> Option<(Mark, bool)> {
     let is_short = header_bytes(datagram) == SHORT_HEADER_BYTES;
@@ -250,12 +246,17 @@ mod tests {
         [store, web, leaf]
     }
 
-    /// What becomes of each copy that is sent.
-    fn pass(from: &PairKeys, mut header: Header, to: &PairKeys) -> Vec<Result<Header, Rejection>> {
+    fn packed(mut header: Header) -> (Transmit, SocketAddr) {
         let (mut transmit, address) = (Transmit::default(), ([10, 0, 0, 1], 7400).into());
         let mut packer = Packer::new(&mut transmit, &mut header, (address, None), 1472);
         packer.data(0, 0, b"bytes");
         packer.finish();
+        (transmit, address)
+    }
+
+    /// What becomes of each copy that is sent.
+    fn pass(from: &PairKeys, header: Header, to: &PairKeys) -> Vec<Result<Header, Rejection>> {
+        let (mut transmit, address) = packed(header);
         let (mut results, room) = (Vec::new(), &mut Vec::new());
         from.seal(&mut transmit, 7, |sealed| {
             for len in 0..sealed.bytes().len() {
@@ -304,11 +305,8 @@ mod tests {
     fn an_answer_whose_incarnation_is_only_a_mark_is_rejected() {
         let [store, web, _] = workloads();
         let answer = session(&web, &store)[1];
-        let mut header = Header { server: answer.server >> 72 << 72, ..answer };
-        let (mut transmit, address) = (Transmit::default(), ([10, 0, 0, 1], 7400).into());
-        let mut packer = Packer::new(&mut transmit, &mut header, (address, None), 1472);
-        packer.data(0, 0, b"bytes");
-        packer.finish();
+        let header = Header { server: answer.server >> 72 << 72, ..answer };
+        let (mut transmit, address) = packed(header);
         keys(1).seal(&mut transmit, 7);
         assert!(web.open(transmit.bytes(), [address].into_iter(), &mut Vec::new()).is_err());
     }

@@ -10,7 +10,9 @@ use aegis::aegis256::Aegis256;
 use arrayvec::ArrayVec;
 
 use super::field::Field;
-use super::header::{LONG_HEADER_BYTES, SHORT_HEADER_BYTES, header_bytes, salt_places};
+use super::header::{
+    LONG_HEADER_BYTES, SHORT_HEADER_BYTES, header_bytes, is_to_server, salt_places,
+};
 use super::{
     Address, DIRECTION_OFFSET, Direction, Header, TRAILER_BYTES, Transmit, Versions,
     is_version_query,
@@ -137,10 +139,6 @@ fn write_salt(datagram: &mut [u8], salt: u64) {
     for (place, half) in places.into_iter().zip([salt as u32, (salt >> 32) as u32]) {
         datagram[place].copy_from_slice(&half.to_le_bytes());
     }
-}
-
-fn is_to_server(head: &[u8]) -> bool {
-    head[DIRECTION_OFFSET] == Direction::ToServer as u8
 }
 
 /// An incarnation with the half of the salt that follows it, the number, the direction, the other

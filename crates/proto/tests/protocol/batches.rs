@@ -94,6 +94,40 @@ fn a_long_page_takes_one_send_each_way_for_three_eighths_of_the_limit() {
 }
 
 #[test]
+fn single_calls_that_start_together_cost_about_as_few_datagrams_as_a_page() {
+    let datagrams = |rank: fn(u8) -> u8| {
+        let mut world = world_with_runs(1);
+        let (before, mut calls) = (world.sent, Vec::new());
+        for priority in (0..120).map(rank) {
+            calls.push(world.call_with(0, READ, (50, 64), |it| Call { priority, ..it }));
+            if calls.len().is_multiple_of(20) {
+                world.run_for(micros(20));
+            }
+        }
+        world.assert_drains();
+        assert!(calls.iter().all(|&it| world.is_answered(it) && world.records[it].runs.len() == 1));
+        [0, 1].map(|way| world.sent[way].0 - before[way].0)
+    };
+    let (alike, unlike) = (datagrams(|_| 100), datagrams(|call| 100 + call));
+    assert!(alike.iter().all(|&it| it <= 28) && unlike[1] > 100, "{alike:?}, {unlike:?}");
+}
+
+#[test]
+fn a_lone_call_passes_a_long_page() {
+    for mut world in both_worlds(1) {
+        let calls = page(&mut world, 0, READ, 250);
+        for _ in 0..10 {
+            world.run_for(micros(130));
+            let lone = world.call(1, READ, (50, 8));
+            world.run_for(micros(1000));
+            assert!(world.is_answered(lone));
+        }
+        assert!(!calls.iter().all(|&call| world.is_answered(call)));
+        world.assert_drains();
+    }
+}
+
+#[test]
 fn requests_of_many_datagrams_are_granted_together() {
     for (bytes, grants_max) in [(300, 14), (1000, 14), (4000, 20)] {
         for mut world in both_worlds(1) {

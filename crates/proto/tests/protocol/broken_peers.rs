@@ -108,17 +108,25 @@ fn a_trickle_of_data_to_keep_its_grants() {
 
 #[test]
 fn a_sender_that_only_stalled_is_not_put_on_probation() {
+    assert!(leases_lost_in_a_stall(|call| 100 + call) >= 50);
+    // Calls of one rank follow each other, and share leases.
+    assert!(leases_lost_in_a_stall(|_| 100) >= 5);
+}
+
+fn leases_lost_in_a_stall(rank: fn(u8) -> u8) -> u64 {
     let (mut world, _) = world();
-    (0..50).for_each(|_| _ = world.call(0, READ, (3000, 8)));
+    for priority in (0..50).map(rank) {
+        world.call_with(0, READ, (3000, 8), |it| oncue_proto::Call { priority, ..it });
+    }
     world.run_for(micros(30));
     world.clients[0].is_cut_off = true;
     world.run_for(micros(25_000));
     world.clients[0].is_cut_off = false;
     let calls: Vec<_> = (0..50).map(|_| world.call(0, READ, (3000, 8))).collect();
     world.assert_drains();
-    assert!(world.counters().leases_expired >= 50);
     assert!(calls.iter().all(|&call| world.is_answered(call)));
     assert_eq!(world.counters().refused_on_probation, 0);
+    world.counters().leases_expired
 }
 
 #[test]

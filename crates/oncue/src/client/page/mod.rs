@@ -85,7 +85,8 @@ enum Stage {
 
 impl Page {
     pub(super) fn new(client: &Client) -> Self {
-        let mut client = Client { priority: Some(client.draw_priority()), ..client.clone() };
+        let priority = Some(client.priority_or(rand::random));
+        let mut client = Client { priority, ..client.clone() };
         Self {
             span: PageSpan::start(&mut client.trace),
             id: oncue_host::new_cancel_id(),
