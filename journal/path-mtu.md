@@ -95,7 +95,7 @@ The caller sends it in `MaxDatagram` on first contact unless it is 1,472, in eac
 
 | when | the caller |
 |---|---|
-| it misses a datagram's number, the server sends `Lost`, or a server has been silent for 5 ms and an attempt is overdue twice, or once after 5 ms | sends a small `MtuProbe`. The gaps between such checks double from 5 ms to 1 s, or to 100 ms for an overdue attempt |
+| it misses a datagram's number, the server sends `Lost`, or a server has been silent for 5 ms and an attempt is overdue twice, or once after 5 ms | sends a small `MtuProbe`. The gaps between such checks double from 5 ms to 1 s, or to 100 ms for an overdue attempt. A new silence needs a gap of only 5 ms |
 | the `MtuEcho` shows that datagrams have been lost | tests the size in use. Each round is a probe that is padded to that size, and then a small one. The server pads each echo as its probe was padded |
 | 8 rounds in a row bring only the small echo | drops to 512 bytes, and has its open attempts ask for what they have lost |
 | it has dropped, or a larger size has passed | tests the largest size that is allowed, and then bisects, with 3 rounds for each size, to within 16 bytes |

@@ -17,7 +17,6 @@ fn a_seed_with_three_slowdowns_at_once() {
 }
 
 #[test]
-#[ignore = "known bug, at times: the-first-large-call-on-a-small-path-can-fail"]
 fn a_small_path_is_found_within_its_first_large_call() {
     oncue_sim::swarm::run_lasting(4626, |_| {}).unwrap();
 }

@@ -122,12 +122,13 @@ impl Attempt {
     }
 
     /// Until now it has waited for its own host, which is no reason to probe.
-    pub(super) fn note_first_send(&mut self, now: Time, call: &Call) {
+    pub(super) fn note_first_send(&mut self, now: Time, call: &Call, settings: &Settings) {
         self.progress_at = now;
-        // A server may keep an announcement waiting for about as long again without a word.
+        // A server may keep an announcement waiting without a word, but only for a short queue.
         let may_be_held =
             (self.prefix_bytes as usize) < call.payload.len() && self.moves_after_us == u16::MAX;
-        self.probe_at = self.probe_at.max(now + self.timeout * (1 + u32::from(may_be_held)));
+        let held_for = self.timeout.min(2 * settings.core_wait_max) * u32::from(may_be_held);
+        self.probe_at = self.probe_at.max(now + self.timeout + held_for);
     }
 }
 

@@ -116,8 +116,10 @@ impl PathMtu {
     }
 
     /// An attempt has stayed overdue. If all that it sends or draws is large, no loss is reported.
-    pub(super) fn note_stall(&mut self, now: Time) {
-        self.check(now, MTU_URGENT_CHECK_GAP_MAX);
+    pub(super) fn note_stall(&mut self, now: Time, heard_at: Time) {
+        // Gaps grow to spare a server that stays silent, so each new silence gets a check at once.
+        let is_new = heard_at > self.checked_at;
+        self.check(now, if is_new { PING_EVERY } else { MTU_URGENT_CHECK_GAP_MAX });
     }
 
     /// An attempt is overdue, and this many datagrams are known to have been `lost` in all. Grants

@@ -135,7 +135,7 @@ impl Session {
 
     /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
     pub(super) fn note_stall(&mut self, now: Time) {
-        self.mtu.note_stall(now);
+        self.mtu.note_stall(now, self.heard_at);
         self.overdue_at = now;
         if !self.route.has_answered() && now >= self.next_version_query_at {
             (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);

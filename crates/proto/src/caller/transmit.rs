@@ -165,7 +165,7 @@ impl<T> Caller<T> {
                 continue;
             }
             if !attempt.was_announced {
-                attempt.note_first_send(now, &open.call);
+                attempt.note_first_send(now, &open.call, &self.settings);
             }
             note_sent(open);
             let resends = &mut self.counters.resends;

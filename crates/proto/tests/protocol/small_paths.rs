@@ -187,25 +187,29 @@ fn answers_that_are_only_late_draw_no_probe_of_the_path() {
     assert_eq!((world.counters().probes.min(1), world.counters().mtu_probes), (1, 0));
 }
 
-/// The announcement is itself too large, so nothing reports a loss. Its method has been slow, so it
-/// is overdue only after a good part of its time.
+/// The announcement is itself too large, so nothing reports a loss. Stalls have drawn checks of the
+/// path that found nothing, or slow handlers have made the call wait long before it is overdue.
 #[test]
-fn a_large_call_of_a_slow_method_is_answered_in_time_on_a_path_that_has_just_shrunk() {
-    let fails = |&(one_way_us, slow_us): &(u64, u64)| {
+fn a_large_call_is_answered_in_time_on_a_path_that_has_just_shrunk_whatever_came_before() {
+    let is_answered = |(one_way_us, path_mtus), (stall_us, handler_us)| {
         let mut world = world(1, 1500);
         world.one_way = micros(one_way_us);
         keep_calling(&mut world, Duration::from_millis(300));
+        world.handler_time = micros(handler_us);
         for _ in 0..20 {
-            world.stall_server(micros(slow_us));
+            world.stall_server(micros(stall_us));
             world.call_with(0, READ, (8, 8), patient);
             world.run_for(TIMEOUT);
         }
-        world.path_mtus = [552; 2];
+        (world.path_mtus, world.handler_time) = (path_mtus, Duration::ZERO);
         let call = world.call(0, READ, (100_000, 100_000));
         world.run_for(2 * TIMEOUT);
-        eprintln!("{one_way_us} {slow_us} {:?}", world.latency(call));
-        !world.is_answered(call)
+        world.is_answered(call)
     };
-    let cases = [10, 100, 200].into_iter().flat_map(|way| (0..16).map(move |it| (way, 500 * it)));
-    assert_eq!(Vec::from_iter(cases.filter(fails)), []);
+    let ways = |one_way_us| [[552, ANY], [ANY, 552], [552; 2]].map(|mtus| (one_way_us, mtus));
+    for path in [10, 25, 100, 250].into_iter().flat_map(ways) {
+        let pasts = (0..16).flat_map(|step| [(500 * step, 0), (0, 500 * step)]);
+        let failures = Vec::from_iter(pasts.filter(|&past| !is_answered(path, past)));
+        assert_eq!(failures, [], "{path:?}");
+    }
 }
