@@ -44,15 +44,16 @@ impl Origin {
 }
 
 impl<T> Caller<T> {
-    /// Takes a datagram, and whether it shows that others of its session were lost. However many
-    /// those are, they count once, so a server that was cut off for a while changes little.
-    pub(super) fn note_datagram(&mut self, now: Time, session: usize, shows_loss: bool) {
+    /// Takes a datagram, and how many its session had lost before it. A gap counts once, so a
+    /// server that was cut off changes little, and a datagram that was only overtaken undoes one.
+    pub(super) fn note_datagram(&mut self, now: Time, session: usize, lost_before: u32) {
         let session = &self.sessions[session];
         self.lump.datagrams += 1;
-        if shows_loss {
+        if session.lost() != lost_before {
             // A shallow buffer adds little delay, so it has to lose more to be believed.
             let queueing = session.queueing().saturating_sub(self.backlog.wait(now));
-            self.lump.losses += queueing.div_duration_f32(QUEUE_UNIT / 4).min(1.0).powi(2);
+            let weight = queueing.div_duration_f32(QUEUE_UNIT / 4).min(1.0).powi(2);
+            self.lump.losses += if session.lost() > lost_before { weight } else { -weight };
         }
         if self.lump.datagrams < LUMP_DATAGRAMS {
             return;
@@ -60,10 +61,10 @@ impl<T> Caller<T> {
         let (origin, losses) = (&session.origin, std::mem::take(&mut self.lump).losses);
         let (share, age) = origin.congestion(now);
         // While all is well nothing is written, since all lanes read it.
-        if losses > 0.0 || share > CONGESTION_LOSS.0 / 8.0 {
+        if losses != 0.0 || share > CONGESTION_LOSS.0 / 8.0 {
             let sample = losses / f32::from(LUMP_DATAGRAMS);
             let weight = age.min(PING_EVERY).div_duration_f32(CONGESTION_MEMORY);
-            origin.congestion.set(now, share + weight * (sample - share));
+            origin.congestion.set(now, (share + weight * (sample - share)).max(0.0));
             if origin.network_cutoff(now) > 0 {
                 origin.note_cutoff(now);
             }

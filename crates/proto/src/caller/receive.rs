@@ -87,7 +87,7 @@ impl<T> Caller<T> {
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
-        self.note_datagram(now, key, lost > lost_before);
+        self.note_datagram(now, key, lost_before);
         self.release_parked(now, key);
         self.release_throttled(now, key);
         Some(())
