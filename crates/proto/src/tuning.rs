@@ -75,7 +75,7 @@ pub(crate) const UNIT_PAGES: f32 = 8.0;
 
 /// Callers that try again at once keep any cutoff up. So one that takes under a ninth of the pages
 /// is lifted after a while, until a deadline is in danger again.
-pub(crate) const RETEST_LEVEL: f32 = 2.5;
+pub(crate) const RETEST_CUTOFF: u8 = 220;
 pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
 /// How long a caller believes a server's load or cutoff. It is a few times the gap between two

@@ -10,7 +10,7 @@ use super::{Caller, Origin};
 use crate::class::FLOORS;
 use crate::credit::cutoff_at;
 use crate::tuning::{
-    CONGESTION_LOSS, CONGESTION_MEMORY, LEVEL_SLACK, PING_EVERY, QUEUE_UNIT, RETEST_LEVEL,
+    CONGESTION_LOSS, CONGESTION_MEMORY, LEVEL_SLACK, PING_EVERY, QUEUE_UNIT, RETEST_CUTOFF,
 };
 use crate::{PageClass, Time};
 
@@ -35,11 +35,7 @@ impl Origin {
     pub(super) fn network_cutoff(&self, now: Time) -> u8 {
         let level = (self.congestion(now).0 - CONGESTION_LOSS.0) / CONGESTION_LOSS.1;
         let [lowest, end] = [PageClass::Normal, PageClass::Critical].map(|it| FLOORS[it as usize]);
-        if level > 0.0 {
-            cutoff_at((LEVEL_SLACK + level).min(RETEST_LEVEL), lowest, end)
-        } else {
-            0
-        }
+        if level > 0.0 { cutoff_at(LEVEL_SLACK + level, lowest, end).min(RETEST_CUTOFF) } else { 0 }
     }
 }
 
