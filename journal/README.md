@@ -56,6 +56,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
+- [memory](memory.md): why a server takes more than its quota, and what bounds that.
+- [beside-memcached](beside-memcached.md): volatile caches, the binary protocol, TLS and backups, timed.
 - [backups](backups.md): reading a running shard as of one moment.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.
 - [log-time](log-time.md): expiry that counts an outage, and trusts no single wall clock.

@@ -74,7 +74,24 @@ here and 535,513 in `gateway_parser` found nothing.
 
 At `28299fc`, each with one CPU of a busy machine for 20 minutes, `packet` ran 11,148,936 inputs and `protocol` 562,105. Neither found anything.
 
+## Credentials, backups, batches and changes to the map
+
+Each had about 45 s on a busy machine, and found nothing. `store_messages` now also reads what it wrote as a batch, and scans it from any cursor. The disk's two write format 12.
+
+| target | inputs tried | edges |
+|---|---|---|
+| `credential` | 1,212,637 | 963 |
+| `pair_keys` | 2,317,805 | 122 |
+| `backup` | 1,283,105 | 826 |
+| `map_change` | 1,060,733 | 3,064 |
+| `store_messages` | 398,821 | 4,356 |
+| `gateway_binary` | 7,986 | 2,505 |
+| `log_reader` | 2,965 | 3,162 |
+| `snapshot_reader` | 455,922 | 2,297 |
+
 ## Not covered
+
+`pair_keys` tries only datagrams that must not open. No target reads a policy, a data folder's small files or a log of format 11, or runs a restore's checks of the order of frames.
 
 Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in
 [what a recording can do](encryption.md#what-a-second-reading-found), nor that a client could ask a shard to remember it for

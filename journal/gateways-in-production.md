@@ -61,3 +61,5 @@ Such a write now ends as superseded: it replies `busy`, since it never ran, and 
 
 A gateway asks one shard each second, and `/ready` fails after 20 failures in a row. A dead shard or an overload does not fail it, since other gateways would do no better.
 A gateway that no shard answers also logs that. Without `--http` it asks only once requests have failed.
+
+Those probes once waited for each other. After a restore each takes its whole timeout, so with 500 ms the warning came after 11 s, and in one run had not come after 15. They now start 100 ms apart, whatever becomes of the others.

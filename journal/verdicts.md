@@ -47,7 +47,7 @@ Seven runs had 58 million outcomes, of which 36 million were answers, and no bre
 | P149 | A map follows host names, in a file and in etcd. | held: probe | `849af3a3` | Addresses were changed and swapped. |
 | P150 | Shards move under load with the map in etcd, and any number of engines can open a folder. | held: recorder | `8d0c16c2` | Caches and backups. |
 | P151 | A volatile cache gives a client its own write, a later one or a miss. A `cas` never stores over a replaced value. | held: recorder | `8d0c16c2` | Also with oversized sets, and gateways that reached only a replica that was left behind. A renewal forgets a delayed flush, as the manual now says. |
-| P152 | A volatile shard comes back by itself. | **broken** | `8d0c16c2` | It always did in the record. But after old or lost folders it can refuse running clients. [Bug](bugs/new-disks-repeat-a-volatile-epoch.md). [Bug](bugs/a-volatile-shard-runs-out-of-epochs.md). |
+| P152 | A volatile shard comes back by itself. | **broken** | `8d0c16c2` | It always did in the record. But after old or lost folders it could refuse running clients. Both causes have been mended since. [Bug](bugs/new-disks-repeat-a-volatile-epoch.md). [Bug](bugs/a-volatile-shard-runs-out-of-epochs.md). |
 | P153 | A volatile cache never blocks a durable one. | held: probe | `7ac2cbba` | After two fixes. |
 | P154 | No change of a class, a name or a quota loses a durable key. | held: probe | `849af3a3` | Maps were edited by hand and set back, a name was used again, and a quota was lowered. |
 | P155 | A backup has each shard as of one moment, with every write that was saved before it began. | held: recorder | `8d0c16c2` | Each of the 661 was read by the checker's own parser. |
@@ -63,7 +63,7 @@ Seven runs had 58 million outcomes, of which 36 million were answers, and no bre
 |---|---|
 | `restore --replace` deleted a cache's keys, and then failed, since one shard's part of the quota was too small. | Fixed. Its author had found it too. |
 | It did the same to two caches that fitted the memory limit only one at a time. 178 of 600 keys were not restored. | Fixed. |
-| With every folder put back to before its last renewal, a volatile shard took the same epoch again, and refused running clients. | [Open](bugs/new-disks-repeat-a-volatile-epoch.md), and rarer. |
+| With every folder put back to before its last renewal, a volatile shard took the same epoch again, and refused running clients. | [Mended since](bugs/new-disks-repeat-a-volatile-epoch.md). |
 | A volatile cache of one replica kept its servers from being drained or replaced, even dead ones. | Such caches had been removed meanwhile. |
 | While a durable shard of 357 MiB moved to a server that a volatile cache had filled, 73 durable writes were refused. | Fixed. |
 | One denied `flush_all noreply` made every write through its gateway `busy` for a minute. | Fixed. |

@@ -64,7 +64,7 @@ A warmth of up to 2, 7 or 15 in place of 3, or evicting a quarter of the cold ke
 | 256 | Zipf 0.99, 400 bytes, scans | 63.5, 302 (342 in another run) | 61.3, 261 | 61.5, 307 |
 | 256 | Zipf 0.99, 100 to 4,000 bytes, scans | 62.3, 363 | 59.4, 259 | 60.6, 366 |
 
-What is over the quota is mostly the allocator's freed blocks. Slabs of our own would bound that, and were not tried.
+[Another entry](memory.md) says what is over the quota.
 
 ## Quotas
 

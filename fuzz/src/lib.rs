@@ -11,12 +11,14 @@
 //! To add one, write its module, list it in [`TARGETS`], and put a first input in `inputs/NAME/`.
 //! Words that help the search go in `dictionaries/NAME.txt`.
 
+mod backup;
 mod credentials;
 mod disk;
 mod gateway_binary;
 mod gateway_connection;
 mod gateway_parser;
 mod gateway_store;
+mod map_change;
 mod protocol;
 mod store_messages;
 
@@ -38,6 +40,10 @@ pub const TARGETS: &[(&str, Target)] = &[
     // A data folder's files, after any harm.
     ("log_reader", disk::log::run),
     ("snapshot_reader", disk::snapshot::run),
+    // A backup's file behind its checksums, and the parts of a scan that it is made from.
+    ("backup", backup::run),
+    // A change to the shard map, as etcd holds it.
+    ("map_change", map_change::run),
     // The memcached text protocol.
     ("gateway_parser", gateway_parser::run),
     ("gateway_limits", gateway_parser::run_with_long_runs),

@@ -9,7 +9,7 @@ use oncue_store::*;
 const REQUESTS_MAX: usize = 8;
 
 /// The input is tried as a frame of a link, as a batch of reads and as the answers to one, and as
-/// requests to a shard of one replica.
+/// requests to a shard of one replica, which is then read.
 pub(crate) fn run(input: &[u8]) {
     let mut link = Link::new(0, 0);
     receive(input, Time::ZERO, |_| Some(&mut link), |_, bytes, _| _ = decode::<Envelope>(bytes));
@@ -31,11 +31,34 @@ pub(crate) fn run(input: &[u8]) {
     while replica.view().is_none() {
         step(&mut replica, &mut now);
     }
+    let writes = requests.iter().flat_map(|request| &request.writes).take(batch::KEYS_MAX);
+    let keys = Vec::from_iter(writes.map(|it| it.key.clone()).filter(|it| check_key(it).is_ok()));
     for request in requests.into_iter().take(REQUESTS_MAX) {
         replica.handle_write(0, request, Time::MAX, now);
         let answers: usize = (0..3).map(|_| step(&mut replica, &mut now)).sum();
         assert_eq!(answers, 1);
     }
+    let (view, keys) = (replica.view().unwrap(), Vec::from_iter(keys.iter().map(Vec::as_slice)));
+    read_in_a_batch(&view, &keys, (input.len() % 32) as u32, now);
+    decode(input).into_iter().for_each(|cursor| drop(view.scan(cursor, now)));
+}
+
+/// A batch gives each key's entry, or asks that it be read again.
+fn read_in_a_batch(view: &View, keys: &[&[u8]], room: u32, now: Time) {
+    let get = wire::Get::parse(&[0; size_of::<wire::GetRequest>()]).unwrap();
+    let state = (view, &mut hot::Heat::new(), now);
+    let response = batch::respond((&get, room, keys), state, || [0; 2], |parts| parts.concat());
+    // The largest time to live stands for none.
+    let entry = |key| {
+        let entry = view.entry(key)?;
+        Some(batch::EntryRef { ttl_s: entry.ttl_s.map(|it| it.min(u32::MAX - 1)), ..entry })
+    };
+    let mut entries = keys.iter().copied().map(entry);
+    let check = |answer| match (answer, entries.next().unwrap()) {
+        (batch::Answer::Whole(given), entry) => assert_eq!(given, entry),
+        (answer, entry) => assert!(entry.is_some() || answer == batch::Answer::Hot(0)),
+    };
+    batch::read_answers(&response[size_of::<wire::GetResponse>()..], keys.len(), check).unwrap();
 }
 
 /// Returns how many requests were answered.

@@ -401,7 +401,7 @@ mod tests {
     }
 
     /// The first servers answer, each with a stopped replica of this epoch and last index.
-    fn survey(map: &ShardMap, logs: &[(u16, u64)]) -> Survey {
+    fn survey(map: &ShardMap, logs: &[(u32, u64)]) -> Survey {
         let mut survey = Survey::default();
         for (server, &(number, index)) in map.servers.iter().zip(logs) {
             let replica = ReplicaStatus {
@@ -451,7 +451,7 @@ mod tests {
 
     /// The same, but s1 has a log that ends here. s2's ends at term 7, index 50. Returns the
     /// servers that are accepted, each with those that the operator is warned of.
-    fn accepted(disk: Disk, log_end: (u64, u64), written_in: (u16, u16)) -> String {
+    fn accepted(disk: Disk, log_end: (u64, u64), written_in: (u32, u32)) -> String {
         let map = map();
         let mut survey = survey(&map, &[(2, 0), (2, log_end.1), (1, 50)]);
         survey.servers.insert("s3".into(), Vec::new());
@@ -543,7 +543,7 @@ mod tests {
     #[test]
     fn either_of_two_logs_that_differ_can_be_trusted_but_not_an_empty_one() {
         let map = map();
-        let accepted = |logs: &[(u16, u64)], diverged: &[&str], others_are_ready: bool| {
+        let accepted = |logs: &[(u32, u64)], diverged: &[&str], others_are_ready: bool| {
             let mut survey = survey(&map, logs);
             for replica in survey.servers.values_mut().flatten() {
                 replica.has_diverged = diverged.contains(&&*replica.server);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_lite::StreamExt;
+use futures_util::future::select_ok;
 use oncue::{Outcome, Refusal};
 use oncue_operate::metrics::Page;
 use parking_lot::Mutex;
@@ -15,7 +17,8 @@ use crate::store::Store;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// After a failure the next shard is asked this soon, and so many in a row make it unready.
+/// After a failure, further shards are asked this far apart, and so many failures make it unready.
+/// None waits for another, since each may take a whole timeout.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FAILURES_MAX: usize = 20;
 
@@ -60,39 +63,47 @@ impl Monitor {
     /// where the clients' reads would. With no other view to tell, it reads only to find out why
     /// requests are failing.
     pub(crate) async fn keep_probing(self, session: impl Store) {
-        let (mut failures, mut failed_requests) = (0, 0);
-        for key in key_in_each(session.shards()).into_iter().cycle() {
-            while failures == 0
+        let mut keys = key_in_each(session.shards()).into_iter().cycle();
+        let (mut is_cut_off, mut failed_requests) = (false, 0);
+        while let Some(key) = keys.next() {
+            while !is_cut_off
                 && Arc::strong_count(&self.readiness) == 1
                 && std::mem::replace(&mut failed_requests, self.shared.stats.failures())
                     == failed_requests
             {
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
-            let started = tokio::time::Instant::now();
-            let mut read = session.read_by(oncue::now() + self.shared.timeout, vec![key]);
-            let why = match read.next().await.expect("each key has an outcome").outcome {
-                Outcome::Response(Ok(_))
-                | Outcome::Busy(Refusal::Overloaded | Refusal::CallerOverloaded) => None,
-                Outcome::Response(Err(error)) => Some(error.message),
-                Outcome::Busy(why) => Some(format!("refused: {why:?}")),
-                Outcome::Timeout => Some("timeout".into()),
-            };
-            failures = if why.is_some() { failures + 1 } else { 0 };
-            match why {
-                None => *self.readiness.lock() = Ok(()),
-                Some(why) if failures == FAILURES_MAX => {
-                    let problem = format!(
-                        "no shard answers ({why}); check `cluster status`, the secret and the \
-                         network, and restart the gateway if the store has gone back in time"
-                    );
-                    tracing::warn!("{problem}");
-                    *self.readiness.lock() = Err(problem);
-                }
-                Some(_) => {}
+            let mut result = self.probe(&session, key, Duration::ZERO).await;
+            if result.is_err() {
+                let retry =
+                    |(key, number)| Box::pin(self.probe(&session, key, RETRY_INTERVAL * number));
+                let retries = select_ok(keys.by_ref().take(FAILURES_MAX).zip(1..).map(retry));
+                result = retries.await.map(drop);
             }
-            let interval = if failures == 0 { PROBE_INTERVAL } else { RETRY_INTERVAL };
-            tokio::time::sleep_until(started + interval).await;
+            let result = result.map_err(|why| {
+                format!(
+                    "no shard answers ({why}); check `cluster status`, the secret and the \
+                     network, and restart the gateway if the store has gone back in time"
+                )
+            });
+            if let (Err(problem), false) = (&result, is_cut_off) {
+                tracing::warn!("{problem}");
+            }
+            is_cut_off = result.is_err();
+            *self.readiness.lock() = result;
+            tokio::time::sleep(if is_cut_off { RETRY_INTERVAL } else { PROBE_INTERVAL }).await;
+        }
+    }
+
+    async fn probe(&self, session: &impl Store, key: Bytes, delay: Duration) -> Result<(), String> {
+        tokio::time::sleep(delay).await;
+        let mut read = session.read_by(oncue::now() + self.shared.timeout, vec![key]);
+        match read.next().await.expect("each key has an outcome").outcome {
+            Outcome::Response(Ok(_))
+            | Outcome::Busy(Refusal::Overloaded | Refusal::CallerOverloaded) => Ok(()),
+            Outcome::Response(Err(error)) => Err(error.message),
+            Outcome::Busy(why) => Err(format!("refused: {why:?}")),
+            Outcome::Timeout => Err("timeout".into()),
         }
     }
 }

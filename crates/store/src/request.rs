@@ -25,9 +25,11 @@ pub struct WriteRequest {
 }
 
 impl WriteRequest {
-    /// Fails if it has a flush. That is first made a request of its own, so that it fails alone.
+    /// Fails if it has a flush, or a write that would pass the quota. That is first made a request
+    /// of its own, so that it fails alone.
     pub fn refuse_flushes(self) -> Result<Self, Refusal> {
-        match self.writes.iter().position(|write| matches!(write.change, Change::FlushAll(_))) {
+        let is_refused = |it: &Write| matches!(it.change, Change::FlushAll(_) | Change::Restore(_));
+        match self.writes.iter().position(is_refused) {
             None => Ok(self),
             Some(_) if self.writes.len() == 1 => Err(Refusal::Denied),
             Some(before) => Err(Refusal::TooHeavy(before.max(1))),
@@ -90,6 +92,6 @@ pub enum Refusal {
     OtherHistory,
     /// A memory limit or a quota is reached.
     NoMemory,
-    /// It is a flush, and its client may only write.
+    /// It is a flush or a restore, and its client may only write.
     Denied,
 }

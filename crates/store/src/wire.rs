@@ -28,7 +28,7 @@ pub const PART_BYTES_MAX: usize = (1 << 20) - 1024;
 pub struct Known {
     /// The version of its roster.
     pub roster: U32,
-    /// The number of its epoch.
+    /// The number of its epoch. The largest stands for all that do not fit.
     pub epoch: U16,
     /// That epoch's nonce.
     pub nonce: U32,
@@ -39,8 +39,17 @@ pub struct Known {
 impl Known {
     /// What a caller knows whose map has this epoch, and a roster of this version.
     pub fn new(Epoch { number, nonce, founding }: Epoch, roster: u32) -> Self {
+        let number = u16::try_from(number).unwrap_or(u16::MAX);
+        let nonce = if number == u16::MAX { 0 } else { nonce };
         let (epoch, nonce, founding) = (number.into(), nonce.into(), founding.into());
         Self { roster: roster.into(), epoch, nonce, founding }
+    }
+
+    /// Whether it has all of the epoch that this position is in.
+    pub fn names_epoch_of(&self, position: u64) -> bool {
+        Epoch::of_position(position).number == u32::from(self.epoch.get())
+            && self.nonce != 0
+            && self.founding != 0
     }
 
     /// Whether the caller means a shard of another founding than this epoch's.
@@ -52,9 +61,9 @@ impl Known {
     /// Whether a replica of this epoch, with a roster of this version, may answer the caller.
     #[inline]
     pub fn is_met_by(&self, epoch: Epoch, roster: u32) -> bool {
-        let is_same =
-            epoch.number == self.epoch.get() && [0, epoch.nonce].contains(&self.nonce.get());
-        (is_same || epoch.number > self.epoch.get())
+        let number = u32::from(self.epoch.get());
+        let is_same = epoch.number == number && [0, epoch.nonce].contains(&self.nonce.get());
+        (is_same || epoch.number > number)
             && roster >= self.roster.get()
             && !self.is_foreign_to(epoch)
     }
@@ -132,6 +141,14 @@ pub struct GetResponse {
     pub keep_ms: u8,
 }
 
+impl GetResponse {
+    /// What one that is [`VOUCHED`] says of its epoch.
+    pub fn told_epoch(&self) -> Epoch {
+        let cas = self.cas.get();
+        Epoch { number: (cas >> 32) as u32, nonce: cas as u32, founding: self.flags.get() }
+    }
+}
+
 /// There is no such key.
 pub const MISSING: u8 = 0;
 /// The whole value follows.
@@ -143,8 +160,9 @@ pub const FOUND_REST: u8 = 3;
 /// This replica is suspect, behind the caller, or gone. An [`Again`] follows, and then
 /// where the shard is, if it has moved.
 pub const ELSEWHERE: u8 = 4;
-/// The replica has all that the request had seen, and `flags` is its founding. An [`Again`]
-/// follows, and then the request's further [`Place`]s.
+/// The replica has all that the request had seen, and `flags` is its founding. `cas` has the
+/// number and the nonce of [`View::epoch_to_tell`], or is zero. An [`Again`] follows, and then the
+/// request's further [`Place`]s.
 pub const VOUCHED: u8 = 5;
 /// The key is [hot](crate::hot), so its caller is to ask once for all its reads of it. An [`Again`]
 /// follows.
@@ -240,16 +258,19 @@ impl<'a> Get<'a> {
         self.is_held_by(view) == Holds::Yes
     }
 
-    /// Whether the caller must ask again, since it only checks or has yet to learn the founding.
+    /// Whether the caller must ask again, since it only checks or has yet to learn the epoch.
     #[inline]
     pub fn needs_vouching(&self, view: &View) -> bool {
         self.request.only_checks != 0
             || self.request.known.founding == 0 && view.epoch.founding != 0
+            || view.epoch_to_tell(self.request.known).is_some()
     }
 
     /// The response to such a request, of a replica that may answer it.
     pub fn vouch<T>(&self, view: &View, ranks: [u8; 2], join: impl FnOnce(&[&[u8]]) -> T) -> T {
-        let header = GetResponse { flags: view.epoch.founding.into(), ..self.header(VOUCHED) };
+        let told = view.epoch_to_tell(self.request.known).unwrap_or_default();
+        let cas = (u64::from(told.number) << 32 | u64::from(told.nonce)).into();
+        let header = GetResponse { cas, flags: view.epoch.founding.into(), ..self.header(VOUCHED) };
         self.with_again(header, ranks, self.others.as_bytes(), join)
     }
 

@@ -55,6 +55,9 @@ pub enum Change {
     Increment(u64),
     /// Subtracts from a decimal value, stopping at 0. The value keeps its marks.
     Decrement(u64),
+    /// Stores a value from a backup, even if the shard has reached its quota. As a flush does, it
+    /// needs the right to administer the cache.
+    Restore(Value),
 }
 
 impl Change {
@@ -174,6 +177,7 @@ impl Write {
             Change::Set(value)
             | Change::Add(value)
             | Change::Replace(value)
+            | Change::Restore(value)
             | Change::Cas(value, _) => value.bytes.len(),
             Change::Append(bytes) | Change::Prepend(bytes) => bytes.len(),
             Change::Conditional(change) => change.edit.value_bytes(),
@@ -200,9 +204,11 @@ impl Write {
 
     /// Shortens its time to live, or its delay, by the time that it has `waited`.
     pub(crate) fn age(&mut self, waited: Duration) {
-        use Change::{Add, Cas, Conditional, FlushAll, Replace, Set, Touch};
+        use Change::{Add, Cas, Conditional, FlushAll, Replace, Restore, Set, Touch};
         let times = match &mut self.change {
-            Set(value) | Add(value) | Replace(value) | Cas(value, _) => [value.ttl.as_mut(), None],
+            Set(value) | Add(value) | Replace(value) | Restore(value) | Cas(value, _) => {
+                [value.ttl.as_mut(), None]
+            }
             Touch(ttl) => [ttl.as_mut(), None],
             FlushAll(delay) => [Some(delay), None],
             Conditional(change) => change.edit.times_to_live(),

@@ -20,8 +20,8 @@ use crate::wire::Whereabouts;
 #[repr(C, align(64))]
 pub(super) struct ShardPlace {
     pub(super) id: u64,
-    /// The number of the latest epoch that a map or a server has named, above its nonce, which only
-    /// a map gives. A token's does not count, since it may have passed through anybody's hands.
+    /// The number of the latest epoch that a map or a server has named, above its nonce, if that
+    /// was named too. A token's does not count, since it may have passed through anybody's hands.
     epoch: AtomicU64,
     /// Zero until a map has named it, or a server has answered from it.
     founding: AtomicU32,
@@ -57,10 +57,11 @@ impl ShardPlace {
     }
 
     /// Takes the epoch that a server has answered from.
-    pub(super) fn hear_of_epoch(&self, Epoch { number, .. }: Epoch) {
+    pub(super) fn hear_of_epoch(&self, Epoch { number, nonce, .. }: Epoch) {
+        let epoch = u64::from(number) << 32 | u64::from(nonce);
         // Every read comes here, and a write would take the line from the other cores.
-        if number > self.epoch().number {
-            self.epoch.fetch_max(u64::from(number) << 32, Relaxed);
+        if epoch > self.epoch.load(Relaxed) {
+            self.epoch.fetch_max(epoch, Relaxed);
         }
     }
 
@@ -95,7 +96,7 @@ impl ShardPlace {
 
     fn epoch(&self) -> Epoch {
         let (epoch, founding) = (self.epoch.load(Relaxed), self.founding.load(Relaxed));
-        Epoch { number: (epoch >> 32) as u16, nonce: epoch as u32, founding }
+        Epoch { number: (epoch >> 32) as u32, nonce: epoch as u32, founding }
     }
 
     #[inline]
@@ -130,10 +131,11 @@ impl ShardPlace {
         let answer = decode(response).unwrap_or(Answer::Unknown);
         if let Answer::Done(_, progress) = answer {
             self.hear_of_epoch(Epoch::of_position(progress.position));
-            if self.founding.load(Relaxed) == 0
-                && let Ok((_, founding)) = decode::<(Answer, u32)>(response)
+            if !self.known().names_epoch_of(progress.position)
+                && let Ok((_, founding, told)) = decode::<(Answer, u32, Option<Epoch>)>(response)
             {
                 self.hear_of_founding(founding);
+                self.hear_of_epoch(told.unwrap_or_default());
             }
         } else if matches!(answer, Answer::Refused(Refusal::NotLeader(_)))
             && let Ok((_, news)) = decode::<(Answer, Whereabouts)>(response)

@@ -175,6 +175,7 @@ impl Routes {
         let seen = header.seen.get();
         if header.verdict == VOUCHED {
             place.hear_of_founding(header.flags.get());
+            place.hear_of_epoch(header.told_epoch());
         } else {
             place.hear_of_epoch(Epoch::of_position(seen.position));
             match header.verdict {

@@ -309,14 +309,18 @@ fn ask_engine(
             return Err(other_history());
         }
         if answer == Answer::Refused(Refusal::Denied) {
-            let text = "only a workload in the cache's `admin` may flush it; add it in the policy";
+            let text = "only a workload in the cache's `admin` may flush it or restore it; change the policy";
             return Err(Failure::Denied(text.into()));
         }
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slot(slot), known));
-        } else if matches!(answer, Answer::Done(..)) && known.founding == 0 {
-            response.extend(encode(&shared.slot(slot).latest().epoch.founding));
+        } else if let Answer::Done(_, progress) = answer
+            && !known.names_epoch_of(progress.position)
+        {
+            let slot = shared.slot(slot);
+            let renewed = slot.view.load().as_ref().and_then(|view| view.epoch_to_tell(known));
+            response.extend(encode(&(slot.latest().epoch.founding, renewed)));
         }
         notice.add_to(&mut response);
         Ok(response.into())

@@ -37,7 +37,7 @@ fn refuse_only_that_client(mislead: fn(&mut CacheEntry, Epoch)) {
 #[test]
 fn a_client_with_the_highest_epoch_is_refused_and_stops_no_shard() {
     refuse_only_that_client(|cache, epoch| {
-        cache.epochs = vec![Epoch { number: u16::MAX, ..epoch }].into()
+        cache.epochs = vec![Epoch { number: u16::MAX.into(), ..epoch }].into()
     });
 }
 

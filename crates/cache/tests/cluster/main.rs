@@ -15,3 +15,4 @@ mod reads;
 mod space;
 mod stopping;
 mod undone_flushes;
+mod volatile;

@@ -108,3 +108,21 @@ fn a_backup_is_of_one_moment_although_its_replica_dies_under_writes() {
     assert!(rounds[0] - rounds[rounds.len() - 1] <= 1);
     assert!(rounds.iter().map(|round| round + 1).sum::<u64>() >= saved_before);
 }
+
+#[test]
+fn a_flush_that_was_pending_takes_no_restored_keys() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "3"]);
+    let mut client = cluster.connect(0);
+    let (get, values) = client.fill(100);
+    printed(run(&cluster, &format!("backup {path}")));
+    client.expect("flush_all\r\n", "OK\r\n");
+    wait_until("it is empty", || {
+        run(&cluster, &format!("restore {path} --check")).status.success()
+    });
+    client.expect("flush_all 4\r\n", "OK\r\n");
+    printed(run(&cluster, &format!("restore {path}")));
+    std::thread::sleep(Duration::from_secs(5));
+    client.expect(&get, &values);
+}

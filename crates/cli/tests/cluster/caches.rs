@@ -182,3 +182,53 @@ fn caches_that_fit_only_one_at_a_time_are_not_restored() {
     let said = run(&cluster, &format!("restore {path} --replace")).stderr;
     assert!(String::from_utf8_lossy(&said).contains("raise its memory limit"));
 }
+
+#[test]
+fn a_cache_at_its_quota_takes_its_own_backup_and_is_full_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--shards", "2", "--quota-mib", "2"]);
+    let mut client = cluster.connect(0);
+    // A shard takes a value of any size while it is under its quota.
+    assert!(load(&mut client, 0..1_500).iter().all(|it| it == "STORED"));
+    client.expect(&format!("ms large 1000000\r\n{}\r\n", "v".repeat(1_000_000)), "HD\r\n");
+    let more = load(&mut client, 1_500..3_000).iter().filter(|it| *it == "STORED").count();
+    printed(run(&cluster, &format!("backup {path}")));
+
+    let said = printed(run(&cluster, &format!("restore {path} --replace --rate-mib 4")));
+    assert!(said.starts_with(&format!("restored {} keys", 1_501 + more)), "{said}");
+    wait_until("it shows", || listed(&cluster, "default")[0] == 1_501 + more as u64);
+    assert_eq!(load(&mut client, 3_000..3_100), [FULL; 100]);
+    printed(run(&cluster, "cache quota default --quota-mib 1"));
+    let said = run(&cluster, &format!("restore {path} --replace")).stderr;
+    assert!(String::from_utf8_lossy(&said).contains("raise its quota"));
+}
+
+#[test]
+fn a_few_warm_keys_do_not_keep_the_memory_of_each_size_that_values_have_had() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster =
+        Cluster::start(folder.path(), &["--servers", "1", "--volatile", "--quota-mib=64"]);
+    let resident_mib = || {
+        let path = format!("/proc/{}/status", cluster.nodes.servers[0].pid);
+        let status = std::fs::read_to_string(path).unwrap();
+        let kib = status.split_whitespace().skip_while(|&word| word != "RssAnon:").nth(1);
+        kib.unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let (before_mib, mut client, mut keys) = (resident_mib(), cluster.connect(0), 0);
+    for bytes in [3_000, 4_000, 6_000, 8_000, 12_000] {
+        let value = "v".repeat(bytes);
+        for _ in 0..8 {
+            for _ in 0..(8 << 20) / bytes / 20 {
+                let sets = (keys..keys + 20).map(|key| format!("ms k{key} {bytes}\r\n{value}\r\n"));
+                assert_eq!(client.until_no_op(&String::from_iter(sets)), ["HD"; 20]);
+                keys += 20;
+            }
+            let reads = (0..keys).step_by(20).map(|key| format!("mg k{key}\r\n"));
+            Vec::from_iter(reads).chunks(20).for_each(|it| drop(client.until_no_op(&it.concat())));
+            client.expect("mg k0\r\n", "HD\r\n");
+        }
+    }
+    let grown_mib = resident_mib() - before_mib;
+    assert!(grown_mib < 3 * 64, "{grown_mib}");
+}

@@ -45,7 +45,7 @@ impl Replica {
     }
 
     /// See [`Status::written_in`](super::Status::written_in).
-    pub(super) fn written_in(&self) -> (u16, u16) {
+    pub(super) fn written_in(&self) -> (u32, u32) {
         let Promises { epoch, undated_epoch, disk, .. } = self.promises;
         let by_term = Epoch::number_of_term(self.log_end().term);
         if by_term > Epoch::FIRST.number {

@@ -85,7 +85,7 @@ pub(super) struct Standing {
     /// That of its latest epoch. One with an empty disk has no epoch yet, but it has a roster.
     pub(super) founding: Option<u32>,
     /// See [`Promises`](super::Promises).
-    pub(super) undated_epoch: u16,
+    pub(super) undated_epoch: u32,
     pub(super) trusted: bool,
     /// It is a newcomer that votes before it is trusted.
     pub(super) stands_in: bool,

@@ -62,7 +62,7 @@ pub struct Promises {
     pub(super) log_kept_after: Option<u64>,
     /// The number of the latest epoch that is known to have undated entries; see `ancestry`.
     #[serde(default)]
-    pub(super) undated_epoch: u16,
+    pub(super) undated_epoch: u32,
     /// It has stopped for lack of this entry, which a steward has recorded as committed.
     #[serde(default)]
     pub(super) lacked_record: Option<crate::Checkpoint>,

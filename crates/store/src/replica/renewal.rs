@@ -17,15 +17,13 @@ const WAIT: Duration = Duration::from_millis(1_500);
 const WAIT_FOR_WITNESSES: Duration = Duration::from_secs(5);
 /// Each later rank waits this much longer, so that one usually acts alone.
 const STAGGER: Duration = Duration::from_millis(200);
-/// The wait doubles so often if renewals come to nothing, since epochs are few.
+/// The wait doubles so often if renewals come to nothing.
 const DOUBLINGS_MAX: u32 = 3;
-/// A client's word raises the epoch's number no further, so that a wrong one cannot use them up.
-const CLAIMED_MAX: u16 = 1 << 15;
 /// The first renewal after the map's epoch skips up to so many numbers.
 const FIRST_SKIP_MAX: u64 = 1 << 13;
 /// Later ones skip up to so many, while the number is below `SKIPS_END`.
 const SKIP_MAX: u64 = 192;
-const SKIPS_END: u16 = 3 << 13;
+const SKIPS_END: u32 = 3 << 13;
 
 #[derive(Default)]
 pub(super) struct Renewal {
@@ -72,7 +70,8 @@ impl Replica {
                 && self.has_healthy_majority(&self.attendance())
                 && !self.do_all_lack_record();
         let helps = |&it: &usize| self.peers[it].has_answered(self.now) && self.may_renew_with(it);
-        (!goes_on || self.has_diverged())
+        let is_used_up = self.is_in_current_epoch() && latest.is_used_up_at(self.log_end().index);
+        (!goes_on || self.has_diverged() || is_used_up)
             && 1 + self.peer_ranks().filter(helps).count() >= self.majority()
     }
 
@@ -107,24 +106,26 @@ impl Replica {
     /// The disks may all be new, or old copies, so chance keeps them from numbers that were used.
     fn own_next_epoch(&self) -> Option<Epoch> {
         let next = |epoch: &Epoch| epoch.next(self.life.incarnation.start_id as u32);
-        let is_own =
-            |it: &Epoch| usize::from(it.number) % self.settings.replicas == self.settings.rank;
+        let is_own = |it: &Epoch| it.number as usize % self.settings.replicas == self.settings.rank;
         let mut last = self.latest_epoch();
         if last == self.epoch_in_map || last.number < SKIPS_END {
             let skip_max = if last == self.epoch_in_map { FIRST_SKIP_MAX } else { SKIP_MAX };
             let skipped = (self.life.incarnation.start_id >> u32::BITS) % skip_max;
-            last.number = last.number.checked_add(skipped as u16).unwrap_or(last.number);
+            last.number += skipped as u32;
         }
         std::iter::successors(next(&last), next).find(is_own)
     }
 
-    /// Takes the epoch that servers have named to a client that writes. If it is later, all who
-    /// knew of it may have lost their disks, and that client could never be served without a later
-    /// one still.
+    /// Takes the epoch that servers have named to a client that writes. If it is later, or is
+    /// another with the same number, all who knew of it may have lost their disks. That client
+    /// could never be served without a later one still.
     pub fn hear_writer(&mut self, known: Known) {
-        let (number, latest) = (known.epoch.get(), self.latest_epoch());
-        let is_later = latest.number < number && number <= CLAIMED_MAX;
-        if is_later && self.is_renewable() && known.founding == latest.founding {
+        let (number, latest) = (u32::from(known.epoch.get()), self.latest_epoch());
+        let is_twin = number == latest.number
+            && latest.nonce != 0
+            && ![0, latest.nonce].contains(&known.nonce.get());
+        let number = number + u32::from(is_twin);
+        if latest.number < number && self.is_renewable() && known.founding == latest.founding {
             self.hear_of_epoch(Epoch { number, nonce: 0, ..latest });
         }
     }

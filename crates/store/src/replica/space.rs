@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use super::message::Standing;
 use super::settings::PRESENCE;
-use crate::{Refusal, Write};
+use crate::{Change, Refusal, Write};
 
 /// A leader whose disk fills all at once has handed over within this, if any peer can take over.
 const HANDING_OVER_TIME: Duration = Duration::from_millis(600);
@@ -104,24 +104,29 @@ impl Replica {
             && self.majority_has(Space::has_room)
     }
 
+    pub(super) fn has_memory_room(&self) -> bool {
+        self.have_servers_memory() && (self.is_volatile() || self.memory_bytes() < self.quota_bytes)
+    }
+
     /// A write needs the memory of every replica that will take it. One that is sent nothing, since
     /// its disk is full, is as good as away: it does not grow, and no delete could give it room.
-    pub(super) fn has_memory_room(&self) -> bool {
+    fn have_servers_memory(&self) -> bool {
         if self.is_volatile() {
             return self.least_quota_bytes() > 0;
         }
         let is_left_out =
             |peer: &Standing| peer.space.intake == Intake::Needed && !self.may_send_log_to(peer);
         let mut peers = self.peers.iter().filter_map(|peer| peer.present(self.now));
-        self.room.memory
-            && self.memory_bytes() < self.quota_bytes
-            && peers.all(|peer| peer.room.memory || is_left_out(peer))
+        self.room.memory && peers.all(|peer| peer.room.memory || is_left_out(peer))
     }
 
     /// As leader, whether the shard's disks and memory can take these writes.
     pub(super) fn check_room(&self, writes: &[Write]) -> Result<(), Refusal> {
         let lacks_space = self.lacks_space();
-        let is_full = lacks_space || !self.has_memory_room();
+        // A full shard has more than its quota, so its backup would not fit in that.
+        let restores = || writes.iter().all(|it| matches!(it.change, Change::Restore(_)));
+        let has_memory = self.has_memory_room() || restores() && self.have_servers_memory();
+        let is_full = lacks_space || !has_memory;
         if !is_full && self.has_disk_room() && !self.is_eviction_behind() {
             return Ok(());
         }

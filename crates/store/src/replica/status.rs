@@ -23,7 +23,7 @@ pub struct Status {
     pub last_index: u64,
     /// The numbers of the earliest and the latest epoch in which that entry may have been written.
     /// They differ only for an entry from disk format 11.
-    pub written_in: (u16, u16),
+    pub written_in: (u32, u32),
     /// The first index from which it can still send entries.
     pub first_index: u64,
     /// The index of the last entry that it applied.

@@ -26,7 +26,8 @@ pub use snapshot::{Snapshot, SnapshotReader};
 use crate::batch::EntryRef;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
-use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS};
+use crate::table::{Age, Compaction, FIRST_CAS, Hits, Item, NEVER_MS};
+use crate::wire::Known;
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
     decode_record,
@@ -80,7 +81,7 @@ pub(crate) enum Action {
     /// Begins a span; see `replica::spans`.
     Open {
         nonce: u64,
-        epoch_number: u16,
+        epoch_number: u32,
         /// The first of the entries before it that are to be pinned; see `history`.
         pins_from: u64,
     },
@@ -117,7 +118,7 @@ pub(crate) struct Summary {
     pub(crate) invited: Roster,
     last_cas: u64,
     /// The number of the last epoch for which versions were skipped.
-    epoch_of_versions: u16,
+    epoch_of_versions: u32,
     /// When a delayed flush takes every key.
     pub(crate) flush_ms: u64,
     #[serde(default)]
@@ -150,6 +151,7 @@ pub(crate) struct State {
     pub(crate) summary: Summary,
     pub(crate) results: Results,
     pub(crate) table: Table,
+    compaction: Compaction,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -230,6 +232,14 @@ impl View {
         self.position
     }
 
+    /// Its epoch, if the shard is volatile and a client that knows this much lacks its nonce. No map
+    /// names such an epoch, and one on new disks may have the same number.
+    #[inline]
+    pub fn epoch_to_tell(&self, known: Known) -> Option<Epoch> {
+        let is_news = || known != Known::new(self.epoch, known.roster.get());
+        (self.hits.is_some() && is_news()).then_some(self.epoch)
+    }
+
     /// What a client has seen once it is answered from this.
     #[inline]
     pub fn seen(&self) -> Seen {
@@ -268,7 +278,7 @@ impl State {
             age: 0,
             evictions: 0,
         };
-        Self { summary, results: Results::default(), table }
+        Self { summary, results: Results::default(), table, compaction: Compaction::default() }
     }
 
     pub(crate) fn view(
@@ -374,6 +384,7 @@ impl State {
 
     fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
         let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
+        self.table.compact(&mut self.compaction, request.writes.len());
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
         self.results.insert(Record { client, sequence, expires_ms, replies: replies.clone() });
         replies

@@ -33,7 +33,7 @@ impl State {
 
     /// Moves on to versions that no other log of the shard has given out. Nothing here knows how
     /// far those logs came, and even an epoch's number can come twice, so chance decides.
-    pub(super) fn skip_versions(&mut self, nonce: u64, epoch_number: u16) {
+    pub(super) fn skip_versions(&mut self, nonce: u64, epoch_number: u32) {
         let Summary { last_cas, epoch_of_versions, .. } = &mut self.summary;
         *last_cas += u64::from(epoch_number.saturating_sub(*epoch_of_versions)) * EPOCH_VERSIONS;
         *epoch_of_versions = epoch_number;
@@ -71,7 +71,7 @@ impl State {
                 Reply::Flushed
             }
             (Change::Conditional(change), old) => self.edit(key, change, old),
-            (Change::Set(value), _)
+            (Change::Set(value) | Change::Restore(value), _)
             | (Change::Add(value), None)
             | (Change::Replace(value), Some(_)) => self.store(key, value),
             (Change::Add(_), Some(_))

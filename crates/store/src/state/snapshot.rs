@@ -86,7 +86,7 @@ pub(crate) struct Chunks {
 
 impl Chunks {
     pub(crate) fn new(Snapshot { state, epoch, hashes, date }: Snapshot) -> Self {
-        let State { summary, results, table } = state;
+        let State { summary, results, table, .. } = state;
         let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let date = date.map(|date| encode(&Piece::Date(date)));

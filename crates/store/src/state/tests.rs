@@ -231,7 +231,7 @@ fn a_snapshot_keeps_keys_and_results_and_notices_a_missing_chunk() {
     assert!(read(Some(1)).is_err());
 }
 
-fn version_after_a_span(state: &mut State, nonce: u64, epoch_number: u16) -> u64 {
+fn version_after_a_span(state: &mut State, nonce: u64, epoch_number: u32) -> u64 {
     apply(state, 0, Action::Open { nonce, epoch_number, pins_from: 0 });
     state.summary.last_cas
 }
@@ -242,7 +242,7 @@ fn versions_fit_in_32_bits_after_many_leaders_and_epochs() {
     let state = &mut State::new(two_keys());
     for span in 0..20_000_u64 {
         let nonce = xxhash_rust::xxh3::xxh3_64(&span.to_le_bytes());
-        let version = version_after_a_span(state, nonce, 1 + (span / 2_000) as u16);
+        let version = version_after_a_span(state, nonce, 1 + (span / 2_000) as u32);
         assert!(u32::try_from(version).is_ok(), "{version} after {span} spans");
     }
 }

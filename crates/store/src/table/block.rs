@@ -63,6 +63,10 @@ impl Block {
         unsafe { std::slice::from_raw_parts(self.0.add(1).cast().as_ptr(), length) }
     }
 
+    pub(super) fn allocated_bytes(&self) -> usize {
+        size_of::<Start>() + self.bytes().len()
+    }
+
     /// A byte that any holder may change. It begins as zero.
     #[inline]
     pub(super) fn note(&self) -> &AtomicU8 {

@@ -182,6 +182,10 @@ impl Item {
         self.0.note()
     }
 
+    pub(super) fn allocated_bytes(&self) -> usize {
+        self.0.allocated_bytes()
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
         (self.0.bytes().len() - size_of::<u64>()) as u64 + KEY_OVERHEAD_BYTES
     }

@@ -2,6 +2,7 @@
 
 mod block;
 mod fingerprint;
+mod holes;
 mod item;
 mod trie;
 mod usage;
@@ -10,6 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use fingerprint::Fingerprint;
+pub(crate) use holes::Compaction;
+use holes::Holes;
 pub(crate) use item::{Header, Item, NEVER_MS};
 pub use item::{ItemRef, KEY_OVERHEAD_BYTES_MAX};
 pub(crate) use trie::Items;
@@ -27,14 +30,16 @@ pub struct Table {
     trie: Trie,
     keys: u64,
     /// Shared by all that were cloned from one new table.
-    origin: Arc<()>,
+    holes: Arc<Holes>,
+    /// Their sum.
+    hole_bytes: u64,
 }
 
 impl Table {
     /// An empty one. `seed` should be random, so that clients cannot choose keys that collide.
     /// Replicas need not agree on it.
     pub fn new(seed: u64) -> Self {
-        Self { trie: Trie::new(seed), keys: 0, origin: Arc::default() }
+        Self { trie: Trie::new(seed), keys: 0, holes: Arc::default(), hole_bytes: 0 }
     }
 
     /// What it was made with.
@@ -65,7 +70,7 @@ impl Table {
     }
 
     pub(crate) fn has_origin_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.origin, &other.origin)
+        Arc::ptr_eq(&self.holes, &other.holes)
     }
 
     /// Brings into the processor's cache what writing to these keys will touch.
@@ -79,20 +84,18 @@ impl Table {
     }
 
     pub(crate) fn put(&mut self, item: &Item) {
-        self.keys += u64::from(self.trie.set(item.key(), Some(item.clone())).is_none());
+        self.set(item.key(), Some(item));
     }
 
     /// The same for a write. One that replaces a value counts as a use of its key.
     pub(crate) fn write(&mut self, item: &Item, age: Age) {
-        let Some(old) = self.trie.set(item.key(), Some(item.clone())) else {
-            return self.keys += 1;
-        };
+        let Some(old) = self.set(item.key(), Some(item)) else { return };
         item.note().store(old.note().load(Relaxed), Relaxed);
         item.warm(age);
     }
 
     pub(crate) fn remove(&mut self, key: &[u8]) {
-        self.keys -= u64::from(self.trie.set(key, None).is_some());
+        self.set(key, None);
     }
 
     pub(crate) fn flush(&mut self) {

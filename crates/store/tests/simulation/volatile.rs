@@ -293,25 +293,40 @@ fn a_followers_quota_and_reads_count_as_the_leaders_do() {
 }
 
 #[test]
-#[ignore = "known bug: a-volatile-shard-runs-out-of-epochs"]
-fn a_shard_whose_epochs_are_used_up_still_begins_again() {
+fn a_shard_begins_again_after_millions_of_epochs() {
     let mut trial = Trial::new(1, 3, u64::MAX);
-    trial.await_ready(3);
-    let last = Latest { epoch: Epoch { number: u16::MAX, ..Epoch::FIRST }, ..Latest::default() };
-    (0..3).for_each(|rank| trial.world.replica(rank).hear_of(last));
-    trial.await_ready(3);
+    for number in [49_149, 49_152, u16::MAX.into(), 1 << 24] {
+        trial.await_ready(3);
+        let last = Latest { epoch: Epoch { number, ..Epoch::FIRST }, ..Latest::default() };
+        (0..3).for_each(|rank| trial.world.replica(rank).hear_of(last));
+        trial.await_ready(3);
+        let (saved, hits) = (trial.saved, trial.hits);
+        trial.run_ms(1_000);
+        assert!(trial.saved > saved && trial.hits > hits);
+        assert!(trial.ready().all(|it| it.epoch.number >= number));
+    }
+    trial.finish();
 }
 
 #[test]
-#[ignore = "known bug: new-disks-repeat-a-volatile-epoch"]
 fn a_client_of_a_forgotten_epoch_with_the_same_number_is_served_again() {
     let [mut forgotten, mut trial] = [1, 2].map(|seed| Trial::new(seed, 3, u64::MAX));
-    forgotten.run_ms(1_000);
-    let (known, seen) = (Known::new(Epoch::FIRST, 0), forgotten.clients[0].seen);
-    let is_served = |_| {
+    // No numbers are skipped after this one.
+    let last = Latest { epoch: Epoch { number: 30_000, ..Epoch::FIRST }, ..Latest::default() };
+    let [old, new] = [&mut forgotten, &mut trial].map(|trial| {
+        (0..3).for_each(|rank| trial.world.replica(rank).hear_of(last));
+        trial.await_ready(3);
         trial.run_ms(1_000);
-        trial.world.replica(0).hear_writer(known);
-        !trial.world.replica(0).turns_away(0, known, [seen; 2])
+        trial.ready().next().unwrap().epoch
+    });
+    assert!(old.number == new.number && old != new);
+    let mut is_served = |epoch| {
+        trial.world.replica(0).hear_writer(Known::new(epoch, 0));
+        trial.run_ms(4_000);
+        !trial.world.replica(0).turns_away(0, Known::new(epoch, 0), [forgotten.clients[0].seen; 2])
     };
-    assert!((0..10).any(is_served));
+    // These have that position only from a token, which must not empty the shard.
+    assert!(!is_served(new) && !is_served(Epoch { nonce: 0, ..new }));
+    assert!(is_served(old));
+    trial.finish();
 }

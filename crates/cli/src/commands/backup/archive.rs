@@ -4,6 +4,7 @@
 //! the one before, so no frame can be lost, repeated or moved unnoticed.
 
 use std::io::{self, Read, Write};
+use std::num::NonZeroU32;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -17,8 +18,8 @@ const FRAME_BYTES_MAX: usize = 4 << 20;
 /// Several shards are read at once, so their frames are mixed.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Frame {
-    /// The first: each cache's name, and how many shards it had.
-    Caches(Vec<(String, usize)>),
+    /// The first.
+    Caches(Vec<SavedCache>),
     Begun {
         scan: u64,
         cache: usize,
@@ -28,6 +29,13 @@ pub(super) enum Frame {
     Keys(u64, Vec<Saved>),
     Finished(u64),
     End,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedCache {
+    pub(super) name: String,
+    pub(super) shards: usize,
+    pub(super) quota_mib: Option<NonZeroU32>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -99,8 +107,8 @@ mod tests {
     fn every_cut_and_every_changed_bit_is_noticed() {
         let saved =
             Saved { key: "k".into(), value: "v".into(), flags: 1, expires_unix_ms: Some(2) };
-        let frames =
-            [Frame::Caches(vec![("a".into(), 1)]), Frame::Keys(0, vec![saved]), Frame::Finished(0)];
+        let cache = SavedCache { name: "a".into(), shards: 1, quota_mib: None };
+        let frames = [Frame::Caches(vec![cache]), Frame::Keys(0, vec![saved]), Frame::Finished(0)];
         let mut writer = Writer::new(Vec::new()).unwrap();
         frames.iter().chain([&Frame::End]).for_each(|frame| writer.put(frame).unwrap());
         let frames_of = |bytes: &[u8]| {

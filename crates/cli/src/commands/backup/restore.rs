@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{BufReader, Seek};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ struct Contents {
     caches: BTreeMap<String, Spread>,
     /// The cache of each scan that was finished.
     scans: BTreeMap<u64, String>,
+    /// Those that the caches had.
+    quotas_mib: BTreeMap<String, NonZeroU32>,
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
@@ -68,7 +71,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let shards_of = |name: &str| {
         map.cache(arguments.into.as_deref().unwrap_or(name)).map_or(1, |cache| cache.shards.len())
     };
-    let Contents { mut caches, scans } = examine(&file, shards_of)
+    let Contents { mut caches, scans, quotas_mib } = examine(&file, shards_of)
         .and_then(|contents| Ok(file.rewind().map(|()| contents)?))
         .with_context(|| format!("nothing was changed, since {shown} cannot be used"))?;
     if let Some(name) = &arguments.cache {
@@ -82,7 +85,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let targets = BTreeMap::from_iter(caches.iter().map(|(name, it)| (target_of(name), it)));
     for (name, spread) in &caches {
         let target = target_of(name);
-        check_target(&map, &host.client(), (target, &targets), arguments.replace)
+        let old_quota_mib = quotas_mib.get(name).copied();
+        check_target(&map, &host.client(), (target, &targets), old_quota_mib, arguments.replace)
             .context("nothing was changed")?;
         let cache = Cache::new(&map, target)?.with_timeouts(WRITE_TIME, WRITE_TIME);
         sessions.insert(name, cache.session(host.client()).shared_sibling());
@@ -93,8 +97,13 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         println!("{shown} is sound, and its {total} can be restored");
         return Ok(());
     }
+    let flush_all = |delay| sessions.values().try_for_each(|session| flush_after(delay, session));
+    // One that never comes replaces any that would take the restored keys, and tries our rights.
+    flush_all(Duration::MAX).context("no key was changed")?;
     let restore = || {
-        sessions.values().filter(|_| arguments.replace).try_for_each(empty)?;
+        if arguments.replace {
+            flush_all(Duration::ZERO)?;
+        }
         let pace = Pace::new(arguments.rate_mib, KEY_COST_BYTES);
         write_all(&file, |scan| sessions.get(scans.get(&scan)?), pace, total)
     };
@@ -117,8 +126,8 @@ fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
         match frame {
             Frame::Caches(list) if caches.is_empty() => caches = list,
             Frame::Begun { scan, cache, shard } => {
-                let (name, _) = caches.get(cache).filter(|it| shard < it.1).context(DAMAGED)?;
-                begun.insert(scan, (name.clone(), shard, Spread::new()));
+                let cache = caches.get(cache).filter(|it| shard < it.shards).context(DAMAGED)?;
+                begun.insert(scan, (cache.name.clone(), shard, Spread::new()));
             }
             Frame::Keys(scan, keys) => {
                 progress.add(Amount::of(&keys), " checked");
@@ -144,7 +153,8 @@ fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
         }
         Ok(())
     })?;
-    ensure!(shards.len() == caches.iter().map(|it| it.1).sum::<usize>(), "it lacks a shard");
+    ensure!(shards.len() == caches.iter().map(|it| it.shards).sum::<usize>(), "it lacks a shard");
+    contents.quotas_mib.extend(caches.into_iter().filter_map(|it| Some((it.name, it.quota_mib?))));
     Ok(contents)
 }
 
@@ -153,6 +163,7 @@ fn check_target(
     map: &ShardMap,
     client: &Client,
     (name, targets): (&str, &BTreeMap<&str, &Spread>),
+    old_quota_mib: Option<NonZeroU32>,
     replaces: bool,
 ) -> Result<()> {
     let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
@@ -173,8 +184,12 @@ fn check_target(
     let shards = cache.shards.len();
     let fullest = (0..shards).filter_map(|shard| need_of(name, shard)).fold(0, u64::max);
     let needed_mib = (fullest * shards as u64).div_ceil(1 << 20);
+    // A full cache has a little more than its quota, and must still take its own backup.
+    let suffices = |mib: NonZeroU32| {
+        needed_mib <= mib.get().into() || old_quota_mib.is_some_and(|old| old <= mib)
+    };
     ensure!(
-        cache.quota_mib.is_none_or(|mib| needed_mib <= mib.get().into()),
+        cache.quota_mib.is_none_or(suffices),
         "{name} needs up to {needed_mib} MiB; raise its quota with `oncue cache quota`"
     );
     for (server, capacity) in &survey.capacities {
@@ -190,9 +205,9 @@ fn check_target(
     Ok(())
 }
 
-fn empty(session: &Session) -> Result<()> {
+fn flush_after(delay: Duration, session: &Session) -> Result<()> {
     let flush = |shard, retry| {
-        session.write_retrying(shard, Write::new("*", Change::FlushAll(Duration::ZERO)), retry)
+        session.write_retrying(shard, Write::new("*", Change::FlushAll(delay)), retry)
     };
     // A patient write would be tried for a minute even if it is not allowed.
     if let Outcome::Response(result) = block_on(flush(0, Retry::Briefly)) {
@@ -222,7 +237,7 @@ fn write_all<'a>(
             let ttl =
                 expires_unix_ms.map(|at_ms| Duration::from_millis(at_ms.saturating_sub(now_ms)));
             let (shard, bytes) = (shard_of(&key, session.shard_count()), value.len());
-            let write = Write::new(key, Change::Set(Value { bytes: value, flags, ttl }));
+            let write = Write::new(key, Change::Restore(Value { bytes: value, flags, ttl }));
             open.push_back((session.write_retrying(shard, write, Retry::Patiently), bytes as u64));
             open_bytes += bytes as u64;
             while (open.len() > OPEN_WRITES_MAX || open_bytes > OPEN_BYTES_MAX)

@@ -14,7 +14,7 @@ use oncue_fleet::MapSource;
 use parking_lot::Mutex;
 use pollster::block_on;
 
-use super::archive::{self, Frame, Saved, Writer};
+use super::archive::{self, Frame, Saved, SavedCache, Writer};
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use crate::flags::MapFlag;
 use crate::node;
@@ -71,6 +71,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         [] => !it.is_volatile(),
         names => names.contains(&it.name),
     });
+    let list = Vec::from_iter(chosen.clone().map(|it| SavedCache {
+        name: it.name.clone(),
+        shards: it.shards.len(),
+        quota_mib: it.quota_mib,
+    }));
     let caches = chosen.map(|it| Ok((it.name.clone(), Cache::new(&map, &it.name)?)));
     let caches = caches.collect::<Result<Vec<_>>>()?;
     ensure!(!caches.is_empty(), "every cache is volatile; name those that you want with --cache");
@@ -81,10 +86,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut saved = Amount::default();
     let write = |file: &mut File| {
         file.try_lock()?;
-        let counts = Vec::from_iter(caches.iter().map(|it| (it.0.clone(), it.1.shard_count())));
-        let shards_left = counts.iter().map(|(_, shards)| shards).sum();
+        let shards_left = list.iter().map(|it| it.shards).sum();
         let mut writer = Writer::new(file)?;
-        writer.put(&Frame::Caches(counts))?;
+        writer.put(&Frame::Caches(list))?;
         let output = Output { writer, progress: Progress::new(), saved, shards_left }.into();
         let (last_scan, has_failed) = Default::default();
         let backup = Backup { source, client, caches, output, last_scan, has_failed };

@@ -49,8 +49,8 @@ pub(crate) struct Arguments {
     /// Where it serves /metrics, /ready, /can-stop and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
-    /// Writes are refused beyond this much data [default: 4096, or half of its cgroup's limit if
-    /// that is less].
+    /// Writes are refused beyond this much data [default: 4096, or a third of its cgroup's limit
+    /// if that is less].
     #[arg(long, value_name = "MIB")]
     memory_limit_mib: Option<u32>,
     /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
@@ -156,7 +156,7 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     } else if let Some(bytes) = super::doctor::cgroup_memory_bytes() {
         // The rest is for logs, snapshots on their way, and what the allocator keeps.
-        config.memory_limit_bytes = config.memory_limit_bytes.min(bytes / 2);
+        config.memory_limit_bytes = config.memory_limit_bytes.min(bytes / 3);
     }
     let memory_limit_bytes = config.memory_limit_bytes;
     if let Some(seconds) = arguments.scrub_interval_seconds {
