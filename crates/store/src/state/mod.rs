@@ -232,8 +232,8 @@ impl View {
         self.position
     }
 
-    /// Its epoch, if the shard is volatile and a client that knows this much lacks its nonce. No map
-    /// names such an epoch, and one on new disks may have the same number.
+    /// Its epoch, if the shard is volatile and a client that knows this much lacks its nonce. No
+    /// map names such an epoch, and one on new disks may have the same number.
     #[inline]
     pub fn epoch_to_tell(&self, known: Known) -> Option<Epoch> {
         let is_news = || known != Known::new(self.epoch, known.roster.get());
