@@ -573,7 +573,8 @@ fn a_page_is_not_held_to_the_cutoff_of_a_service_that_it_does_not_call() {
 #[test]
 fn a_caller_hears_that_an_overload_ended_while_it_was_not_calling() {
     let mut world = world();
-    offer(&mut world, 130, 75);
+    // Its queue has gone by then, so no late answer brings the news.
+    offer(&mut world, 200, 300);
     let is_cut_off = |world: &World, client| {
         Call { priority: 0, ..world.plain_call(client, WRITE) }.is_cut_off(world.now).is_some()
     };
