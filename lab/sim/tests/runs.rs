@@ -101,6 +101,25 @@ fn uplinks_drop_packets_only_past_their_rate_and_repeat_on_any_number_of_threads
     assert_eq!(heavy.to_json(), report(2.0, 2).to_json());
 }
 
+/// Each of the three racks has an eighth of the default buffer, unless it is given more.
+#[test]
+fn uplinks_with_their_usual_buffers_shed_what_they_cannot_carry() {
+    let mut workload = workload("oversubscribed", 2.0, 0.2);
+    workload.fleet.rack_servers = 333;
+    workload.fleet.uplinks.as_mut().unwrap().buffer_kb *= 8;
+    let report = run(&workload, &on(12));
+    assert!(report.calls.within_slo > 0.4 && report.calls.pages_whole_5ms > 0.3, "{report}");
+    assert!(report.calls.timeouts * 1000 < report.calls.offered, "{report}");
+}
+
+#[test]
+fn a_network_that_loses_datagrams_and_is_not_full_gets_no_page_shed() {
+    let loss = "[[event]]\nkind = 'loss'\nat = 0\npercent = 2";
+    let report = run(&workload_with("peak", loss, 0.5, 0.4), &on(4));
+    assert!(report.servers.builder_counters["hedges"] > 1000, "{report}");
+    assert_eq!(report.servers.builder_counters["shed"], 0, "{report}");
+}
+
 #[test]
 #[ignore = "known bug: full-uplinks-collapse"]
 fn load_beyond_the_uplinks_is_refused_and_the_rest_stays_in_time() {
@@ -159,7 +178,6 @@ fn no_more_than_a_few_calls_time_out_as_an_overload_begins() {
 }
 
 #[test]
-#[ignore = "known bug: overload-ends-in-timeouts"]
 fn what_an_overload_cannot_serve_is_refused_and_does_not_time_out() {
     let report = run(&workload("peak", 5.0, 0.2), &on(1));
     assert!(report.calls.refusals > 0 && report.calls.timeouts == 0, "{report}");

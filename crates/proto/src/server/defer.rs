@@ -89,9 +89,11 @@ impl Server {
         }
     }
 
-    /// A refusal that has found no spare time is about to become a timeout.
+    /// A refusal that has found no spare time is about to become a timeout, unless its caller has
+    /// been told of a bar.
     pub(super) fn press_refusal(&mut self, now: Time, key: usize) {
-        if self.requests[key].is_sending && now < self.requests[key].deadline() {
+        let request = &self.requests[key];
+        if request.is_sending && !request.bar.is_down() && now < request.deadline() {
             self.send(key);
         }
     }

@@ -155,6 +155,26 @@ fn a_deferred_request_comes_back_by_one_grant_and_not_by_its_probes() {
     assert_eq!((world.counters().deferred, world.counters().grants), (1, 1));
 }
 
+/// Its grant brings it to a core that has stalled. By then its time is shorter than the line.
+#[test]
+fn a_request_that_is_deferred_again_is_not_refused_for_the_line_behind_it() {
+    let mut world = world();
+    world.host.workers.set_start_us(READ, 2000);
+    let eldest = world.call(0, READ, (50, 8));
+    world.run_for(micros(8000));
+    burst(&mut world, 130, READ, 50);
+    world.run_for(micros(500));
+    world.host.workers.set_start_us(READ, 0);
+    while world.counters().grants == 0 {
+        world.run_for(micros(5));
+    }
+    world.host.workers.set_start_us(READ, 2000);
+    world.run_for(micros(200));
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+    assert!(world.counters().deferred > 131 && world.is_answered(eldest), "{:?}", world.counters());
+}
+
 #[test]
 fn prompt_calls_pass_deferred_ones() {
     for bytes in [50, 5000] {
