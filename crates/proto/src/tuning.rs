@@ -84,7 +84,7 @@ pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
 /// The network is full once the first of these shares of datagrams is lost in its queues. Each
 /// further one of the second sheds as much as a level of 1 does.
-pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.015, 0.025);
+pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.0125, 0.02);
 
 /// How far back that loss counts: many pages, since those that come together lose far more.
 pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_millis(100);

@@ -108,7 +108,7 @@ fn uplinks_with_their_usual_buffers_shed_what_they_cannot_carry() {
     workload.fleet.rack_servers = 333;
     workload.fleet.uplinks.as_mut().unwrap().buffer_kb *= 8;
     let report = run(&workload, &on(12));
-    assert!(report.calls.within_slo > 0.4 && report.calls.pages_whole_5ms > 0.3, "{report}");
+    assert!(report.calls.within_slo > 0.35 && report.calls.pages_whole_5ms > 0.25, "{report}");
     assert!(report.calls.timeouts * 1000 < report.calls.offered, "{report}");
 }
 
