@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicUsize;
 
 use arc_swap::ArcSwap;
 use oncue::{Client, Shard};
-use oncue_store::gate::{Gate, Sample, Verdict, Want};
+use oncue_store::gate::{Gate, Sample, Verdict, WRITES_A_PLACE, Want};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::pause;
@@ -64,10 +64,20 @@ impl ServerGate {
         gate.enter(want, crate::now(), waiter)
     }
 
+    pub(super) fn weigh(&self, shard: usize, writes: usize, now: oncue_store::Time) {
+        if writes > WRITES_A_PLACE {
+            self.0.lock().gate.weigh(shard, writes, now);
+        }
+    }
+
     /// Gives back a place, and lets the next have it.
     pub(super) fn leave(self: &Arc<Self>, shard: usize, sample: Option<Sample>) {
+        self.leave_weighed((shard, 1), sample);
+    }
+
+    pub(super) fn leave_weighed(self: &Arc<Self>, load: (usize, usize), sample: Option<Sample>) {
         let mut state = self.0.lock();
-        state.gate.leave(shard, sample, crate::now());
+        state.gate.leave_weighed(load, sample, crate::now());
         self.serve(&mut state);
     }
 

@@ -34,6 +34,12 @@ const LINE_WRITERS_MIN: usize = 4;
 const OVERLOAD_MEMORY: Duration = Duration::from_millis(100);
 /// A shard's writes cost its servers less if they come together, so a turn is for this many.
 const TURN_ATTEMPTS: usize = 8;
+/// Writes gather while their writer waits, so a window of attempts would only make each one larger.
+pub const WRITES_A_PLACE: usize = 2;
+
+fn places_of(writes: usize) -> u32 {
+    writes.div_ceil(WRITES_A_PLACE).max(1) as u32
+}
 
 /// A writer that has an attempt to make.
 #[derive(Clone, Copy, Debug)]
@@ -177,10 +183,25 @@ impl<Waiter> Gate<Waiter> {
         }
     }
 
+    /// Takes the further places that an admitted attempt needs for its `writes`, room or no room.
+    pub fn weigh(&mut self, shard: usize, writes: usize, now: Time) {
+        self.pace.open(shard, places_of(writes) - 1, now);
+    }
+
     /// Takes back a shard's place, with how its attempt ended if one was made.
     pub fn leave(&mut self, shard: usize, sample: Option<Sample>, now: Time) {
+        self.leave_weighed((shard, 1), sample, now);
+    }
+
+    /// The same, for one that was [weighed](Gate::weigh).
+    pub fn leave_weighed(
+        &mut self,
+        (shard, writes): (usize, usize),
+        sample: Option<Sample>,
+        now: Time,
+    ) {
         let is_wanted = self.has_waiters() && self.pace.is_full(now);
-        self.pace.close(shard, sample, is_wanted, now);
+        self.pace.close((shard, places_of(writes)), sample, is_wanted, now);
     }
 
     /// If the server has saved any write since an attempt was sent, or has lately said that it is
@@ -247,7 +268,7 @@ impl<Waiter> Gate<Waiter> {
         if kind.is_large {
             self.pace.spacing.note_sent(now);
         }
-        let places = self.pace.open(kind.shard, now);
+        let places = self.pace.open(kind.shard, 1, now);
         let time_left = if self.is_away { Duration::ZERO } else { deadline.saturating_sub(now) };
         Verdict::Go {
             patience: self.pace.patience().max(self.pace.patience_with(time_left)),

@@ -33,6 +33,8 @@ const PEAK_DECAY: f32 = 0.25;
 const MEAN_MEMORY: Duration = Duration::from_millis(100);
 /// A server that has answered nothing for this long may be dead.
 const SILENCE_MIN: Duration = Duration::from_millis(25);
+/// A gate that has no turn rests for one part in this many of the time that it has waited in vain.
+const REST_PARTS: u32 = 3;
 /// An attempt is given more time for its size than it should need. One part in this many is what a
 /// link of 1 Gbit/s takes.
 const SIZE_TIME_PARTS: u32 = 3;
@@ -144,6 +146,9 @@ pub(super) struct Pace {
     rest: Duration,
     rests_until: Time,
     answered_at: Time,
+    /// For how long attempts have been open in vain since then, as of the last one's end.
+    unanswered_for: Duration,
+    ended_at: Time,
     silent_at: Time,
     saved_at: Time,
     /// Until then a silence is put down to the flood that the server has told of.
@@ -157,8 +162,6 @@ pub(super) struct Pace {
     queued: Duration,
     /// The mean deviation of the first.
     deviation: Duration,
-    /// The last that was saved had a kilobyte or more, as when many writes go together.
-    has_large_requests: bool,
     /// What a save takes at least. It falls at once and rises slowly, so a stall leaves no mark.
     took_least: Duration,
     /// The share of its writers that have lately waited in vain, and when it was last counted.
@@ -211,12 +214,7 @@ impl Pace {
         // A gate that rests has too few writers to count, and more of them than turns.
         let least = self.took_least.max(self.rest).min(timeout / 2);
         // One with nothing open must try, or a stall's silences would keep it shut.
-        let caution = match self.shards.open_in_all() {
-            0 => 0.0,
-            // One late write would put all those of a large request at risk.
-            _ if self.has_large_requests && self.is_busy(timeout) => 1.0,
-            _ => self.caution(),
-        };
+        let caution = if self.shards.open_in_all() == 0 { 0.0 } else { self.caution() };
         let strictness = (self.refused(now) / FULL_SHARE + caution).min(1.0);
         let safe = (self.took + DEVIATIONS_NEEDED * self.deviation).min(timeout * 5 / 6);
         least + safe.saturating_sub(least).mul_f32(strictness)
@@ -270,16 +268,16 @@ impl Pace {
         *self = Self { shards, is_silent, trips, period_ends_at, ..Self::new() };
     }
 
-    /// Takes a place, and says how many are in use.
-    pub(super) fn open(&mut self, shard: usize, now: Time) -> u16 {
-        self.shards.open(shard);
+    /// Takes places, and says how many are in use.
+    pub(super) fn open(&mut self, shard: usize, places: u32, now: Time) -> u16 {
+        self.shards.open(shard, places);
         self.peak = self.peak.max(self.shards.open_unstuck(now) as f32);
         self.peak.min(self.window).round() as u16
     }
 
     pub(super) fn close(
         &mut self,
-        shard: usize,
+        (shard, places): (usize, u32),
         sample: Option<Sample>,
         is_wanted: bool,
         now: Time,
@@ -289,19 +287,21 @@ impl Pace {
             let took = now
                 .saturating_sub(sample.sent_at)
                 .saturating_sub(sample.size_time / SIZE_TIME_PARTS);
-            self.measure(shard, sample, took, now);
+            self.measure((shard, places), sample, took, now);
             self.count_writer(false, now);
             self.rest(sample, now);
-            self.resize(shard, sample, (took, is_wanted), now);
+            self.resize((shard, places), sample, (took, is_wanted), now);
         }
-        self.peak = (self.peak - PEAK_DECAY).max(self.shards.open_unstuck(now) as f32);
-        self.shards.close(shard);
+        self.peak =
+            (self.peak - PEAK_DECAY * places as f32).max(self.shards.open_unstuck(now) as f32);
+        self.shards.close(shard, places);
     }
 
-    fn measure(&mut self, shard: usize, sample: Sample, took: Duration, now: Time) {
+    fn measure(&mut self, (shard, used): (usize, u32), sample: Sample, took: Duration, now: Time) {
         let Sample { sign, sent_at, size_time, timeout } = sample;
         let age = now.saturating_sub(self.answered_at).div_duration_f32(MEAN_MEMORY);
-        let weight = age.clamp(1.0 / (self.shards.open_unstuck(now) + 3).min(64) as f32, 0.9);
+        let weight =
+            age.clamp(1.0 / (self.shards.open_unstuck(now) / used + 3).min(64) as f32, 0.9);
         let blend =
             |mean: Duration, new: Duration| mean.mul_f32(1.0 - weight) + new.mul_f32(weight);
         let Notice { held, places, .. } = sign.notice().unwrap_or_default();
@@ -336,22 +336,29 @@ impl Pace {
             }
             let whole = now.saturating_sub(sent_at);
             self.deviation = blend(self.deviation, whole.abs_diff(self.took));
-            self.has_large_requests = !size_time.is_zero();
             self.took_least = whole.min(blend(self.took_least, 2 * self.took_least + PAUSE));
             (self.took, self.saved_at) = (blend(self.took, whole), now);
         }
     }
 
     /// A gate of one place rests until the turn that its server gives it. Without an answer it has
-    /// no turn, and rests for twice as long each time.
+    /// no turn, and cannot tell a flood from a stall. So it rests for a part of the silence so far,
+    /// which soon drains a flood, and makes a stall only that much longer.
     fn rest(&mut self, Sample { sign, sent_at, timeout, .. }: Sample, now: Time) {
+        let last_ended_at = std::mem::replace(&mut self.ended_at, now);
+        let counted_until = last_ended_at.max(sent_at.saturating_sub(self.rest));
+        self.unanswered_for = match sign.notice() {
+            Some(_) => Duration::ZERO,
+            None => self.unanswered_for + now.saturating_sub(counted_until),
+        };
         self.rest = match sign {
             // A write that was only sent on or told the time has not had its turn.
             Sign::SentBack(_) | Sign::Answered(_) => return,
             Sign::Saved(notice) | Sign::Crowded(notice) => notice.rest,
             // Attempts that were open together fail together, and count as one.
             _ if self.window > 1.0 || sent_at < self.rests_until => return,
-            _ => (2 * self.rest).clamp(self.usual_target(timeout), REST_MAX),
+            _ if sent_at < self.flooded_until => (2 * self.rest).max(self.usual_target(timeout)),
+            _ => self.unanswered_for / REST_PARTS,
         }
         .min(REST_MAX);
         self.rests_until = now + self.rest;
@@ -383,7 +390,7 @@ impl Pace {
 
     fn resize(
         &mut self,
-        shard: usize,
+        (shard, places): (usize, u32),
         sample: Sample,
         (took, is_wanted): (Duration, bool),
         now: Time,
@@ -416,7 +423,8 @@ impl Pace {
             _ => (1.0, self.peak),
         };
         let least = if now < self.rests_until { 1.0 } else { kept.max(least).min(self.window) };
-        self.window = (self.window + step).clamp(least, most.max(least));
+        self.window =
+            (self.window + step * (places as f32).min(self.window)).clamp(least, most.max(least));
         if sample.sign == Sign::Silence {
             self.silent_shard = Some(shard);
         }

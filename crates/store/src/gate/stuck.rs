@@ -20,7 +20,7 @@ const OWN_PLACES: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Shards {
-    /// The attempts that each has open.
+    /// The places that each is using.
     open: BTreeMap<usize, u32>,
     open_in_all: u32,
     /// When each shard's first silence since its last save ended.
@@ -34,21 +34,21 @@ pub(super) struct Shards {
 }
 
 impl Shards {
-    pub(super) fn open(&mut self, shard: usize) {
-        *self.open.entry(shard).or_default() += 1;
-        self.open_in_all += 1;
+    pub(super) fn open(&mut self, shard: usize, places: u32) {
+        *self.open.entry(shard).or_default() += places;
+        self.open_in_all += places;
     }
 
-    pub(super) fn close(&mut self, shard: usize) {
-        *self.open.get_mut(&shard).expect("it has a place") -= 1;
-        self.open_in_all -= 1;
+    pub(super) fn close(&mut self, shard: usize, places: u32) {
+        *self.open.get_mut(&shard).expect("it has a place") -= places;
+        self.open_in_all -= places;
     }
 
     pub(super) fn open_in_all(&self) -> u32 {
         self.open_in_all
     }
 
-    /// The open attempts that count against the window.
+    /// The places that count against the window.
     pub(super) fn open_unstuck(&self, now: Time) -> u32 {
         let stuck = self.silent_since.keys().filter(|&&shard| self.is_stuck(shard, now));
         self.open_in_all - stuck.map(|shard| self.open[shard]).sum::<u32>()

@@ -35,9 +35,9 @@ pub(super) struct Flight<Tag> {
 
 impl<Tag> Flight<Tag> {
     /// `request` has no writes yet.
-    pub(super) fn new(request: WriteRequest, needs_probe: bool, now: Time) -> Self {
+    pub(super) fn new(request: WriteRequest, now: Time) -> Self {
         Self {
-            probe: needs_probe.then(|| WriteRequest { expires_ms: 0, ..request.clone() }),
+            probe: None,
             request,
             withheld: Vec::new(),
             callers: Vec::new(),
@@ -95,9 +95,26 @@ impl<Tag> Flight<Tag> {
     /// Says whether the request must go on as it is, since it may have run and is still wanted.
     pub(super) fn end_due(&mut self, due: Due, ended: &mut Ended<Tag>) -> bool {
         let may_have_run = self.unknown > 0;
+        self.end_callers(due, may_have_run, ended);
+        may_have_run && !self.callers.iter().all(Callers::is_empty)
+    }
+
+    /// Whether none of its writes is tried beyond its deadline.
+    pub(super) fn is_brief(&self) -> bool {
+        self.callers.iter().flat_map(Callers::deadlines).all(|(_, is_final)| is_final)
+    }
+
+    /// For how long an answer is worth waiting for. Callers who must end sooner time out alone.
+    pub(super) fn awaited_until(&self) -> Time {
+        let deadlines = self.callers.iter().flat_map(Callers::deadlines);
+        let last = deadlines.clone().map(|(at, _)| at).max();
+        let lasting = deadlines.filter(|(_, is_final)| !is_final).map(|(at, _)| at);
+        lasting.chain(last).min().filter(|_| self.probe.is_none()).unwrap_or(self.deadline)
+    }
+
+    pub(super) fn end_callers(&mut self, due: Due, may_have_run: bool, ended: &mut Ended<Tag>) {
         self.callers.iter_mut().for_each(|callers| callers.end_due(due, may_have_run, ended));
         self.recount();
-        may_have_run && !self.callers.iter().all(Callers::is_empty)
     }
 }
 

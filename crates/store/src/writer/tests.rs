@@ -163,3 +163,42 @@ fn a_write_that_comes_too_late_at_a_gate_does_not_shorten_the_others_attempt() {
     assert_eq!((attempt.request.writes.len(), attempt.deadline), (2, ms(39)));
     assert_eq!(writer.take_ended(), [(1, Ending::Busy)]);
 }
+
+fn writer_with_deadlines(deadlines_ms: [u64; 3]) -> Writer<u64> {
+    let mut writer = Writer::new(1, 3).shared(true);
+    writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });
+    for ms in deadlines_ms {
+        writer.push(Write::delete([ms as u8]), Time::from_millis(ms), ms);
+    }
+    writer
+}
+
+#[test]
+fn a_write_times_out_alone_and_the_others_of_its_attempt_still_get_the_answer() {
+    let done = Answer::Done(vec![Reply::Deleted; 3], Progress::default());
+    let late = Answer::Refused(Refusal::Late);
+    for (answer, ending) in [(done, Ending::Saved(Reply::Deleted)), (late, Ending::Busy)] {
+        let (mut writer, ms) = (writer_with_deadlines([5, 9, 11]), Time::from_millis);
+        let Step::Send(attempt) = writer.poll(Time::ZERO) else { panic!("it should send") };
+        assert_eq!((attempt.deadline, attempt.spare), (ms(11), ms(6)));
+        assert_eq!(writer.review_at(), Some(ms(5)));
+        assert!(matches!(writer.poll(ms(5)), Step::Wait));
+        assert_eq!(writer.take_ended(), [(5, Ending::Timeout)]);
+        assert_eq!(writer.review_at(), Some(ms(9)));
+        writer.handle_answer(answer);
+        assert_eq!(writer.take_ended(), [(9, ending), (11, ending)]);
+    }
+}
+
+#[test]
+fn a_shared_writer_that_has_been_idle_for_seconds_probes_only_for_a_write_that_may_last() {
+    let probes = |idle_s, retry| {
+        let (mut writer, now) = (Writer::new(1, 3).shared(true), Time::from_secs(idle_s));
+        writer.learn(Hints { heard_at: Some(Time::ZERO), ..Hints::default() });
+        writer.push_with(Write::delete("k"), now + RETRY_TIME, retry, ());
+        let Step::Send(attempt) = writer.poll(now) else { panic!("it should send") };
+        attempt.request.writes.is_empty()
+    };
+    assert!(!probes(20, Retry::Briefly) && probes(40, Retry::Briefly));
+    assert!(probes(2, Retry::Patiently) && probes(2, Retry::OnceInDoubt));
+}

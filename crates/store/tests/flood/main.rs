@@ -138,6 +138,51 @@ fn one_stall_that_fails_every_open_attempt_shuts_a_gate_only_briefly() {
     assert!(goes(&mut gate, 0, SECOND + timeout + Duration::from_millis(10)));
 }
 
+/// Its disk has stalled, so the server never counts as away.
+#[test]
+fn a_gate_makes_a_stall_of_any_length_only_a_third_longer() {
+    let (timeout, size_time) = (USUAL.timeout, Duration::ZERO);
+    for stall in (25..1_000).step_by(5).map(Duration::from_millis) {
+        let (mut gate, mut now) = (Gate::default(), SECOND);
+        loop {
+            let want = Want { shard: 0, deadline: now + timeout, timeout, crowd: 0, size_time };
+            let mut places = Vec::new();
+            for shard in 0..2 {
+                let verdict = gate.enter(Want { shard, ..want }, now, || shard);
+                places.extend(matches!(verdict, Some(Verdict::Go { .. })).then_some(shard));
+            }
+            while let Some((shard, verdict)) = gate.poll(now) {
+                places.extend(matches!(verdict, Verdict::Go { .. }).then_some(shard));
+            }
+            if places.is_empty() {
+                now += Duration::from_millis(1);
+            } else if now < SECOND + stall {
+                let sample = Sample { sign: Sign::Silence, sent_at: now, size_time, timeout };
+                now += timeout;
+                places.into_iter().for_each(|shard| gate.leave(shard, Some(sample), now));
+            } else {
+                break;
+            }
+        }
+        let gap = now - SECOND;
+        assert!(gap <= (stall + timeout) * 4 / 3 + Duration::from_millis(1), "{stall:?}: {gap:?}");
+    }
+}
+
+#[test]
+fn a_gate_lets_about_as_many_writes_through_however_they_are_gathered() {
+    let (timeout, size_time) = (USUAL.timeout, Duration::ZERO);
+    let [in_pairs, in_dozens] = [2, 24].map(|writes| {
+        let mut gate = Gate::default();
+        let goes = |&shard: &usize| {
+            let want = Want { shard, deadline: SECOND + timeout, timeout, crowd: 0, size_time };
+            gate.enter(want, SECOND, || ()).inspect(|_| gate.weigh(shard, writes, SECOND)).is_some()
+        };
+        (0..).take_while(goes).count() * writes
+    });
+    assert!((in_pairs..in_pairs + 24).contains(&in_dozens), "{in_pairs} and {in_dozens}");
+}
+
 #[test]
 fn a_patient_write_that_has_waited_behind_one_slow_flush_is_still_sent() {
     let (mut gate, mut now, timeout) = (Gate::<()>::default(), SECOND, SECOND);

@@ -41,6 +41,7 @@ struct Sent {
     server: usize,
     sent_at: oncue_store::Time,
     size_time: Duration,
+    writes: usize,
 }
 
 /// A cache's service, and a server.
@@ -178,12 +179,14 @@ impl Builder {
             Ending::Timeout => (Outcome::Timeout, Answer::Unknown, Some(Sign::Silence)),
         };
         let lane = self.lane(client, shard_id);
-        let Some(Sent { server, sent_at, size_time, .. }) = lane.call else { unreachable!() };
+        let Some(Sent { server, sent_at, size_time, writes, .. }) = lane.call else {
+            unreachable!()
+        };
         let (shard, is_silence) = (lane.shard, outcome == Outcome::Timeout);
         lane.record_call(outcome, context);
         let sample = sign.map(|sign| Sample { sign, sent_at, size_time, timeout: TIMEOUT });
         let (gate, _) = self.gate(client, (shard.service(), server));
-        gate.leave(shard.shard(), sample, context.store_now());
+        gate.leave_weighed((shard.shard(), writes), sample, context.store_now());
         let stays = is_silence && gate.excuses_silence(sent_at);
         self.open_gate(client, (shard.service(), server), context);
 
@@ -258,12 +261,14 @@ impl Builder {
                 self.watch_gate(client, (service, it), context);
             }),
             Step::Pause => self.pause(errand, context),
-            Step::Send(Attempt { request, deadline, size_time, places, .. }) => {
+            Step::Send(Attempt { request, deadline, spare, size_time, places, .. }) => {
                 let server = place.take().expect("it sends only with a place");
+                let writes = request.writes.len();
+                by_server.entry(server).or_default().0.weigh(shard, writes, now);
                 let (request, route) = (encode(request), routes.to([server], context.random));
                 let (id, start_ns) = (self.new_id(context), context.now_ns);
                 self.lane(client, shard_id).call =
-                    Some(Sent { id, start_ns, server, sent_at: now, size_time });
+                    Some(Sent { id, start_ns, server, sent_at: now, size_time, writes });
                 // Nothing is staged here, so that field carries the call's number, which is unique
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {
@@ -272,6 +277,7 @@ impl Builder {
                     seen: Default::default(),
                     staged: u64::from(id).into(),
                     places: places.into(),
+                    spare_us: (spare.as_micros() as u32).into(),
                 };
                 let call = plain_call(
                     route,
@@ -285,7 +291,7 @@ impl Builder {
         // Only a waiter can be left with an unused place, and its gate is being opened.
         place.inspect(|&server| self.gate(client, (service, server)).0.leave(shard, None, now));
         let lane = self.lane(client, shard_id);
-        if lane.writer.needs_timer() && !std::mem::replace(&mut lane.has_timer, true) {
+        if lane.writer.review_at().is_some() && !std::mem::replace(&mut lane.has_timer, true) {
             self.pause(Errand::HeldWrites { client, shard_id }, context);
         }
         for (pending, ending) in self.lane(client, shard_id).writer.take_ended() {

@@ -283,7 +283,7 @@ impl Outlets<'_> {
                 let request = decode(body).expect("the transport delivers what was sent");
                 let [arrived_at, deadline] =
                     [arrived_at, ticket.deadline].map(|it| it - Time::ZERO);
-                let places = header.places.get();
+                let (places, deadline) = (header.places.get(), header.first_deadline(deadline));
                 let waiter = (ticket, Visit { places, arrived_at, taken_at: now, deadline });
                 if arrived_at + self.context.world.settings.core_wait_max < now {
                     let refusal = oncue_store::Answer::Refused(oncue_store::Refusal::Overloaded);
