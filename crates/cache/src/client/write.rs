@@ -443,9 +443,8 @@ impl ShardWriter {
             Input::Answer(_, Some(_)) => self.strangers.forget(),
             _ => {}
         }
-        // An answer that came too late for some of the writes must make the gate more careful.
-        let is_late = !sending.spare.is_zero() && sending.deadline < oncue::now() + sending.spare;
-        let sign = sign_of(&input).map(|sign| if is_late { Sign::Silence } else { sign });
+        let deadline = oncue_store::Time::from_nanos(sending.deadline.as_nanos()) - sending.spare;
+        let sign = sign_of(&input).map(|sign| sign.if_by(deadline, crate::now()));
         let sample = sign.map(|sign| Sample { sign, sent_at, size_time, timeout });
         gate.leave_weighed((self.shard, sending.writes), sample);
         self.handle(

@@ -33,7 +33,7 @@ const PEAK_DECAY: f32 = 0.25;
 const MEAN_MEMORY: Duration = Duration::from_millis(100);
 /// A server that has answered nothing for this long may be dead.
 const SILENCE_MIN: Duration = Duration::from_millis(25);
-/// A gate that has no turn rests for one part in this many of the time that it has waited in vain.
+/// Outside a flood, a gate rests for at most one part in this many of the time that it has waited.
 const REST_PARTS: u32 = 3;
 /// An attempt is given more time for its size than it should need. One part in this many is what a
 /// link of 1 Gbit/s takes.
@@ -109,6 +109,12 @@ impl Sign {
             Answer::Refused(Refusal::Overloaded) => Self::SentBack(notice),
             _ => Self::Answered(notice),
         }
+    }
+
+    /// An answer that came too late for the first of its writes counts as none.
+    #[must_use]
+    pub fn if_by(self, first_deadline: Time, now: Time) -> Self {
+        if now <= first_deadline { self } else { Self::Silence }
     }
 
     fn notice(self) -> Option<Notice> {
@@ -342,8 +348,8 @@ impl Pace {
     }
 
     /// A gate of one place rests until the turn that its server gives it. Without an answer it has
-    /// no turn, and cannot tell a flood from a stall. So it rests for a part of the silence so far,
-    /// which soon drains a flood, and makes a stall only that much longer.
+    /// no turn, and rests for twice as long each time. But unless it has been told of a flood, this
+    /// may be a stall, which must not be made much longer.
     fn rest(&mut self, Sample { sign, sent_at, timeout, .. }: Sample, now: Time) {
         let last_ended_at = std::mem::replace(&mut self.ended_at, now);
         let counted_until = last_ended_at.max(sent_at.saturating_sub(self.rest));
@@ -351,14 +357,15 @@ impl Pace {
             Some(_) => Duration::ZERO,
             None => self.unanswered_for + now.saturating_sub(counted_until),
         };
+        let doubled = (2 * self.rest).max(self.usual_target(timeout));
         self.rest = match sign {
             // A write that was only sent on or told the time has not had its turn.
             Sign::SentBack(_) | Sign::Answered(_) => return,
             Sign::Saved(notice) | Sign::Crowded(notice) => notice.rest,
             // Attempts that were open together fail together, and count as one.
             _ if self.window > 1.0 || sent_at < self.rests_until => return,
-            _ if sent_at < self.flooded_until => (2 * self.rest).max(self.usual_target(timeout)),
-            _ => self.unanswered_for / REST_PARTS,
+            _ if sent_at < self.flooded_until => doubled,
+            _ => doubled.min(self.unanswered_for / REST_PARTS),
         }
         .min(REST_MAX);
         self.rests_until = now + self.rest;

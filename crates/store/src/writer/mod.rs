@@ -260,7 +260,7 @@ impl<Tag> Writer<Tag> {
     }
 
     /// When to poll again, if a write falls due before the attempt or the gate that holds it up is
-    /// done. That is never needed sooner than after a [`PAUSE`].
+    /// done. Such polls may be kept a [`PAUSE`] apart.
     pub fn review_at(&self) -> Option<Time> {
         if !matches!(self.phase, Phase::Sent | Phase::AtGate) {
             return (self.is_held && self.phase == Phase::Ready).then_some(Time::ZERO);
@@ -268,7 +268,7 @@ impl<Tag> Writer<Tag> {
         let is_sooner = |&deadline: &Time| deadline < self.phase_ends_at.saturating_sub(PAUSE);
         let waiting = self.waiting.next_deadline().filter(is_sooner);
         let sent = self.flight.as_ref().filter(|_| self.phase == Phase::Sent);
-        let sent = sent.map(|flight| flight.deadline).filter(is_sooner);
+        let sent = sent.map(|flight| flight.deadline).filter(|&it| it < self.phase_ends_at);
         waiting.map(|it| it.saturating_sub(ATTEMPT_TIME_MIN)).into_iter().chain(sent).min()
     }
 
@@ -389,8 +389,8 @@ impl<Tag> Writer<Tag> {
     /// Ends the writes that cannot wait for the attempt that is under way, which goes on.
     fn time_out_sent(&mut self, now: Time) {
         if let Some(flight) = self.flight.as_mut().filter(|_| self.phase == Phase::Sent) {
-            let due = Due::unless_patient(now.min(self.phase_ends_at.saturating_sub(PAUSE)));
-            flight.end_callers(due, true, &mut self.ended);
+            let by = now.min(self.phase_ends_at - Duration::from_nanos(1));
+            flight.end_callers(Due::unless_patient(by), true, &mut self.ended);
         }
     }
 

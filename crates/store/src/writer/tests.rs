@@ -160,7 +160,7 @@ fn a_write_that_comes_too_late_at_a_gate_does_not_shorten_the_others_attempt() {
         is_busy: false,
     });
     let Step::Send(attempt) = writer.poll(ms(1)) else { panic!("it should send") };
-    assert_eq!((attempt.request.writes.len(), attempt.deadline), (2, ms(39)));
+    assert_eq!((attempt.request.writes.len(), attempt.deadline - attempt.spare), (2, ms(39)));
     assert_eq!(writer.take_ended(), [(1, Ending::Busy)]);
 }
 

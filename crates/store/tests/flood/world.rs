@@ -55,6 +55,9 @@ struct Call {
     sent_at: Time,
     size_time: Duration,
     places: u16,
+    writes: usize,
+    /// When its first write must end.
+    due_at: Time,
 }
 
 enum Event {
@@ -65,6 +68,7 @@ enum Event {
     Return(u64, Answer, Notice),
     End(u64, Option<(Answer, Notice)>),
     Resume(WriterId),
+    Review(WriterId),
     Tick(usize, usize),
 }
 
@@ -100,6 +104,7 @@ pub(crate) struct World {
     writers: BTreeMap<WriterId, Writer<(u64, Time)>>,
     calls: BTreeMap<u64, Call>,
     events: BTreeMap<(Time, u64), Event>,
+    reviews: BTreeSet<(WriterId, Time)>,
     ran: BTreeSet<u64>,
     refused: BTreeSet<u64>,
     last_sequences: BTreeMap<WriterId, u64>,
@@ -127,6 +132,7 @@ impl World {
             writers: BTreeMap::new(),
             calls: BTreeMap::new(),
             events: BTreeMap::new(),
+            reviews: BTreeSet::new(),
             ran: BTreeSet::new(),
             refused: BTreeSet::new(),
             last_sequences: BTreeMap::new(),
@@ -204,6 +210,10 @@ impl World {
                 Event::End(number, answer) => self.end(number, answer),
                 Event::Resume(id) => {
                     self.writers.get_mut(&id).unwrap().resume();
+                    self.drive(id, None);
+                }
+                Event::Review(id) => {
+                    self.reviews.remove(&(id, self.now));
                     self.drive(id, None);
                 }
                 Event::Tick(caller, server) => {
@@ -306,15 +316,21 @@ impl World {
     }
 
     fn end(&mut self, number: u64, answer: Option<(Answer, Notice)>) {
-        let Some(Call { writer: id, server, sent_at, size_time, .. }) = self.calls.remove(&number)
+        let Some(Call { writer: id, server, sent_at, size_time, writes, due_at, .. }) =
+            self.calls.remove(&number)
         else {
             return;
         };
         let caller = id.0 % self.setup.callers;
         if self.setup.has_gates {
             let sign = answer.as_ref().map_or(Sign::Silence, |(it, notice)| Sign::of(it, *notice));
+            let sign = sign.if_by(due_at, self.now);
             let sample = Sample { sign, sent_at, size_time, timeout: self.timeout_of(id.0) };
-            self.callers[caller].gates[server].0.leave(id.1, Some(sample), self.now);
+            self.callers[caller].gates[server].0.leave_weighed(
+                (id.1, writes),
+                Some(sample),
+                self.now,
+            );
             self.open_gate(caller, server);
         }
         let writer = self.writers.get_mut(&id).unwrap();
@@ -362,13 +378,17 @@ impl World {
             Step::Send(attempt) => {
                 let (server, size_time, number) =
                     (attempt.replica, attempt.size_time, self.last_number);
-                let places = attempt.places;
-                self.calls
-                    .insert(number, Call { writer: id, server, sent_at: now, size_time, places });
+                let (places, writes) = (attempt.places, attempt.request.writes.len());
+                let (sent_at, due_at) = (now, attempt.deadline - attempt.spare);
+                let call = Call { writer: id, server, sent_at, size_time, places, writes, due_at };
+                self.calls.insert(number, call);
+                if self.setup.has_gates {
+                    self.callers[caller].gates[server].0.weigh(shard, writes, now);
+                }
                 let at =
                     self.use_callers_core(id) + self.crossing(attempt.request) - self.setup.trip;
                 let at = self.take_in(server, attempt.request, (at, attempt.deadline));
-                self.schedule(at, Event::Arrive(number, attempt.request.clone(), attempt.deadline));
+                self.schedule(at, Event::Arrive(number, attempt.request.clone(), due_at));
                 self.schedule(attempt.deadline, Event::End(number, None));
                 self.tallies[shard].attempts += 1;
                 place_at = None;
@@ -378,6 +398,11 @@ impl World {
         }
         if let Some(server) = place_at {
             self.callers[caller].gates[server].0.leave(shard, None, now);
+        }
+        if let Some(at) = writer.review_at().map(|at| at.max(now + PAUSE))
+            && self.reviews.insert((id, at))
+        {
+            self.schedule(at, Event::Review(id));
         }
         for ((number, made_at), ending) in writer.take_ended() {
             assert!(now <= made_at + timeout + PAUSE, "a write ended after {:?}", now - made_at);

@@ -152,11 +152,12 @@ impl Shard {
     fn drive(&mut self, writer: usize) {
         match self.writers[writer].poll(self.now) {
             Step::Send(attempt) => {
-                let (ticket, deadline) = (self.last_number, attempt.deadline);
+                let (ticket, deadline) = (self.last_number, attempt.deadline - attempt.spare);
+                let ends_at = attempt.deadline;
                 let input = Input::Write { ticket, request: attempt.request.clone(), deadline };
                 self.servers[attempt.replica].inbox.push_back((self.now + TRIP, input));
                 self.attempts.insert(ticket, writer);
-                self.schedule(deadline, Event::Answer(ticket, Answer::Unknown));
+                self.schedule(ends_at, Event::Answer(ticket, Answer::Unknown));
                 self.tally.attempts += 1;
             }
             Step::Pause => self.schedule(self.now + PAUSE, Event::Resume(writer)),

@@ -106,7 +106,8 @@ impl Trial {
             Step::Send(attempt) => {
                 self.last_ticket += 1;
                 client.attempt = Some((self.last_ticket, attempt.deadline));
-                let (request, time) = (attempt.request.clone(), attempt.deadline - *now);
+                let (request, time) =
+                    (attempt.request.clone(), attempt.deadline - attempt.spare - *now);
                 let packet = Packet::Write { ticket: self.last_ticket, request, time };
                 network.send(CLIENTS, attempt.replica, packet, *now, random);
             }

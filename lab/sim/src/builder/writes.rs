@@ -42,6 +42,7 @@ struct Sent {
     sent_at: oncue_store::Time,
     size_time: Duration,
     writes: usize,
+    due_at: oncue_store::Time,
 }
 
 /// A cache's service, and a server.
@@ -179,11 +180,12 @@ impl Builder {
             Ending::Timeout => (Outcome::Timeout, Answer::Unknown, Some(Sign::Silence)),
         };
         let lane = self.lane(client, shard_id);
-        let Some(Sent { server, sent_at, size_time, writes, .. }) = lane.call else {
+        let Some(Sent { server, sent_at, size_time, writes, due_at, .. }) = lane.call else {
             unreachable!()
         };
         let (shard, is_silence) = (lane.shard, outcome == Outcome::Timeout);
         lane.record_call(outcome, context);
+        let sign = sign.map(|sign| sign.if_by(due_at, context.store_now()));
         let sample = sign.map(|sign| Sample { sign, sent_at, size_time, timeout: TIMEOUT });
         let (gate, _) = self.gate(client, (shard.service(), server));
         gate.leave_weighed((shard.shard(), writes), sample, context.store_now());
@@ -263,12 +265,12 @@ impl Builder {
             Step::Pause => self.pause(errand, context),
             Step::Send(Attempt { request, deadline, spare, size_time, places, .. }) => {
                 let server = place.take().expect("it sends only with a place");
-                let writes = request.writes.len();
+                let (writes, due_at) = (request.writes.len(), deadline - spare);
                 by_server.entry(server).or_default().0.weigh(shard, writes, now);
                 let (request, route) = (encode(request), routes.to([server], context.random));
                 let (id, start_ns) = (self.new_id(context), context.now_ns);
                 self.lane(client, shard_id).call =
-                    Some(Sent { id, start_ns, server, sent_at: now, size_time, writes });
+                    Some(Sent { id, start_ns, server, sent_at: now, size_time, writes, due_at });
                 // Nothing is staged here, so that field carries the call's number, which is unique
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {
