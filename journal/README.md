@@ -55,6 +55,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
+- [flood-timeouts](flood-timeouts.md): where a flood's writes waited before they timed out, and what a gate does to a stall.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
 - [backups](backups.md): reading a running shard as of one moment.
 - [key-table](key-table.md): reads without a lock, and snapshots without a pause.

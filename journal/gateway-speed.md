@@ -105,6 +105,21 @@ These are the other loads before this change, in requests or pipelines a second,
 A lone `get` wakes six threads where twemproxy's wakes four, and its profile is flat. A large value takes a second call, and then the link that the host assumes. Neither gap is mended.
 A lone write's client is alike: starting it took 38 to 48 µs, with the waking of a core, and its task ran 52 to 57 µs after the answer. A thread that sent its own call while the cores sleep would save one waking, and connections that ran on the host's cores would save two.
 
+## What the link and the packets cost
+
+These are one run each of `f289b03e`, at a load of about 35, with the servers' data in tmpfs.
+
+| | the gateway: a second; median µs | µs of CPU for connections; its calls; the servers | twemproxy: a second; median µs | its µs; memcached's |
+|---|---|---|---|---|
+| lone `get`s from one client | 6,899; 111 | 44; 31; 34 | 13,774; 56 | 20; 13 |
+| from 8 | 38,777; 171 | 32; 19; 23 | 73,160; 92 | 12; 9 |
+| 300 keys from 8 | 7,176; 915 | 234; 182; 265 | 5,346; 1,445 | 187; 200 |
+| 500 KB from 2, with the CPU of their 200 `set`s | 1,400; 1,286 | 261; 550; 820 | 5,658; 325 | 150; 105 |
+
+Twice twemproxy's 300-key gets would be over 10 Gbit/s, and its large values are 23, so we suspected the link that a host assumes. That was mostly wrong.
+With `--link-gbit 100` on every host the 300-key gets were no quicker, and a large value took 1,035 µs against 1,274. With `--mtu 9000` too it took 956, and the transport's CPU for 300 keys fell by a quarter, again with no more gets.
+No function has over 7% of the profile of a lone or a 300-key `get`. The first is mostly the waking of threads. A large value is copied, encrypted, decrypted and copied again, and none of it goes to the client before all of it has come. Nothing was changed.
+
 ## In short
 
-With its defaults on loopback, a gateway served eight clients about 5,900 gets of 300 keys a second, on about four cores. twemproxy, with one thread, served 4,400, but is about three times as fast for lone `get`s and for values of 500 KB.
+With its defaults on loopback, a gateway served eight clients about 5,900 gets of 300 keys a second, on about four cores. twemproxy, with one thread, served 4,400, but is two to four times as fast for lone `get`s and for values of 500 KB.

@@ -79,7 +79,7 @@ With 256 connections the new gate saved from half to twice what the old one did,
 A refusal must not count as proof of a full gate when the margin itself caused it, or when the server saves nothing. The first keeps a gate shut for good. The second made a pipeline to dead shards wait again and again, since its writes were refused too early to pass for silence; that is read from the code, after one test failed.
 
 A release build then had 0.44% of timeouts with 256 connections, at 122,000 saved a second. A silence counts once, though its request may hold dozens of writes, so the margin now also holds wherever requests of a kilobyte meet a queue.
-The one run after that, on a busier machine, had 0.41%, so its gain is not shown. No run of these designs had a quiet machine.
+The one run after that, on a busier machine, had 0.41%, so its gain is not shown. No run of these designs had a quiet machine. [A trace of those timeouts](flood-timeouts.md) later replaced that rule.
 
 ## The rules of the gates
 
@@ -96,10 +96,10 @@ A caller cannot tell a slow server from a flooded one, so the server's **usher**
 
 - While attempts queue for under 1 ms on average, the gate's **window** doubles with each round trip. So a slow disk closes no gate.
 - Otherwise the window moves, by up to a quarter in a round trip, towards where attempts take a third of their timeout, or a fifth if too many go unanswered. It keeps the places that it may, less the share of its writers that it refuses, until attempts take about half of their timeout.
-  Silence halves the window, and at one place it doubles the rest.
+  Silence halves the window, and at one place it doubles the rest. Unless the server has told of a flood, a rest is at most a third of the time since its last answer. An attempt takes a place for every two writes.
 - One attempt of 40 KiB or more may be too many. If those fail or are slow at a full gate of one place, it leaves a **gap** of up to 500 ms between them. Each quick save takes some off, and small writes pass meanwhile.
 - A shard that stays silent while another's write is prompt, with no answer having met a queue for 100 ms, is *stuck*. It has four places beside the window, and its silences are not counted. Until that is known, a shard that has not been silent may pass.
-- A gate with room sends any write that has as much time left as the quickest recent save took. Once 2% of its writers find no place, over 1 in 1,000 go unanswered, or requests of a kilobyte or more meet a queue, a write needs an attempt's mean and five mean deviations, up to five sixths of its timeout. Any other is `Busy`.
+- A gate with room sends any write that has as much time left as the quickest recent save took. Once 2% of its writers find no place, or over 1 in 1,000 go unanswered, a write needs an attempt's mean and five mean deviations, up to five sixths of its timeout. Any other is `Busy`.
 - Where even that save took over an eighth of the timeout, or attempts queue and take a fifth, every writer waits for up to a millisecond, so that a pipeline's writes to a shard share one attempt.
 - Shards take turns. Within a shard the oldest goes first, unless some are being refused: then it is the one with the most time left.
 - A process keeps one waiting writer for each 15 µs of the timeout, and refuses further ones at once. A gate that has refused one over 4 ms late keeps an eighth as many for 100 ms.

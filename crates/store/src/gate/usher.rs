@@ -97,8 +97,10 @@ impl Usher {
         let is_lasting = self.slow_in_a_row > 0 && visit.arrived_at > self.slow_since;
         if needs_turns && is_crowded && excess > 0.0 && is_lasting {
             self.flood = Some((now, self.rate.max(self.count / MEMORY.as_secs_f32())));
-            let rest = Duration::from_secs_f32(ONSET_FACTOR * excess);
-            self.last_turn_at = self.last_turn_at.max(now + rest.min(ONSET_REST_MAX));
+            let rest = Duration::from_secs_f32(ONSET_FACTOR * excess).min(ONSET_REST_MAX);
+            // With few attempts open there are few others, and it may be only a slow spell.
+            let crowding = (open / PLACES_FEW).min(1.0);
+            self.last_turn_at = self.last_turn_at.max(now + rest.mul_f32(crowding));
         }
         let share = (f32::from(visit.places) / open).min(1.0);
         Notice {
@@ -185,6 +187,19 @@ mod tests {
             let after = (1..1_000).map(|it| resumed_at + it * MS).map(|it| (it, it, it + MS));
             let mut visits = before.chain(held).chain(unread).chain(after);
             assert!(visits.all(|(arrived, taken, now)| rest_after(arrived, taken, now).is_zero()));
+        }
+    }
+
+    #[test]
+    fn a_slow_spell_gives_a_few_callers_no_long_rest() {
+        let (mut usher, mut next_turns) = (Usher::default(), [0, 5, 10, 15].map(|it| it * MS));
+        for _ in 0..100 {
+            let turn = next_turns.iter_mut().min().unwrap();
+            let (arrived_at, now, deadline) = (*turn, *turn + 20 * MS, *turn + 22 * MS);
+            let visit = Visit { places: 1, arrived_at, taken_at: now - 15 * MS, deadline };
+            let Notice { rest, .. } = usher.answer(visit, now);
+            assert!(rest < 60 * MS, "{rest:?}");
+            *turn = now + rest;
         }
     }
 
