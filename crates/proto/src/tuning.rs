@@ -16,10 +16,9 @@ pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 /// prediction's error. A host of under four cores trusts its prediction less.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
-/// The queue that the rest of a batch is recalled to fill. Cores that will soon be idle have time
-/// for more sends, so they get the first, and a twentieth as many calls are admitted and then late.
-/// See `journal/runs.md`.
-pub(crate) const RECALL_SHARES: (f32, f32) = (0.4, 0.625);
+/// The queue that the rest of a batch is recalled to fill. At 0.75 a leaf makes a tenth fewer
+/// sends, and four times as many of its calls are admitted and then late. See `journal/runs.md`.
+pub(crate) const RECALL_SHARE: f32 = 0.625;
 
 /// The most work that is queued as one job. A neighbour may wait this long for the core, and a core
 /// that stalls holds this much. Between two jobs a core spends a few microseconds.

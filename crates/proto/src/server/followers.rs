@@ -16,7 +16,7 @@ use super::{Claim, Commitment, Server};
 use crate::Time;
 use crate::credit::Class;
 use crate::support::scale;
-use crate::tuning::{LEASE_MARGIN, LOAD_MEMORY, RECALL_SHARES, REFUSAL_MARGIN_PARTS};
+use crate::tuning::{LEASE_MARGIN, RECALL_SHARE, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Announce, Frame, Kind, Reason};
 
 /// A page with fewer other calls to the service here would gain less than the notice costs.
@@ -214,11 +214,7 @@ impl Server {
             _ => Commitment::Granted,
         };
         let first_start = now + self.workers.start_in(target, behind).max(flight);
-        let busy_for =
-            (now - request.announced_at) + self.workers.start_in(target, Commitment::Deferred);
-        let is_short = busy_for < LOAD_MEMORY / 4;
-        let share = if is_short { RECALL_SHARES.0 } else { RECALL_SHARES.1 };
-        let last_start = now + flight + scale(self.settings.core_wait_max, share);
+        let last_start = now + flight + scale(self.settings.core_wait_max, RECALL_SHARE);
         let time = last_start.min(self.latest_start(key)) - first_start;
         let by_cores = time.as_nanos().checked_div(self.workers.interval(target).as_nanos());
         let (mut bytes, bytes_max) = (0, self.link.window_bytes() / 2);
