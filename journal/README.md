@@ -9,6 +9,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [control-loop](control-loop.md): calls that wait at their sender. It and the next replace much of what the later pages describe.
 - [one-controller](one-controller.md): cutoffs from measured capacity, in place of holds, limits and growth.
 - [levels](levels.md): why that controller let calls wait on real cores, and its level for each class of pages.
+- [onset](onset.md): when an overload begins, and each rule of deferral taken out alone.
 - [collapse](collapse.md): cutoffs and credit, so that more load never buys less.
 - [bursts](bursts.md): random bursts on idle hosts, held against an ideal scheduler.
 - [prefix](prefix.md): how much may be sent unasked.

@@ -129,8 +129,11 @@ A method's mean cost can be far off. So outside an overload, the forecast of whe
 
 A service that uses less for its share than another counts as that much less full. The loop rests while a quarter of the cores have only just gone.
 
-In the loop's formulas, for large pages the 1 ms becomes the time that 32 of them take, and the 10 ms that of 8. A page that would run out of time behind the queue is shed too, unless it is critical.
-A request that takes longer than the limit waits only for half of its timeout, and for the rest of its page.
+In the loop's formulas, the 1 ms and the 10 ms are at least the time of 8 pages, and of 32 calls. Critical pages are exempt from the term for the queue. A page that would run out of time behind the queue is shed too, unless it is critical.
+
+Each service names a second cutoff, for pages that have lost a call elsewhere, which keeps it to 90% of its fair share of the cores. A caller draws a replica with weight `(1 − load)⁸`, where the load is the share of the last 20 ms in which it had a queue.
+
+A grant that is not used within two round trips and 400 µs is taken back. Grants may run ahead of the link by a quarter of the switch port's buffer. On the outgoing link small messages pass large ones, and services that have nothing waiting go first.
 
 A caller also remembers the cutoffs that later rounds of like pages have met.
 
@@ -140,5 +143,5 @@ A read's response that waits for the outgoing link gets the same verdicts as a d
 
 New requests are granted before deferred ones, with two exceptions. A request that has waited for half of its timeout competes with new ones, unless its service is losing calls. A small request of the top priority is granted after three times the limit, which is how heartbeats pass a flood.
 
-Callers that try again at once look like an endless flood, though all might be served if they waited. So a cutoff that has taken under a ninth of the pages for 2 s is lifted slowly, until the wait reaches half of the timeout.
+Callers that try again at once look like an endless flood, though all might be served if they waited. So a cutoff that has taken under a ninth of the pages for 2 s is lifted slowly, until the wait reaches three quarters of the timeout.
 If the top priority is too much by itself, its calls are refused unless they can start promptly, or have over twice the timeout of those that were lost.

@@ -47,7 +47,29 @@ They carry a third of the hosts' links, and `peak` needs 62% of those. So no tra
 | 1,200 | 100 | 11 | 19 | missed |
 | 2,000 | 200 | 4 | 37 | missed |
 
-Past their rate the fleet [collapses](bugs/full-uplinks-collapse.md), which is an open bug. No answer was wrong.
+Past their rate the fleet [collapsed](bugs/full-uplinks-collapse.md). No answer was wrong.
+
+## Shedding for a full network
+
+These are twelve servers in three racks at 1.5 times their uplinks' rate, so 67% could be in time. A cell is the percent in time; timed out. The default buffer drains in 490 µs, and the shallow one in 60. Each cell of the trials has the best gains that we tried for it.
+
+| | default buffer | shallow |
+|---|---|---|
+| `f289b03e` | 9; 20 | 16; 10 |
+| loss as a wait, given to the caller's controller of each method | | 24 to 29; under 0.2 |
+| one cutoff for the caller, in proportion to its loss over 20 ms | 36; 0 | 32; 0 |
+| and no hedges meanwhile | 49; 0 | 36; 0 |
+| and its link is paced at up to a third of its speed | | 40; 0 |
+| no pacing, loss over 100 ms, counted only while the round trip is 250 µs over its least | 46; 0 | 20; 6.6 |
+| a shorter delay counts by its square | 45; 0 | 32; 0.4 |
+| **shedding begins at 1.25% of such loss, and not 0.5** | 41; 0 | SHALLOW |
+
+**The controller that we had does not fit.** A caller starts under one page a millisecond, so one that sheds takes no samples, and its stale queue held the cutoff up for 60 ms.
+
+**The last three rows buy safety.** By loss alone, a bad cable would shed most pages. From 0.5%, a random loss of 2% on `peak` still shed 7% of calls. Now neither that nor a loss of 5% at half of the load sheds any.
+A datagram that is only overtaken, as on any real card, takes its gap back.
+
+Just past the uplinks' rate the gain is largest: at 1.2 in place of 2, the sixth row has 72; 0 against 26; 12. Pacing gained four points at one setting and lost ten at the next, so it is not shipped.
 
 ## Not done
 

@@ -90,7 +90,7 @@ Whole pages a second at `d977251f`, on four leaves with four pages open, on a gu
 ## Attached services
 
 Their reads join runs too. On a busy machine that took the leaves from 238 sends a page to 137, in one pair of runs. Each call is still handed over by itself.
-Their holes did not come with runs. [Any closed loop has them](bugs/a-deep-closed-loop-has-holes.md) once its pages queue for over half of their timeout.
+Their holes did not come with runs. [Any closed loop had them](bugs/a-deep-closed-loop-has-holes.md) once its pages queued for over half of their timeout.
 
 ## The rules of followers
 

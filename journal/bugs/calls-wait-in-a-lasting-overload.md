@@ -44,3 +44,6 @@ The promise is `Busy` at once in a lasting overload, for every rank. A review of
   `the_top_rank_is_refused_at_once_however_mild_or_long_its_overload_is`
 - Other ranks wait while the cutoff swings: with four callers, 70 of 930 answers took over 1 ms. With [a term for the wait](../levels.md#what-failed) it is 61 of 969, and refusing by each call's own wait cost many whole pages.
   `after_100_ms_of_overload_by_all_ranks_every_answer_is_prompt`
+
+[A stronger term for the queue](../onset.md#the-gains) passes that test, and 9 seeds of 20. With deferred requests also served in their order while they can be prompt, 18 pass.
+But the core then gives 850 answers of a possible 1,000, and simulated `swamped` falls under its aim. A queue of random arrivals stays under nine calls only if the core idles that much, so we kept the answers.

@@ -1,15 +1,19 @@
-# Load beyond the racks' uplinks collapses
+# Load beyond the racks' uplinks wastes much of them
 
-**How it shows.** In the simulator, with uplinks that are oversubscribed 3 to 1, the SLO holds at 1,000 pages a second, which is 93% of what they carry. At 1,200, 11% of calls are in time and 19% time out.
+The collapse is mended. The waste is open.
 
-    oncue bench workloads/oversubscribed.toml --on sim --servers 100 --seconds 0.1 --scale 1.5
+**How it showed.** In the simulator, with uplinks that are oversubscribed 3 to 1, a tenth more than they carry left 11% of calls in time, and 19% timed out.
 
 **Who found it.** The first simulation that had [queues in the fabric](../racks.md). It has not been tried on a real network.
 
-**Cause.** Grants protect a receiver's own link, and cutoffs follow a host's own queues. Nothing measures a queue between two hosts, so hardly any load is shed.
-Instead every call is overdue: 90% were hedged, with 3.4 probes for each call. From its second round a hedge needs no budget, since that is how a read leaves a dead server.
-That is from the counters and the code.
+**Cause.** Nothing measured a queue between two hosts, so hardly any load was shed, and 90% of calls were hedged.
 
-**What might mend it.** A caller whose calls are overdue at most of its servers could count that as its own overload, and shed whole pages by rank. That has not been tried.
+**Fix.** A caller [sheds pages and stops hedging](../racks.md#shedding-for-a-full-network) while datagrams are lost and the round trip is long.
 
-**Test.** `load_beyond_the_uplinks_is_refused_and_the_rest_stays_in_time`, where 19% of calls are in time and 2% time out.
+**What is open.** At 1.5 times the uplinks' rate, 41% of calls are in time where 67% could be. With an eighth of the default buffer it is about 30%, and some time out.
+Such a buffer overflows whenever two pages overlap, so it needs congestion control within a round trip, which oncue does not have.
+
+**Test.** `load_beyond_the_uplinks_is_refused_and_the_rest_stays_in_time` has the small buffer, and still fails. `uplinks_with_their_usual_buffers_shed_what_they_cannot_carry` and
+`a_network_that_loses_datagrams_and_is_not_full_gets_no_page_shed` hold what has been gained.
+
+**Cost.** A path that both loses over 1% of its datagrams and has 250 µs of jitter looks full, and gets pages shed.

@@ -143,7 +143,7 @@ pub enum Refusal {
     Declined,
     /// It was never sent, or not all of it, because its servers have not been answering.
     Unreachable,
-    /// It was never sent, because this host's own cores, link or tables are full.
+    /// It was never sent, because the network, or this host's cores, link or tables, are full.
     CallerOverloaded,
     /// It was never sent, because this host has stopped.
     Stopped,

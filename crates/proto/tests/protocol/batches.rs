@@ -94,6 +94,20 @@ fn a_long_page_takes_one_send_each_way_for_three_eighths_of_the_limit() {
 }
 
 #[test]
+#[ignore = "known bug: stalls-send-back-admitted-batches"]
+fn a_stall_of_half_of_the_limit_sends_no_admitted_read_of_a_batch_back() {
+    let deferred = |stall_at_us, stall_us| {
+        let mut world = world_with_runs(1);
+        page(&mut world, 0, READ, 60);
+        world.run_for(micros(stall_at_us));
+        world.hold_core(micros(stall_us));
+        world.assert_drains();
+        world.counters().deferred
+    };
+    assert!((1000..1500).step_by(20).all(|at| deferred(at, 500) == deferred(at, 0)));
+}
+
+#[test]
 fn single_calls_that_start_together_cost_about_as_few_datagrams_as_a_page() {
     let datagrams = |rank: fn(u8) -> u8| {
         let mut world = world_with_runs(1);
