@@ -44,9 +44,10 @@ The term for the queue was measured in the time of 32 pages, which on `overload`
 
 | | before | now |
 |---|---|---|
-| `overload` on 8 servers: whole pages in its first three tenths of a second, where 400 are usual | 108, 272, 337 | 157, 343, 365 |
+| `overload` on 8 servers: whole pages in its first three tenths of a second, where 400 are usual | 108, 272, 337 | 148, 323, 378 |
 | `peak` at 5 | 22.6 | 24.4 |
 | `swamped` at 1,500 | 93.4 | 93.5 |
+| rounds of 200 bursts with holes | 40 | 44 |
 | *stops*, with all the changes of this page | 69.9, 70.3 | 68.3, 67.8 |
 
 We did not find which change costs *stops* its two points. None does by itself.

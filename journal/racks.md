@@ -62,7 +62,7 @@ These are twelve servers in three racks at 1.5 times their uplinks' rate, so 67%
 | and its link is paced at up to a third of its speed | | 40; 0 |
 | no pacing, loss over 100 ms, counted only while the round trip is 250 µs over its least | 46; 0 | 20; 6.6 |
 | a shorter delay counts by its square | 45; 0 | 32; 0.4 |
-| **shedding begins at 1.25% of such loss, and not 0.5** | 41; 0 | SHALLOW |
+| **shedding begins at 1.25% of such loss, and not 0.5** | 41; 0 | 32; 0.4 |
 
 **The controller that we had does not fit.** A caller starts under one page a millisecond, so one that sheds takes no samples, and its stale queue held the cutoff up for 60 ms.
 

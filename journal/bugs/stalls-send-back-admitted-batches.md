@@ -20,4 +20,4 @@ This is open.
 
 The last holds, but a long batch then takes over twice as many sends, which is what a saturated leaf is short of. `e8e2f9f9` has it only for short bursts.
 
-**Test.** `a_stall_of_half_of_the_limit_sends_no_admitted_read_of_a_batch_back`.
+**Test.** `a_batch_leaves_half_of_the_limit_for_a_stall`.

@@ -1,6 +1,6 @@
 //! A page's calls to one server: they share datagrams, and those that must wait share a record.
 
-use oncue_proto::{Call, Ending, MethodId, Refusal, Server, Settings};
+use oncue_proto::{Call, Commitment, Ending, MethodId, Refusal, Server, Settings, Workers};
 use rand::Rng;
 
 use crate::faults::{assert_promises, seeds};
@@ -95,16 +95,15 @@ fn a_long_page_takes_one_send_each_way_for_three_eighths_of_the_limit() {
 
 #[test]
 #[ignore = "known bug: stalls-send-back-admitted-batches"]
-fn a_stall_of_half_of_the_limit_sends_no_admitted_read_of_a_batch_back() {
-    let deferred = |stall_at_us, stall_us| {
-        let mut world = world_with_runs(1);
-        page(&mut world, 0, READ, 60);
-        world.run_for(micros(stall_at_us));
-        world.hold_core(micros(stall_us));
-        world.assert_drains();
-        world.counters().deferred
-    };
-    assert!((1000..1500).step_by(20).all(|at| deferred(at, 500) == deferred(at, 0)));
+fn a_batch_leaves_half_of_the_limit_for_a_stall() {
+    let mut world = world_with_runs(1);
+    let target = world.host.workers.find(READ, false).unwrap();
+    page(&mut world, 0, READ, 60);
+    for _ in 0..400 {
+        world.run_for(micros(10));
+        let admitted = world.host.workers.start_in(target, Commitment::Committed);
+        assert!(admitted <= micros(500 + COST_US), "{admitted:?} of work is admitted");
+    }
 }
 
 #[test]
