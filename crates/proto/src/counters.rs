@@ -80,6 +80,18 @@ macro_rules! with_counters {
             retries,
             /// Sessions given up because the server had restarted.
             resets,
+            /// X.
+            t_unheard,
+            /// X.
+            t_starved,
+            /// X.
+            t_heard,
+            /// X.
+            t_large,
+            /// X.
+            t_part,
+            /// X.
+            t_write,
             /// Datagrams that could not be decoded or belonged to no session.
             ignored,
         } }

@@ -6,6 +6,10 @@
 //!
 //! `docs/protocol.md` describes the protocol in prose.
 
+#![allow(unused_parens)]
+/// Scratch.
+#[macro_export]
+macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var(concat!("K_", $n)).ok().and_then(|it| it.parse().ok()).unwrap_or($d as f32)) }}; }
 mod caller;
 mod class;
 mod counters;

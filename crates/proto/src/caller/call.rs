@@ -239,6 +239,7 @@ impl<T> Caller<T> {
         } else {
             Ending::Busy(Refusal::CallerOverloaded)
         };
+        if ending == Ending::Timeout { let (a, c) = (&self.attempts[open.attempts[0]], &mut self.counters); *if open.call.is_write { &mut c.t_write } else if a.response.is_some() { &mut c.t_part } else if open.call.payload.len() > 600 { &mut c.t_large } else if a.was_heard { &mut c.t_heard } else if a.rounds < 4 { &mut c.t_starved } else { &mut c.t_unheard } += 1; }
         // A host that is behind hears too late, so a silence may be its own doing until it is long.
         let is_behind = self.own_wait(now) > self.settings.core_wait_max;
         if (is_behind || !open.was_sent) && !open.call.replicas.are_away(now) {
@@ -285,6 +286,7 @@ impl<T> Caller<T> {
             return this.probe_at = now + gap.min(TEND_EVERY);
         }
         let rounds = self.note_overdue(now, attempt);
+        if self.sessions.path_loss() > crate::k!("FULL", 0.1) { self.calls[key].call.note_lost_on_path(now, self.lane); }
         if rounds > 1 && self.move_unsent_write(now, key, attempt) {
             return;
         }
@@ -356,6 +358,7 @@ impl<T> Caller<T> {
             && estimate.can_afford_a_hedge();
         let is_useful = !call.is_write
             && call.may_hedge
+            && (self.sessions.path_loss() < crate::k!("FH", 1) || rounds > 2 && call.replicas.routes[self.attempts[slow].replica].is_silent())
             && attempts.last() == Some(&slow)
             && (is_urgent || rounds > 1);
         let has_hedged = is_useful && self.try_elsewhere(now, key);

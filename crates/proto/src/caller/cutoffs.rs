@@ -27,7 +27,7 @@ impl Cutoff {
     pub(super) fn get(&self, now: Time) -> Option<u8> {
         let (priority, age) = self.0.get(now);
         let kept = || priority * (1.0 - age.div_duration_f32(NEWS_MEMORY).powi(4));
-        (age < NEWS_MEMORY).then(|| (kept() - age.div_duration_f32(CUTOFF_LAG)).round() as u8)
+        (age < NEWS_MEMORY).then(|| (kept() - crate::k!("FADE", 1) * age.div_duration_f32(CUTOFF_LAG)).round() as u8)
     }
 }
 
@@ -84,15 +84,19 @@ impl Call {
     pub(super) fn note_lost_here(&self, now: Time, lane: u8) {
         let timeout = self.deadline - self.started_at;
         self.overload().note_loss(now, (&self.replicas.origin.link, lane.into()), timeout);
-        self.note_own_wait(now, Duration::ZERO);
+        self.note_own_wait(now, Duration::ZERO, Duration::ZERO);
+    }
+
+    pub(super) fn note_lost_on_path(&self, now: Time, lane: u8) {
+        self.overload().note_loss(now, (&self.replicas.origin.link, lane.into()), self.deadline - self.started_at);
     }
 
     /// Gives that controller the time that it has waited at this host, and `more`.
-    pub(super) fn note_own_wait(&self, now: Time, more: Duration) {
+    pub(super) fn note_own_wait(&self, now: Time, more: Duration, path: Duration) {
         let (origin, overload) = (&self.replicas.origin, self.overload());
         let read = || Reading {
             // A page takes nearly this long to leave an idle host.
-            wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max),
+            wait: ((now - self.started_at) + more).saturating_sub(origin.settings.core_wait_max) + path,
             is_held_up: !self.replicas.routes[self.first_replica].is_silent(),
             cores: Some(origin.link.busy_cores.get()),
         };

@@ -120,7 +120,7 @@ impl<T> Caller<T> {
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
         let round_trip_us = short_micros(self.sessions.round_trip(key));
-        let own_wait = self.own_wait(now);
+        let (own_wait, path_wait) = (self.own_wait(now), self.sessions.path_wait());
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
         let newest = self.settings.versions.newest;
@@ -137,7 +137,7 @@ impl<T> Caller<T> {
         pack_cancels(&mut session.cancels, floor, &mut packer);
         let note_sent = |open: &mut OpenCall<T>| {
             if !std::mem::replace(&mut open.was_sent, true) {
-                open.call.note_own_wait(now, own_wait);
+                open.call.note_own_wait(now, own_wait, path_wait);
             }
         };
         session.unsent_batch.take_if(|&mut batch| {

@@ -44,7 +44,7 @@ impl Credit {
 
     /// The attempts that fall overdue within one `timeout` have met the same silence.
     pub(super) fn note_silence(&mut self, now: Time, timeout: Duration) {
-        if now - self.halved_at >= timeout {
+        if !(crate::k!("NOHALVE", 0) > 0.0) && now - self.halved_at >= timeout {
             (self.balance, self.halved_at) = (self.balance / 2, now);
         }
     }

@@ -51,6 +51,7 @@ pub(crate) struct Sample {
     pub(super) capacity: f32,
     /// The calls lost of late, as a share of the capacity.
     pub(super) loss: f32,
+    pub(super) lost_time: f32,
 }
 
 /// Lanes share it without a lock, and count in cache lines of their own.
@@ -65,6 +66,7 @@ pub(crate) struct Meter {
     load: Gauge,
     arriving: Gauge,
     loss: Gauge,
+    lost_time: Gauge,
     /// The calls served of late, and the time that they would have taken with none of it idle.
     served: Gauge,
     busy: Gauge,
@@ -120,7 +122,7 @@ impl Meter {
 
         let ran = if served > 0.0 { gap } else { gap.min(2 * SAMPLE_EVERY) }.as_secs_f32();
         let (gap, calls) = (gap.as_secs_f32(), by_class.iter().sum::<f32>());
-        let (queued, taken) = (gap.min(self.queued_for.get()), (calls - shed).max(0.0));
+        let (queued, taken) = (gap.min(self.queued_for.get()), (calls - if (crate::k!("NOSHED", 0) > 0.0) { 0.0 } else { shed }).max(0.0));
         self.load.set((1.0 - (1.0 - self.load()) * decay(queued)) * decay(gap - queued));
         let stands_for = wait.clamp(2 * SAMPLE_EVERY, LOAD_MEMORY).as_secs_f32();
         self.queued_for.set(if wait > link.settings.queue_target() { stands_for } else { 0.0 });
@@ -135,6 +137,7 @@ impl Meter {
         let capacity = self.capacity();
         let lost_share = lost / (capacity * LOAD_MEMORY.as_secs_f32()).max(MEAN_RESPONSES);
         self.loss.set(self.loss.get() * decay(gap) + lost_share);
+        self.lost_time.set(self.lost_time.get() * decay(gap - queued + queued / crate::k!("LM", 50)) + lost_share * LOAD_MEMORY.as_secs_f32());
         if pages > 0.0 {
             self.calls_a_page.blend(calls / pages, 0.25);
         }
@@ -146,6 +149,7 @@ impl Meter {
             arriving: self.arriving.blend(taken / gap, 1.0 - decay(6.0 * gap)),
             capacity,
             loss: self.loss.get(),
+            lost_time: self.lost_time.get(),
         })
     }
 

@@ -148,7 +148,7 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
-        if start_at > now + self.settings.core_wait_max {
+        if !(crate::k!("NOFAR", 0) > 0.0) && start_at > now + self.settings.core_wait_max {
             // A long round trip hides this wait, but its caller would take the silence for a loss.
             self.give_notice(now, key, start_at);
             self.send_later(now, key);
@@ -160,7 +160,7 @@ impl Server {
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         debug_assert!(!self.requests[key].bar.is_down());
         let target = self.requests[key].target();
-        let start_in = self.workers.start_in(target, self.place(now, key, Commitment::Committed));
+        let start_in = self.workers.start_in(target, self.place(now, key, if (crate::k!("BG", 0) > 0.0) && !self.requests[key].was_granted { Commitment::Granted } else { Commitment::Committed }));
         let wait = (now - arrived_at) + start_in;
         self.note_queue(now, target, start_in);
         let was_granted = self.requests[key].was_granted;
@@ -201,10 +201,10 @@ impl Server {
     ) -> Option<Duration> {
         let limit = self.settings.core_wait_max;
         if was_granted {
-            return limit.checked_sub(waited);
+            return scale(limit, crate::k!("GS", 1)).checked_sub(waited);
         }
         // A batch has few datagrams for its work.
-        let trusted = if is_batched { ADMISSION_SHARE } else { self.trusted_share() };
+        let trusted = if is_batched { crate::k!("BS", ADMISSION_SHARE) } else { self.trusted_share() };
         Some(scale(scale(limit, ADMISSION_SHARE).checked_sub(waited)?, trusted))
     }
 
@@ -219,6 +219,7 @@ impl Server {
     /// The share of the predicted pace that admission counts on. A burst takes a core for its own
     /// datagrams before any review can notice, and on a small host that is half of them.
     fn trusted_share(&self) -> f32 {
+        if (crate::k!("TRUST", 0) > 0.0) { return crate::k!("TRUST", 0); }
         ADMISSION_SHARE.min(1.0 - 1.0 / self.link.lanes().max(2) as f32)
     }
 

@@ -26,8 +26,12 @@ impl Server {
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
+        if wait < self.settings.core_wait_max.mul_f32(crate::k!("PROMPT", 0)) && ((crate::k!("PALL", 0) > 0.0) || self.link.service(self.requests[key].target()).overload.is_present()) {
+            self.counters.deferred += 1;
+            return self.join_line(now, key, Class::Prompt, now + wait);
+        }
         self.give_notice(now, key, self.requests[key].granted_by());
-        if !self.is_brief(key) && wait > self.settings.queue_target() {
+        if !(crate::k!("NOSOON", 0) > 0.0) && !self.is_brief(key) && wait > self.settings.queue_target() {
             self.send_soon(now, key);
         }
         self.counters.deferred += 1;
@@ -42,7 +46,7 @@ impl Server {
         let Stage::Arriving(Arriving { place: Some((Class::Deferred, _)), .. }) = stage else {
             return;
         };
-        if arrived_at < self.requests[key].probe_due_at
+        if arrived_at < self.requests[key].probe_due_at || (crate::k!("NOAGAIN", 0) > 0.0)
             || self.requests[key].followers.waiting() > 0
         {
             return;
@@ -100,10 +104,10 @@ impl Server {
         let (target, time_left) =
             (self.requests[key].target(), self.latest_start_at(key, 1.0) - now);
         let wait = self.workers.soonest_start_in(target);
-        if wait > time_left {
+        if wait > time_left && !(crate::k!("DEBT", 0) > 0.0) {
             self.count_as_lost(now, key);
         }
-        if self.link.service(target).overload.is_present() {
+        if self.link.service(target).overload.is_present() && !(crate::k!("NOMEAN", 0) > 0.0) {
             now + wait
         } else if self.workers.least_wait(target) > time_left {
             Time::NEVER
@@ -114,7 +118,7 @@ impl Server {
 
     /// A refusal that has found no spare time is about to become a timeout.
     pub(super) fn press_refusal(&mut self, now: Time, key: usize) {
-        if self.requests[key].is_sending && now < self.requests[key].deadline() {
+        if !(crate::k!("NOPRESS", 0) > 0.0) && self.requests[key].is_sending && now < self.requests[key].deadline() {
             self.send(key);
         }
     }
@@ -165,9 +169,9 @@ impl Server {
         let request = &self.requests[key];
         let Some(target) = request.target else { return request.deadline() };
         let overload = &self.link.service(target).overload;
-        let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
+        let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) * if matches!(request.stage, Stage::Answered(_)) { 1.0 } else if request.bar.is_down() || request.was_granted { crate::k!("BM", 1) } else { crate::k!("UM", 1) } };
         let (latest, cost) = (self.latest_start_at(key, load), self.workers.cost(target));
-        if !overload.is_present() || cost <= self.settings.core_wait_max {
+        if (crate::k!("NOHALF", 0) > 0.0) || !overload.is_present() || cost <= self.settings.core_wait_max {
             return latest;
         }
         // A long run may well meet a stall, and an overload has younger work for the core. So it
@@ -209,7 +213,7 @@ impl Server {
             return;
         }
         let has_acted = !self.backlog.is_over(now, self.settings.queue_target())
-            && (self.recall(now) || now >= self.answering_until && self.sessions.hurry_next());
+            && (self.recall(now) || (now >= self.answering_until || (crate::k!("NOAU", 0) > 0.0)) && self.sessions.hurry_next());
         let is_done = self.sessions.unhurried.is_empty() && self.line.has_no_deferred();
         self.spare_time_at = match is_done {
             true => Time::NEVER,
@@ -246,7 +250,7 @@ impl Server {
         let request = &self.requests[key];
         self.watch(now, request.target(), &request.announce);
         let has_company = self.sessions[request.session].running > 0;
-        if !has_company || self.link.service(request.target()).overload.is_present() {
+        if !has_company || (crate::k!("NOMERGE", 0) > 0.0) || !(crate::k!("ALLMERGE", 0) > 0.0) && self.link.service(request.target()).overload.is_present() {
             return self.send(key);
         }
         let longest = self.settings.queue_target();

@@ -213,7 +213,7 @@ impl Server {
             _ => Commitment::Granted,
         };
         let first_start = now + self.workers.start_in(target, behind).max(flight);
-        let last_start = now + flight + scale(self.settings.core_wait_max, RECALL_SHARE);
+        let last_start = now + flight + scale(self.settings.core_wait_max, crate::k!("RS", RECALL_SHARE));
         let time = last_start.min(self.latest_start(key)) - first_start;
         let by_cores = time.as_nanos().checked_div(self.workers.interval(target).as_nanos());
         let (mut bytes, bytes_max) = (0, self.link.window_bytes() / 2);

@@ -74,7 +74,7 @@ impl Server {
     /// Callers that are slow to use their grants then set the pace.
     fn is_held_up(&self, now: Time, target: Target) -> bool {
         self.uplink_wait(now, target) > self.settings.queue_target()
-            || self.link.busy_cores.get() < FULL
+            || !(crate::k!("NOHELD", 0) > 0.0) && self.link.busy_cores.get() < FULL
                 && self.workers.start_in(target, Commitment::Deferred) > self.settings.late_after()
     }
 
