@@ -286,7 +286,6 @@ impl<T> Caller<T> {
             return this.probe_at = now + gap.min(TEND_EVERY);
         }
         let rounds = self.note_overdue(now, attempt);
-        if self.sessions.path_loss() > crate::k!("FULL", 0.1) { self.calls[key].call.note_lost_on_path(now, self.lane); }
         if rounds > 1 && self.move_unsent_write(now, key, attempt) {
             return;
         }
@@ -358,7 +357,7 @@ impl<T> Caller<T> {
             && estimate.can_afford_a_hedge();
         let is_useful = !call.is_write
             && call.may_hedge
-            && (self.sessions.path_loss() < crate::k!("FH", 1) || rounds > 2 && call.replicas.routes[self.attempts[slow].replica].is_silent())
+            && (call.replicas.origin.path_loss(now) < crate::k!("FH", 1) || rounds > 2 && call.replicas.routes[self.attempts[slow].replica].is_silent())
             && attempts.last() == Some(&slow)
             && (is_urgent || rounds > 1);
         let has_hedged = is_useful && self.try_elsewhere(now, key);

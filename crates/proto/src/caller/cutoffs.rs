@@ -62,7 +62,7 @@ impl Call {
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
         self.may_meet_a_cutoff(now).then_some(())?;
         let theirs = self.replicas.cutoffs(now, self.method.service);
-        let own = Some(self.overload().cutoff(now)).filter(|&it| it > 0);
+        let own = Some(self.overload().cutoff(now).max(self.replicas.origin.path_cutoff(now))).filter(|&it| it > 0);
         let Some(calls) = own else { return theirs.map(|it| (it, Refusal::Overloaded)) };
         let (calls, why) = match theirs {
             Some(theirs) if theirs.calls >= calls => (theirs.calls, Refusal::Overloaded),
@@ -85,10 +85,6 @@ impl Call {
         let timeout = self.deadline - self.started_at;
         self.overload().note_loss(now, (&self.replicas.origin.link, lane.into()), timeout);
         self.note_own_wait(now, Duration::ZERO, Duration::ZERO);
-    }
-
-    pub(super) fn note_lost_on_path(&self, now: Time, lane: u8) {
-        self.overload().note_loss(now, (&self.replicas.origin.link, lane.into()), self.deadline - self.started_at);
     }
 
     /// Gives that controller the time that it has waited at this host, and `more`.

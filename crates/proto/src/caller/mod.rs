@@ -24,6 +24,7 @@ mod attempt;
 mod batch;
 mod call;
 mod cancel;
+mod congestion;
 mod cover;
 mod cutoffs;
 mod detour;
@@ -176,6 +177,7 @@ pub struct Caller<T> {
     /// One for each call that is not in a batch, never later than the first thing that it has due.
     timers: Timers,
     hold: Hold,
+    gaps: congestion::Gaps,
     line: Line,
     send_queue: SendQueue,
     /// The attempt that left that first, of those that last did.
@@ -204,6 +206,7 @@ impl<T> Caller<T> {
             backlog: Backlog::default(),
             timers: Timers::default(),
             hold: Hold::default(),
+ gaps: <_>::default(),
             line: Line::default(),
             send_queue: SendQueue::default(),
             released: 0,

@@ -65,6 +65,7 @@ pub struct Origin {
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: CachePadded<AtomicU64>,
     estimates: Table<Estimate, 32>,
+    pub(super) path_loss: crate::support::Dated,
     /// By the methods that a page's first round calls.
     pub(super) later_rounds: Table<LaterRounds, 16>,
 }
@@ -80,7 +81,7 @@ impl Origin {
             cutoffs_until_ns: 0.into(),
             expected_until_ns: CachePadded::default(),
             later_rounds: Table::default(),
-            estimates: Table::default(),
+            estimates: Table::default(), path_loss: <_>::default(),
         }
     }
 

@@ -77,7 +77,7 @@ impl<T> Caller<T> {
                 self.on_frame(now, open, data, bytes);
             }
         }
-        self.sessions.loss += (f32::from(self.sessions[key].lost() > lost_before) + 1e-9 - self.sessions.loss) / crate::k!("FM", 64);
+        self.note_datagram(now, key, self.sessions[key].lost() > lost_before);
         let session = &mut self.sessions[key];
         let lost = session.lost();
         if lost > lost_before {

@@ -167,7 +167,6 @@ pub(super) struct Sessions {
     expiries: Timers,
     /// The mean over all sessions, which stands in for those that have not been measured.
     round_trip: Option<Duration>,
-    pub(super) loss: f32,
     least: Option<Duration>,
     /// Sessions with something to send, served in turn.
     pub(super) ready: Rota,
@@ -201,16 +200,7 @@ impl Sessions {
         self[key].round_trip.or(self.round_trip).unwrap_or_default()
     }
 
-    pub(super) fn path_loss(&self) -> f32 {
-        let queued = self.round_trip.unwrap_or_default().saturating_sub(self.least.unwrap_or_default());
-        if (crate::k!("FAB", 0) > 0.0) && queued.as_micros() as f32 >= crate::k!("FQ", 100) { self.loss } else { 0.0 }
-    }
-
-    pub(super) fn path_wait(&self) -> Duration {
-        let queued = self.round_trip.unwrap_or_default().saturating_sub(self.least.unwrap_or_default());
-        Duration::from_secs_f32((self.path_loss() - crate::k!("F0", 0.01)).max(0.0) / crate::k!("FU", 0.1) * 1e-3) + queued.mul_f32(crate::k!("FR", 0))
-    }
-
+    pub(super) fn queued(&self) -> Duration { self.round_trip.unwrap_or_default().saturating_sub(self.least.unwrap_or_default()) }
     pub(super) fn has_measured(&self) -> bool {
         self.round_trip.is_some()
     }

@@ -120,7 +120,7 @@ impl<T> Caller<T> {
 
     fn pack_session(&mut self, now: Time, key: usize, transmit: &mut Transmit) {
         let round_trip_us = short_micros(self.sessions.round_trip(key));
-        let (own_wait, path_wait) = (self.own_wait(now), self.sessions.path_wait());
+        let (own_wait, path_wait) = (self.own_wait(now), Duration::ZERO);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
         let newest = self.settings.versions.newest;

@@ -19,7 +19,7 @@ use oncue_sync::atomic::AtomicU64;
 
 pub use downlink::Downlink;
 pub(crate) use meter::{Event, Reading};
-pub(crate) use overload::Overload;
+pub(crate) use overload::{Overload, cutoff_at};
 pub use policy::Grants;
 pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};
