@@ -29,6 +29,7 @@ fn main() {
     o.hardware.generate_ns = get("gen", o.hardware.generate_ns as f64) as u64;
     { let h = &mut o.hardware; for c in [&mut h.send_ns, &mut h.receive_ns, &mut h.segment_ns, &mut h.step_ns, &mut h.look_up_ns] { *c = (*c as f64 * get("slow", 1.)) as u64 } }
     w.fleet.rack_servers = get("rack", w.fleet.rack_servers as f64) as usize;
+    if let Some(u) = &mut w.fleet.uplinks { u.buffer_kb *= get("buf", 1.) as usize }
     if get("rtt", 0.) > 0. { o.round_trip = Some(std::time::Duration::from_micros(get("rtt", 0.) as u64)) }
     let t = std::time::Instant::now();
     let r = measure(&w, &o, &mut |_| {}).unwrap();

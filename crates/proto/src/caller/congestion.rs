@@ -12,6 +12,9 @@ impl Origin {
         let (share, age) = self.path_loss.get(now);
         share * (-age.saturating_sub(Duration::from_millis(5)).as_secs_f32() * 1e3 / crate::k!("CM", 50)).exp()
     }
+    pub(super) fn slowdown(&self, now: Time) -> f32 {
+        (1.0 + (self.path_loss(now) - crate::k!("S0", 0.01)).max(0.0) * crate::k!("SK", 0)).min(crate::k!("SX", 3))
+    }
     pub(super) fn path_cutoff(&self, now: Time) -> u8 {
         let level = (self.path_loss(now) - crate::k!("C0", 0.05)) * crate::k!("CK", 0);
         if level <= 0.0 { 0 } else { cutoff_at(level.min(crate::k!("CX", 2)) + 0.3, 64, 240) }

@@ -110,7 +110,7 @@ impl Origin {
         let burst_bytes = self.settings.granted_burst_bytes();
         let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
         let ends_at = self.book_within(now, bytes, ahead_max)?;
-        Some((ends_at - self.settings.transfer_time(bytes + burst_bytes), ends_at))
+        Some((ends_at - self.settings.transfer_time((bytes as f32 * self.slowdown(now)) as u32 + burst_bytes), ends_at))
     }
 
     /// Whether a call must wait for that room. A request that is as large as its response is paced
@@ -130,6 +130,7 @@ impl Origin {
 
     fn book_within(&self, now: Time, bytes: u32, ahead_max: u32) -> Option<Time> {
         let [time, ahead_max] = [bytes, ahead_max].map(|it| self.settings.transfer_time(it));
+        let time = time.mul_f32(self.slowdown(now));
         let end = |at| now.max(Time::from_nanos(at)) + time;
         let book = |at| (Time::from_nanos(at) - now <= ahead_max).then(|| end(at).as_nanos());
         self.expected_until_ns.fetch_update(Relaxed, Relaxed, book).ok().map(end)

@@ -256,7 +256,7 @@ impl<T> Caller<T> {
         let (estimate, window_bytes) = (origin.estimate(method), self.settings.window_bytes());
         // The path's jitter is part of the silence, since the timeout has only its mean. That is
         // the mean from before this response, which would otherwise hide its own lateness.
-        if let Some(silence) = silence.filter(|&it| it > terms.timeout) {
+        if let Some(silence) = silence.filter(|&it| it > terms.timeout && origin.path_loss(now) < crate::k!("NL", 1)) {
             estimate.learn_lateness(silence - terms.path, terms.timeout - terms.path);
         }
         // A larger size counts once it has all come, or a broken server could have calls held.

@@ -187,7 +187,7 @@ impl<T> Caller<T> {
             self.counters.mtu_reductions += 1;
         }
         if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes()) {
-            session.origin.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
+            session.origin.link.uplink.note_sent(now, self.settings.transfer_time(bytes).mul_f32(session.origin.slowdown(now)));
         }
         if session.has_something_to_say() || session.owes_a_lone_datagram(now) {
             self.sessions.ready.join(key);

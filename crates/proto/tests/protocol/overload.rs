@@ -632,3 +632,20 @@ fn one_slow_call_does_not_fill_its_sessions_table_with_those_that_have_finished(
         assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
     }
 }
+
+#[test]
+#[ignore]
+fn xx_seeds() {
+    let (mut lates, mut all) = (vec![], 0);
+    for seed in 1..=20 {
+    let mut world = World::new(seed, Settings::default(), CALLERS);
+    world.warm_up();
+    world.host.workers.set_cost_us(COST_US);
+    offer(&mut world, 200, 100);
+    let calls = offer(&mut world, 200, 100);
+    world.run_for(micros(100_000));
+    let answered = Vec::from_iter(calls.iter().filter(|it| world.is_answered(it.0)));
+    lates.push(answered.iter().filter(|it| world.latency(it.0) >= micros(1000)).count()); all += answered.len();
+    }
+    println!("XX {} {lates:?}", all / 20);
+}
