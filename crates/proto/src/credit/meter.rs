@@ -67,6 +67,7 @@ pub(crate) struct Meter {
     arriving: Gauge,
     loss: Gauge,
     lost_time: Gauge,
+    stalled: Gauge,
     /// The calls served of late, and the time that they would have taken with none of it idle.
     served: Gauge,
     busy: Gauge,
@@ -89,6 +90,8 @@ impl Meter {
         let sampled_at = Time::from_nanos(self.sampled_at_ns.load(Relaxed));
         now - (sampled_at + LOAD_MEMORY + self.queued_for.seconds())
     }
+
+    pub(super) fn forgive(&self) { self.lost_time.set(0.0); }
 
     fn capacity(&self) -> f32 {
         self.served.get().max(1.0) / self.busy.get().max(1e-6)
@@ -127,6 +130,7 @@ impl Meter {
         let stands_for = wait.clamp(2 * SAMPLE_EVERY, LOAD_MEMORY).as_secs_f32();
         self.queued_for.set(if wait > link.settings.queue_target() { stands_for } else { 0.0 });
 
+        self.stalled.blend(f32::from(cores.is_none()), 1.0 - decay(gap));
         let cores = cores?;
         let busy = (cores * gap).max(queued * f32::from(is_held_up));
         // A slow method's memory is a number of calls.
@@ -149,7 +153,7 @@ impl Meter {
             arriving: self.arriving.blend(taken / gap, 1.0 - decay(6.0 * gap)),
             capacity,
             loss: self.loss.get(),
-            lost_time: self.lost_time.get(),
+            lost_time: self.lost_time.get() - self.stalled.get() * crate::k!("GR", 0) * 1e-3,
         })
     }
 

@@ -101,6 +101,7 @@ impl Server {
     /// method that has two. So outside an overload it only warns the controller, and a request is
     /// hopeless only if its line would be too long even at the least cost.
     fn first_forecast(&mut self, now: Time, key: usize) -> Time {
+        if (crate::k!("OLD", 0) > 0.0) && self.requests[key].was_let_in { return now; }
         let (target, time_left) =
             (self.requests[key].target(), self.latest_start_at(key, 1.0) - now);
         let wait = self.workers.soonest_start_in(target);
