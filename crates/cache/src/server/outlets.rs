@@ -140,7 +140,10 @@ impl Surroundings for Outlets {
             published.status_at = now + STATUS_INTERVAL;
             let status = replica.status(now);
             slot.commits.note(&status, now);
-            slot.status.store(Some(Arc::new(status)));
+            // A store visits every thread that has ever loaded one.
+            if slot.status.load().as_deref() != Some(&status) {
+                slot.status.store(Some(Arc::new(status)));
+            }
         }
         let until = if slot.awaits_founded_map() { Time::ZERO } else { replica.readable_until() };
         slot.readable_until_ns.store(until.as_nanos() as u64, Ordering::Release);

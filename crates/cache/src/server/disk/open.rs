@@ -1,6 +1,6 @@
 //! Opening a data folder, and what a running server asks of it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -46,8 +46,8 @@ pub(in crate::server) struct Disk {
     pub(super) folder: PathBuf,
     owner: Identity,
     pub(super) reserve_bytes: u64,
-    /// The shards that should have a snapshot on the disk.
-    pub(super) with_snapshots: parking_lot::Mutex<BTreeSet<u64>>,
+    /// The shards that should have a snapshot on the disk, each with its size.
+    pub(super) with_snapshots: parking_lot::Mutex<BTreeMap<u64, u64>>,
     pub(super) log_was_damaged: bool,
     /// What [`MAP_FILE`] holds, if that is a map. A large one is slow to parse.
     pub(super) kept_map: parking_lot::Mutex<Option<ShardMap>>,
@@ -276,7 +276,9 @@ impl Disk {
             }
             snapshot => (snapshot.map_err(Error::at(&path))?, self.log_was_damaged),
         };
-        self.with_snapshots.lock().extend(snapshot.as_ref().map(|_| shard_id));
+        if snapshot.is_some() {
+            self.note_snapshot(shard_id);
+        }
         let mut recovery = Recovery::new(settings, self.log.promises(shard_id), snapshot);
         if damaged {
             recovery.mark_damaged();
@@ -307,9 +309,14 @@ impl Disk {
         let written = snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent);
         // If the folder is gone, the scrub must miss this snapshot, or none can ever be written.
         if written.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound) {
-            self.with_snapshots.lock().insert(shard_id);
+            self.note_snapshot(shard_id);
         }
         written
+    }
+
+    fn note_snapshot(&self, shard_id: u64) {
+        let bytes = fs::metadata(self.snapshot_path(shard_id)).map_or(0, |file| file.len());
+        self.with_snapshots.lock().insert(shard_id, bytes);
     }
 
     pub(super) fn free_bytes(&self) -> u64 {

@@ -17,7 +17,7 @@ const COPIES_BYTES_MIN: u64 = 4 << 20;
 
 impl Disk {
     pub(in crate::server) fn snapshot_bytes(&self, shard_id: u64) -> u64 {
-        fs::metadata(self.snapshot_path(shard_id)).map_or(0, |file| file.len())
+        self.with_snapshots.lock().get(&shard_id).copied().unwrap_or(0)
     }
 
     /// Also gives up the spare file, or takes it back.

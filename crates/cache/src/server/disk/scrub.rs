@@ -36,7 +36,7 @@ impl Disk {
 
     /// Whether the snapshot is damaged or gone. A damaged one gets a second name in `damaged/`.
     pub(in crate::server) fn scrub_snapshot(&self, shard_id: u64, pace: Pace) -> io::Result<bool> {
-        let is_expected = self.with_snapshots.lock().contains(&shard_id);
+        let is_expected = self.with_snapshots.lock().contains_key(&shard_id);
         let (path, inode) = (self.snapshot_path(shard_id), self.snapshot_inode(shard_id));
         if inode.is_none() && is_expected {
             tracing::warn!("{} is gone, and is written anew", path.display());
