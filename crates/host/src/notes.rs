@@ -51,6 +51,12 @@ impl Messenger {
         self.dialer.lanes()
     }
 
+    /// Whether the host's cores are polling, as pinned ones do under load.
+    pub fn is_polling(&self) -> bool {
+        let host = self.dialer.notes.host.get().and_then(Weak::upgrade);
+        host.is_some_and(|host| host.polls_for_load(os::now()))
+    }
+
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.
     pub fn listen(&self, listener: Listener) {
         self.dialer.notes.listener.store(Some(Arc::new(listener)));

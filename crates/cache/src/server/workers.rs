@@ -8,6 +8,7 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use oncue::Messenger;
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
 use super::disk::{Disk, STAMP_INTERVAL};
@@ -43,7 +44,7 @@ pub(super) struct Worker {
 
 impl Worker {
     /// One flush covers the saves of every shard that came during the last.
-    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>) {
+    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>, host: &Messenger) {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
@@ -55,6 +56,7 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
+            self.disk.spinner().allow(host.is_polling());
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))

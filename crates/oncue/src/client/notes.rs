@@ -20,6 +20,11 @@ impl Client {
 }
 
 impl Messenger {
+    /// Whether the host's cores are polling, as pinned ones do under load.
+    pub fn is_polling(&self) -> bool {
+        self.0.is_polling()
+    }
+
     /// See [`oncue_host::Messenger::lanes`].
     pub fn lanes(&self) -> usize {
         self.0.lanes()

@@ -23,11 +23,11 @@ impl FileSystem for LogFiles {
     type Writer = LogWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref()))
+        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref(), Permission::ReadWrite))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref()))
+        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref(), permission))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
@@ -82,6 +82,6 @@ impl WriteExt for LogWriter {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> Result<()> {
-        self.file.descriptor.allocate(offset, size)
+        self.file.allocate(offset, size)
     }
 }

@@ -17,10 +17,12 @@
 //! Corruption is never an error here. What cannot be read is set aside, and the replica is told, so
 //! that it is repaired from the others and does not vote meanwhile.
 
+mod aio;
 mod batches;
 mod budget;
 mod completeness;
 mod device;
+mod direct;
 mod export;
 mod filler;
 mod floor;
