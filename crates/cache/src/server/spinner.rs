@@ -25,12 +25,15 @@ impl Spinner {
         self.is_allowed.store(is_allowed, Relaxed);
     }
 
+    pub(super) fn is_willing(&self) -> bool {
+        self.is_allowed.load(Relaxed)
+            && self.rests_until_ns.load(Relaxed) <= oncue::now().as_nanos()
+    }
+
     /// Repeats `look` until it finds something. After `None`, the caller should wait asleep.
     pub(super) fn spin<T>(&self, mut look: impl FnMut() -> Option<T>) -> Option<T> {
         let mut now = oncue::now();
-        let is_wanted =
-            self.is_allowed.load(Relaxed) && self.rests_until_ns.load(Relaxed) <= now.as_nanos();
-        let until = if is_wanted { now + SPIN_MAX } else { now };
+        let until = if self.is_willing() { now + SPIN_MAX } else { now };
         while now < until {
             if let Some(found) = look() {
                 return Some(found);

@@ -22,10 +22,6 @@ const REST_WATCH_EVERY: Duration = Duration::from_millis(25);
 const POLLER_HORIZON: Duration = Duration::from_millis(50);
 
 impl Shared {
-    pub(crate) fn polls_for_load(&self, now: Time) -> bool {
-        matches!(self.config.cores, Cores::Pinned(_)) && self.review.is_loaded(now)
-    }
-
     /// When some core should be awake. To spin at a lock might keep its holder from a CPU.
     fn wake_at(&self, now: Time) -> Time {
         let lane_at = |lane: usize| {

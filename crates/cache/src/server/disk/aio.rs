@@ -1,4 +1,4 @@
-//! One write at a time by Linux's native asynchronous I/O, which containers allow where they
+//! One flush at a time by Linux's native asynchronous I/O, which containers allow where they
 //! forbid io_uring.
 
 #![allow(unsafe_code)]
@@ -15,7 +15,7 @@ use crate::server::fatal::exit;
 use crate::server::spinner::Spinner;
 
 const ONE: c_long = 1;
-const IOCB_CMD_PWRITE: u16 = 1;
+const IOCB_CMD_FDSYNC: u16 = 3;
 
 /// The kernel's `iocb`.
 #[derive(Default)]
@@ -25,10 +25,7 @@ struct Request {
     opcode: u16,
     priority: i16,
     descriptor: i32,
-    address: u64,
-    bytes: u64,
-    offset: u64,
-    unused_after: [u64; 2],
+    unused_after: [u64; 5],
 }
 
 /// The kernel's `io_event`.
@@ -52,32 +49,20 @@ impl Aio {
         Ok(Self(context))
     }
 
-    /// Returns when the write has ended, with how many bytes it took.
-    pub(super) fn write(
-        &mut self,
-        file: &File,
-        (bytes, offset): (&[u8], u64),
-        spinner: &Spinner,
-    ) -> nix::Result<usize> {
-        let mut request = Request {
-            opcode: IOCB_CMD_PWRITE,
-            descriptor: file.as_raw_fd(),
-            address: bytes.as_ptr().expose_provenance() as u64,
-            bytes: bytes.len() as u64,
-            offset,
-            ..Request::default()
-        };
+    /// An `fdatasync`, which one of the kernel's threads makes on this CPU. The outer error says
+    /// that it was not begun.
+    pub(super) fn flush(&mut self, file: &File, spinner: &Spinner) -> nix::Result<nix::Result<()>> {
+        let mut request =
+            Request { opcode: IOCB_CMD_FDSYNC, descriptor: file.as_raw_fd(), ..Request::default() };
         let requests = [&raw mut request];
-        // SAFETY: the request outlives the call. The kernel only reads `bytes`, and has finished
-        // with them once there is an event, without which this function does not return.
-        let submitted =
-            unsafe { libc::syscall(libc::SYS_io_submit, self.0, ONE, requests.as_ptr()) };
-        Errno::result(submitted)?;
+        // SAFETY: the kernel uses the request only during the call, and it points to no memory.
+        let count = unsafe { libc::syscall(libc::SYS_io_submit, self.0, ONE, requests.as_ptr()) };
+        Errno::result(count)?;
         let mut result = spinner.spin(|| self.take_result(Some(TimeSpec::new(0, 0).as_ref())));
         loop {
             match result {
-                Some(bytes @ 0..) => return Ok(bytes as usize),
-                Some(negated) => return Err(Errno::from_raw(-negated as i32)),
+                Some(0) => return Ok(Ok(())),
+                Some(negated) => return Ok(Err(Errno::from_raw(-negated as i32))),
                 None => result = self.take_result(None),
             }
         }

@@ -23,11 +23,12 @@ impl FileSystem for LogFiles {
     type Writer = LogWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref(), Permission::ReadWrite))
+        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref(), Some(&self.0.flusher)))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref(), permission))
+        let flusher = (permission == Permission::ReadWrite).then_some(&self.0.flusher);
+        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref(), flusher))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
@@ -82,6 +83,6 @@ impl WriteExt for LogWriter {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> Result<()> {
-        self.file.allocate(offset, size)
+        self.file.descriptor.allocate(offset, size)
     }
 }

@@ -143,7 +143,7 @@ impl Disk {
 
     /// How a flush of the log is waited for.
     pub(in crate::server) fn spinner(&self) -> &Spinner {
-        &self.log.tail.spinner
+        &self.log.tail.flusher.spinner
     }
 
     /// Makes ready for the next batches. It is best called when nobody waits.

@@ -7,24 +7,22 @@
 //!
 //! Filler also saves time. The first flush of a block must flush the file system's record of it,
 //! which with a journal waits for everyone else's writes. One such flush now pays for hundreds.
-//! A batch over filler is therefore one [direct write](super::direct), where there are those.
 
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::direct::{BLOCK_BYTES, DirectWriter};
 use super::filler::{Filler, MARK_BYTES, SECTOR_BYTES};
+use super::flusher::Flusher;
 use super::log_file::{LOG_FILE_BYTES, LogFile};
 use super::stamp::Stamper;
 use super::tally::Tally;
-use crate::server::spinner::Spinner;
 
 /// Filler is written this much at a time. A batch of more gets none, since writing it twice would
 /// cost more than the stamp's flush.
 const STRETCH_BYTES: usize = 256 << 10;
+const PAGE_BYTES: usize = 4096;
 /// The filler that a batch must leave: room for its mark, and for a hole after that.
 const MARGIN_BYTES: usize = MARK_BYTES + 2 * SECTOR_BYTES;
 
@@ -32,16 +30,12 @@ const MARGIN_BYTES: usize = MARK_BYTES + 2 * SECTOR_BYTES;
 #[derive(Default)]
 pub(super) struct Tail {
     pub(super) stamper: Stamper,
-    pub(super) spinner: Spinner,
+    pub(super) flusher: Arc<Flusher>,
     open: Mutex<Option<OpenFile>>,
-    direct_writer: Mutex<DirectWriter>,
 }
 
 struct OpenFile {
     file: Arc<LogFile>,
-    direct: Option<File>,
-    /// What has been appended of the last block. At first that may lack its start.
-    last_block: Vec<u8>,
     /// Known once a batch in this file is flushed, whose tally lets a start know it too.
     filler: Option<Filler>,
     end: usize,
@@ -52,18 +46,6 @@ struct OpenFile {
 }
 
 impl OpenFile {
-    fn new(file: &Arc<LogFile>, end: usize) -> Self {
-        let (file, direct) = (Arc::clone(file), file.take_direct());
-        let (last_block, filler, last_batch_bytes, filled_to, flushed_to) = Default::default();
-        Self { file, direct, last_block, filler, end, last_batch_bytes, filled_to, flushed_to }
-    }
-
-    fn note_batch(&mut self, batch: &[u8]) {
-        (self.end, self.last_batch_bytes) = (self.end + batch.len(), batch.len());
-        self.last_block.extend_from_slice(&batch[batch.len().saturating_sub(BLOCK_BYTES)..]);
-        self.last_block.drain(..self.last_block.len().saturating_sub(self.end % BLOCK_BYTES));
-    }
-
     fn has_filler_for(&self, bytes: usize) -> bool {
         self.end + bytes + MARGIN_BYTES <= self.flushed_to
     }
@@ -74,29 +56,15 @@ impl Tail {
         let mut place = self.open.lock();
         // It is put back only on success, since a failure may have overwritten some filler.
         let open = place.take().filter(|open| Arc::ptr_eq(&open.file, file) && open.end == at);
-        let mut open = open.unwrap_or_else(|| OpenFile::new(file, at));
+        let (file, filler, last_batch_bytes) = (Arc::clone(file), None, 0);
+        let new = OpenFile { file, filler, end: at, last_batch_bytes, filled_to: 0, flushed_to: 0 };
+        let (open, end) = (open.unwrap_or(new), at + batch.len());
         match open.filler.filter(|_| open.has_filler_for(batch.len())) {
-            Some(filler) => self.write_over_filler(&open, filler, batch)?,
+            Some(filler) => open.file.write_all_at(&[batch, &filler.mark(end)].concat(), at)?,
             None => self.stamper.close().and_then(|()| open.file.write_all_at(batch, at))?,
         }
-        open.note_batch(batch);
-        *place = Some(open);
+        *place = Some(OpenFile { end, last_batch_bytes: batch.len(), ..open });
         Ok(())
-    }
-
-    /// Writes whole blocks, as the page cache would. Round the batch and its mark they have the
-    /// bytes that the disk has already, so a tear changes nothing there.
-    fn write_over_filler(&self, open: &OpenFile, filler: Filler, batch: &[u8]) -> io::Result<()> {
-        let (from, end) = (open.end - open.last_block.len(), open.end + batch.len());
-        let rest = filler.bytes(end + MARK_BYTES..(end + MARK_BYTES).next_multiple_of(BLOCK_BYTES));
-        let blocks = [&open.last_block, batch, &filler.mark(end), &rest].concat();
-        // New filler needs a flush of the whole file, which may as well take the batch along.
-        let suits = from.is_multiple_of(BLOCK_BYTES) && !open.file.is_dirty();
-        let write = |file| self.direct_writer.lock().write(file, &blocks, from, &self.spinner);
-        if suits && open.direct.as_ref().is_some_and(write) {
-            return Ok(());
-        }
-        open.file.write_all_at(&blocks, from)
     }
 
     /// Comes before a file is cut short.
@@ -133,12 +101,12 @@ impl Tail {
         let wanted_to = open.end + STRETCH_BYTES.max(4 * open.last_batch_bytes);
         let from = open.filled_to.max(open.end);
         // The library ends a file at this size, and forgives filler only in its last.
-        let to = (wanted_to + STRETCH_BYTES).next_multiple_of(BLOCK_BYTES);
+        let to = (wanted_to + STRETCH_BYTES).next_multiple_of(PAGE_BYTES);
         let to = to.min(LOG_FILE_BYTES as usize);
         let is_due = open.last_batch_bytes <= STRETCH_BYTES && from < wanted_to.min(to);
         let Some(filler) = open.filler.filter(|_| is_due) else { return };
         // The page cache keeps what one call writes as one piece, and each flush walks all of that.
-        let piece_bytes = open.last_batch_bytes.next_power_of_two().max(BLOCK_BYTES);
+        let piece_bytes = open.last_batch_bytes.next_power_of_two().max(PAGE_BYTES);
         for start in (from - from % piece_bytes..to).step_by(piece_bytes) {
             let piece = start.max(from)..to.min(start + piece_bytes);
             // It only saves time, so a failure to write it is none of the log's.
