@@ -62,12 +62,17 @@ impl Awake {
         self.loaded_until_ns.store(until.as_nanos(), Relaxed);
     }
 
+    /// The CPU that this thread is on, if that may be kept awake now.
+    pub(crate) fn cpu_to_keep(&self, now: Time) -> Option<usize> {
+        if self.spinners.is_empty() || now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {
+            return None;
+        }
+        os::this_cpu().filter(|cpu| !self.host_cpus.contains(cpu))
+    }
+
     /// Notes that this thread has sent a page.
     pub(crate) fn note_page(&self, now: Time) {
-        if self.spinners.is_empty() || now.as_nanos() >= self.loaded_until_ns.load(Relaxed) {
-            return;
-        }
-        let Some(cpu) = os::this_cpu().filter(|cpu| !self.host_cpus.contains(cpu)) else { return };
+        let Some(cpu) = self.cpu_to_keep(now) else { return };
         let is_here = |it: &&Spinner| it.order.cpu.load(Relaxed) == cpu;
         let is_free = |it: &&Spinner| it.order.until_ns.load(Relaxed) <= now.as_nanos();
         let spinners = || self.spinners.iter();

@@ -51,10 +51,10 @@ impl Messenger {
         self.dialer.lanes()
     }
 
-    /// Whether the host's cores are polling, as pinned ones do under load.
-    pub fn is_polling(&self) -> bool {
-        let host = self.dialer.notes.host.get().and_then(Weak::upgrade);
-        host.is_some_and(|host| host.polls_for_load(os::now()))
+    /// Whether this thread should wait awake for what a note will tell: the host is polling on
+    /// other CPUs, and [may keep more awake](crate::Config::keep_callers_awake).
+    pub fn may_spin_here(&self) -> bool {
+        self.dialer.awake.cpu_to_keep(os::now()).is_some()
     }
 
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.

@@ -49,3 +49,24 @@ impl Spinner {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_spins_only_when_allowed_and_rests_after_losing_its_cpu() {
+        let spinner = Spinner::default();
+        assert_eq!(spinner.spin(|| Some(())), None);
+        spinner.allow(true);
+        assert_eq!(spinner.spin(|| Some(())), Some(()));
+        let began_at = oncue::now();
+        let lose_cpu = || {
+            std::thread::sleep(REST_MAX / REST_FACTOR);
+            None::<()>
+        };
+        assert_eq!(spinner.spin(lose_cpu), None);
+        assert!(!spinner.is_willing() || oncue::now() > began_at + REST_MAX);
+        oncue_testing::wait_until("it has rested", || spinner.is_willing());
+    }
+}

@@ -56,7 +56,7 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
-            self.disk.spinner().allow(host.is_polling());
+            self.disk.spinner().allow(host.may_spin_here());
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))

@@ -20,9 +20,9 @@ impl Client {
 }
 
 impl Messenger {
-    /// Whether the host's cores are polling, as pinned ones do under load.
-    pub fn is_polling(&self) -> bool {
-        self.0.is_polling()
+    /// See [`oncue_host::Messenger::may_spin_here`].
+    pub fn may_spin_here(&self) -> bool {
+        self.0.may_spin_here()
     }
 
     /// See [`oncue_host::Messenger::lanes`].
