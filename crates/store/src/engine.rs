@@ -6,7 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::link::{Arrival, Departure, Parcel};
 use crate::{
-    Answer, Headroom, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time,
+    Answer, Envelope, Headroom, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table,
+    Time, decode,
 };
 
 /// Log in memory and snapshots on their way in may take a server this far past its memory limit.
@@ -326,9 +327,29 @@ impl<Waiter> Engine<Waiter> {
 
     /// Takes envelopes from other servers.
     pub fn handle_envelopes(&mut self, parcel: &Parcel<Arrival>, now: Time) {
-        for (Arrival { slot, from, arrived_at }, envelope) in parcel.decode() {
-            self.with_replica(slot, |it| it.handle_envelope(from, envelope, arrived_at, now));
+        parcel.decode().for_each(|(label, envelope)| self.handle_envelope(label, envelope, now));
+    }
+
+    /// The same, but any that asks for chunks of a snapshot goes to `put_off`. Dozens can come
+    /// together, and no write should wait for them all.
+    pub fn handle_brief_envelopes(
+        &mut self,
+        parcel: &Parcel<Arrival>,
+        now: Time,
+        mut put_off: impl FnMut(Arrival, &[u8]),
+    ) {
+        for (label, bytes) in parcel.iter() {
+            match decode::<Envelope>(bytes) {
+                Ok(envelope) if envelope.asks_for_chunks() => put_off(label, bytes),
+                Ok(envelope) => self.handle_envelope(label, envelope, now),
+                Err(_) => {}
+            }
         }
+    }
+
+    fn handle_envelope(&mut self, label: Arrival, envelope: Envelope, now: Time) {
+        let Arrival { slot, from, arrived_at } = label;
+        self.with_replica(slot, |it| it.handle_envelope(from, envelope, arrived_at, now));
     }
 
     /// Starts the saves and messages that the inputs so far call for. A server that sends those on

@@ -183,7 +183,10 @@ impl Engine {
 
     fn handle(&mut self, input: Input, now: Time) {
         match input {
-            Input::Envelopes(parcel) => self.replicas.handle_envelopes(&parcel, now),
+            Input::Envelopes(parcel) => {
+                let put_off = |label, envelope: &[u8]| self.shared.pass_chunk(label, envelope);
+                self.replicas.handle_brief_envelopes(&parcel, now, put_off)
+            }
             Input::Silence(server) => self.replicas.handle_silence(server, now),
             Input::Stage { payload, .. } => {
                 self.staged.truncate(STAGED_MAX - 1);

@@ -131,7 +131,7 @@ pub(super) enum Heard {
 /// One engine's.
 pub(super) struct Inbox {
     pub(super) inputs: Bounded<Input>,
-    /// Of snapshots, one to a parcel. Each is slow to take in, so all else passes them.
+    /// Of snapshots, or requests for them, one to a parcel. Each is slow, so all else passes them.
     pub(super) chunks: Bounded<Parcel<Arrival>>,
     pub(super) orders: SegQueue<Order>,
     /// What its replicas take, for the other engines to read.

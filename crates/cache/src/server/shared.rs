@@ -190,7 +190,7 @@ impl Shared {
         self.driver.notify(engine);
     }
 
-    /// Leaves a chunk of a snapshot. If there is no room, its sender sends it again.
+    /// Leaves a chunk of a snapshot, or a request for more. Without room, a chunk is sent again.
     pub(super) fn pass_chunk(&self, label: Arrival, envelope: &[u8]) {
         let (engine, mut parcel) = (self.engine_of(label.slot), Parcel::<Arrival>::default());
         if !self.inboxes[engine].chunks.has_room() {

@@ -63,6 +63,11 @@ impl Envelope {
         }
     }
 
+    /// Whether its receiver will make further chunks of a snapshot, which takes long.
+    pub(crate) fn asks_for_chunks(&self) -> bool {
+        matches!(self.body, Body::ChunkTaken { next: Some(_), .. })
+    }
+
     pub(super) fn is_append(&self) -> bool {
         matches!(&self.body, Body::Raft(it) if it.kind == Kind::Append)
     }
