@@ -48,7 +48,7 @@ impl Worker {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
-        while let Ok(mut saves) = queue.recv() {
+        while let Some(mut saves) = (0..crate::knob!("LINGER", 0)).find_map(|_| self.disk.spinner().spin(|| queue.try_recv().ok())).or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
                 && let Ok(more) = queue.try_recv()
@@ -56,8 +56,10 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
-            self.disk.spinner().allow(host.is_polling());
+            self.disk.spinner().allow([false, host.is_polling(), true][crate::knob!("SPIN", 1) as usize]);
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
+            let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
+ tr("l0");
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
@@ -65,6 +67,7 @@ impl Worker {
             {
                 return;
             }
+tr("l1");
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
             self.shared.order_all(saves.iter().map(saved));
             self.disk.fill_ahead();

@@ -186,6 +186,8 @@ impl Replica {
     fn is_round_due(&self) -> bool {
         let under_way = &self.rounds.under_way;
         let has_room = || {
+ static ONE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ONE").is_ok());
+            if *ONE { return false; }
             under_way.len() < ROUNDS_UNDER_WAY_MAX
                 || under_way.iter().map(|round| round.fill.weight_bytes).sum::<usize>() < BYTES_MIN
         };

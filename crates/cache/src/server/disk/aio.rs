@@ -67,6 +67,7 @@ impl Aio {
             offset,
             ..Request::default()
         };
+        if bytes.is_empty() { (request.opcode, request.address) = (3, 0); }
         let requests = [&raw mut request];
         // SAFETY: the request outlives the call. The kernel only reads `bytes`, and has finished
         // with them once there is an event, without which this function does not return.

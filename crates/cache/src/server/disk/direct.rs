@@ -22,7 +22,8 @@ pub(super) const BLOCK_BYTES: usize = 4096;
 /// Opens a file for such writes, if it is on ext4 or XFS. Those overwrite in place, and are known
 /// to flush such a write. Others, as in user space, may heed only `fdatasync`.
 pub(super) fn open(path: &Path) -> Option<File> {
-    let flags = OFlag::O_DIRECT | OFlag::O_DSYNC;
+    (crate::knob!("DIRECT", 1) > 0).then_some(())?;
+    let flags = if crate::knob!("BARRIER", 0) > 0 { OFlag::O_DIRECT } else { OFlag::O_DIRECT | OFlag::O_DSYNC };
     let file = File::options().write(true).custom_flags(flags.bits()).open(path).ok()?;
     let kind = fstatfs(&file).ok()?.filesystem_type().0;
     matches!(kind, 0xef53 | 0x5846_5342).then_some(file)
@@ -55,7 +56,11 @@ impl DirectWriter {
         let aligned = &mut self.buffer[start..][..blocks.len()];
         aligned.copy_from_slice(blocks);
         match aio.write(file, (aligned, at as u64), spinner) {
-            Ok(bytes) => return bytes == blocks.len(),
+            Ok(bytes) => {
+// On ext4 the flush of a clean file empties the device's cache, and writes no inode.
+static CLEAN: std::sync::LazyLock<File> = std::sync::LazyLock::new(|| File::open("/etc/debian_version").unwrap());
+if crate::knob!("BARRIER", 0) > 0 { assert_eq!(aio.write(&CLEAN, (&[], 0), spinner), Ok(0)); }
+return bytes == blocks.len() }
             Err(Errno::EAGAIN | Errno::EINTR) => {}
             Err(error @ (Errno::EINVAL | Errno::ENOSYS | Errno::EPERM)) => self.give_up(error),
             Err(error) => exit(&format!("a flush of the log failed ({error})")),
