@@ -23,7 +23,7 @@ pub(super) const BLOCK_BYTES: usize = 4096;
 /// to flush such a write. Others, as in user space, may heed only `fdatasync`.
 pub(super) fn open(path: &Path) -> Option<File> {
     (crate::knob!("DIRECT", 1) > 0).then_some(())?;
-    let flags = if crate::knob!("BARRIER", 0) > 0 { OFlag::O_DIRECT } else { OFlag::O_DIRECT | OFlag::O_DSYNC };
+    let flags = if crate::knob!("FS", 0) > 0 { OFlag::empty() } else if crate::knob!("BARRIER", 0) > 0 { OFlag::O_DIRECT } else { OFlag::O_DIRECT | OFlag::O_DSYNC };
     let file = File::options().write(true).custom_flags(flags.bits()).open(path).ok()?;
     let kind = fstatfs(&file).ok()?.filesystem_type().0;
     matches!(kind, 0xef53 | 0x5846_5342).then_some(file)
@@ -51,6 +51,10 @@ impl DirectWriter {
             self.aio = Aio::new().inspect_err(|&error| self.give_up(error)).ok();
         }
         let Some(aio) = &mut self.aio else { return false };
+        if crate::knob!("FS", 0) > 0 {
+            std::os::unix::fs::FileExt::write_all_at(file, blocks, at as u64).unwrap();
+            return aio.write(file, (&[], 0), spinner).unwrap() == 0;
+        }
         self.buffer.resize(self.buffer.len().max(BLOCK_BYTES + blocks.len()), 0);
         let start = self.buffer.as_ptr().align_offset(BLOCK_BYTES);
         let aligned = &mut self.buffer[start..][..blocks.len()];
