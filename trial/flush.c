@@ -23,7 +23,7 @@ typedef struct{int i,fd,dfd;char*buf;long at;_Atomic int go;_Atomic long done;ai
 static S ss[16];static char mode;static double rate,secs;static _Atomic int stop,nl,ns,stalls;static long lat[1<<20],sub[1<<20];static int irq=31;
 static void pin(int a,int b,int c){cpu_set_t s;CPU_ZERO(&s);for(;a<b;a++)CPU_SET(a,&s);if(c>=0)CPU_SET(c,&s);sched_setaffinity(0,sizeof s,&s);}
 static void submit(S*s){struct iocb c={.aio_lio_opcode=IOCB_CMD_PWRITE,.aio_fildes=s->dfd,.aio_buf=(long)s->buf,.aio_nbytes=4096,.aio_offset=s->at&~4095L,.aio_rw_flags=mode=='n'?0:RWF_DSYNC},*p=&c;if(mode=='f'){if(pwrite(s->fd,s->buf,4096,s->at&~4095L)<0)abort();c=(struct iocb){.aio_lio_opcode=IOCB_CMD_FDSYNC,.aio_fildes=s->fd};}if(syscall(SYS_io_submit,s->cx,1,&p)!=1)abort();}
-static int reap(S*s,long ms){struct io_event e;struct timespec t={0,ms*1000000};int n=syscall(SYS_io_getevents,s->cx,1,1,&e,&t);if(n==1&&e.res!=4096)abort();return n==1;}
+static int reap(S*s,long ms){struct io_event e;struct timespec t={0,ms*1000000};int n=syscall(SYS_io_getevents,s->cx,1,1,&e,&t);if(n==1&&e.res<0)abort();return n==1;}
 static void*logt(void*a){S*s=a;pin(0,mode=='i'?0:3,irq);while(!stop){
  if(mode=='e'){if(reap(s,20))s->done=now();continue;}
  if(!atomic_exchange(&s->go,0)){syscall(SYS_futex,&s->go,FUTEX_WAIT_PRIVATE,0,0);continue;}
