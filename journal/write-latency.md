@@ -46,4 +46,4 @@ But sending each notice at once (`94124d1f`) kept 99.64, 99.79 and 99.87% of cal
 The disk's interrupts already go to a spare core. The hypervisor's own threads for the disk are the next suspect.
 
 **What is left.** The flush and its three wake-ups are 0.7 ms of the median write, and nine tenths of the writes' misses. A lone write still takes about 2.7 times the floor.
-A polling core that submitted the flush itself and polled for its end would need no wake-up. That takes a log of our own with direct writes, since the library's blocks.
+[A later trace](log-flush.md) found that the disk does not make other calls late after all, and tried direct writes.

@@ -26,8 +26,6 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/c/src/service.rs",
     // A test of what a fork shares with its parent.
     "crates/cache/src/client/writers/tests.rs",
-    // The system calls of Linux's native asynchronous I/O.
-    "crates/cache/src/server/disk/aio.rs",
     // The commands that load a BPF program.
     "crates/host/src/os/bpf.rs",
     // System calls that no library wraps.

@@ -51,8 +51,8 @@ impl Messenger {
         self.dialer.lanes()
     }
 
-    /// Whether this thread should wait awake for what a note will tell: the host is polling on
-    /// other CPUs, and [may keep more awake](crate::Config::keep_callers_awake).
+    /// Whether this thread should wait for work awake: the host is polling on other CPUs, and
+    /// [may keep more awake](crate::Config::keep_callers_awake).
     pub fn may_spin_here(&self) -> bool {
         self.dialer.awake.cpu_to_keep(os::now()).is_some()
     }

@@ -16,6 +16,7 @@ use super::fatal::exit_if_disk_failed;
 use super::inbox::Order;
 use super::shared::Shared;
 use super::slot::Slot;
+use super::spinner::Spinner;
 
 const WRITE_RETRY: Duration = Duration::from_millis(100);
 /// A write that takes longer counts as blocked. By then the replicas have stopped taking entries.
@@ -48,7 +49,9 @@ impl Worker {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
-        while let Ok(mut saves) = queue.recv() {
+        let mut spinner = Spinner::default();
+        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
+        while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
                 && let Ok(more) = queue.try_recv()
@@ -56,7 +59,6 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
-            self.disk.spinner().allow(host.may_spin_here());
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))

@@ -1,14 +1,12 @@
 //! One of the log's files.
 
-use std::fs::File;
 use std::io::{ErrorKind, Result};
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle};
 
 use super::batches::file_number;
-use super::flusher::Flusher;
 
 /// A file is closed once it has this much.
 pub(in crate::server) const LOG_FILE_BYTES: u64 = 16 << 20;
@@ -20,15 +18,12 @@ pub(super) struct LogFile {
     pub(super) number: u64,
     /// Only a purge writes to such a file.
     pub(super) has_copies: bool,
-    flusher: Option<(Arc<Flusher>, Weak<File>)>,
 }
 
 impl LogFile {
-    /// One that is only read has no `flusher`.
-    pub(super) fn new(descriptor: Descriptor, path: &Path, flusher: Option<&Arc<Flusher>>) -> Self {
+    pub(super) fn new(descriptor: Descriptor, path: &Path) -> Self {
         let has_copies = path.extension() != Some("raftlog".as_ref());
-        let flusher = flusher.filter(|_| !has_copies).map(|it| (Arc::clone(it), it.open(path)));
-        Self { descriptor: descriptor.into(), number: file_number(path), has_copies, flusher }
+        Self { descriptor: descriptor.into(), number: file_number(path), has_copies }
     }
 
     pub(super) fn write_all_at(&self, bytes: &[u8], position: usize) -> Result<()> {
@@ -47,7 +42,6 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> Result<()> {
-        let polled = self.flusher.as_ref().and_then(|(flusher, file)| flusher.flush(file));
-        polled.unwrap_or_else(|| self.descriptor.sync())
+        self.descriptor.sync()
     }
 }

@@ -23,12 +23,11 @@ impl FileSystem for LogFiles {
     type Writer = LogWriter;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref(), Some(&self.0.flusher)))
+        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref()))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<LogFile> {
-        let flusher = (permission == Permission::ReadWrite).then_some(&self.0.flusher);
-        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref(), flusher))
+        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref()))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {

@@ -17,7 +17,6 @@
 //! Corruption is never an error here. What cannot be read is set aside, and the replica is told, so
 //! that it is repaired from the others and does not vote meanwhile.
 
-mod aio;
 mod batches;
 mod budget;
 mod completeness;
@@ -25,7 +24,6 @@ mod device;
 mod export;
 mod filler;
 mod floor;
-mod flusher;
 mod folder;
 mod format;
 mod given_up;

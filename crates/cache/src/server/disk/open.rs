@@ -15,7 +15,6 @@ use super::stamp::{Stamp, Stamped};
 use super::{owner, rescue, snapshots, spare};
 use crate::server::config::ServerConfig;
 use crate::server::holding::Holding;
-use crate::server::spinner::Spinner;
 use crate::{Error, ShardMap};
 
 const CONFIRMED_FILE: &str = "confirmed";
@@ -139,11 +138,6 @@ impl Disk {
     /// otherwise pass for a write that a power cut tore.
     pub(in crate::server) fn secure_end(&self) -> io::Result<()> {
         self.log.secure_end()
-    }
-
-    /// How a flush of the log is waited for.
-    pub(in crate::server) fn spinner(&self) -> &Spinner {
-        &self.log.tail.flusher.spinner
     }
 
     /// Makes ready for the next batches. It is best called when nobody waits.

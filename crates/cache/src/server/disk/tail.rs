@@ -14,7 +14,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::filler::{Filler, MARK_BYTES, SECTOR_BYTES};
-use super::flusher::Flusher;
 use super::log_file::{LOG_FILE_BYTES, LogFile};
 use super::stamp::Stamper;
 use super::tally::Tally;
@@ -30,7 +29,6 @@ const MARGIN_BYTES: usize = MARK_BYTES + 2 * SECTOR_BYTES;
 #[derive(Default)]
 pub(super) struct Tail {
     pub(super) stamper: Stamper,
-    pub(super) flusher: Arc<Flusher>,
     open: Mutex<Option<OpenFile>>,
 }
 

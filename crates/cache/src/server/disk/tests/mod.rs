@@ -3,7 +3,6 @@
 mod exports;
 mod one_flush;
 mod owners;
-mod polled_flushes;
 mod upgrades;
 
 use std::collections::BTreeSet;
