@@ -90,6 +90,16 @@ Three ways of sparing the class above from such a spike gave 1 to 4%.
 | halving credit | 69.3 | 48.1, 99.4 | | 18 | kept: 4.8% of `squalls` time out, not 1.4 |
 | a long queue for grants counting as full | same | same | | 18 | kept, for starved real CPUs |
 
+## A light load
+
+Pages lost of 900, on oncue; on tonic. Both ran at once, [as before](levels.md#a-light-load), on a machine with four runnable threads for each CPU.
+
+| | | | |
+|---|---|---|---|
+| a quota of half a CPU | 37; 69 | 42; 55 | 58; 52 |
+| a quota of two | 45; 45 | 38; 37 | 78; 70 |
+| half a CPU, and all on two CPUs | 140; 170 | 232; 213 | 216; 205 |
+
 ## The counts
 
 Lines and named constants, counted [as before](one-controller.md#the-design). **The aim of half is missed,** and the table above says why: eleven rules of sixteen win something.

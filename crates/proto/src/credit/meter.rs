@@ -132,7 +132,7 @@ impl Meter {
         self.served.set(self.served.get() * kept + served);
         self.busy.set(self.busy.get() * kept + busy.min(ran));
         let capacity = self.capacity();
-        // While the queue stands, a loss of a hundredth of the capacity just adds up to an overload.
+        // While the queue stands, a loss of 1% of the capacity just adds up to an overload.
         let lost_work = lost / capacity.max(MEAN_RESPONSES / LOAD_MEMORY.as_secs_f32());
         self.loss.set(self.loss.get() * decay(gap - queued) * (-queued).exp() + lost_work);
         if pages > 0.0 {
