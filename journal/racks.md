@@ -67,7 +67,7 @@ These are twelve servers in three racks at 1.5 times their uplinks' rate, so 67%
 **The controller that we had does not fit.** A caller starts under one page a millisecond, so one that sheds takes no samples, and its stale queue held the cutoff up for 60 ms.
 
 **The last three rows buy safety.** By loss alone, a bad cable would shed most pages. From 0.5%, a random loss of 2% on `peak` still shed 7% of calls. Now neither that nor a loss of 5% at half of the load sheds any.
-A datagram that is only overtaken, as on any real card, takes its gap back.
+A datagram that is only overtaken, as on any real card, takes its gap back. Two losses in a row to one server count once, or one sick link would shed the pages of all.
 
 Just past the uplinks' rate the gain is largest: at 1.2 in place of 2, the sixth row has 72; 0 against 26; 12. Pacing gained four points at one setting and lost ten at the next, so it is not shipped.
 

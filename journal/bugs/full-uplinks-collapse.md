@@ -16,4 +16,4 @@ Such a buffer overflows whenever two pages overlap, so it needs congestion contr
 **Test.** `load_beyond_the_uplinks_is_refused_and_the_rest_stays_in_time` has the small buffer, and still fails. `uplinks_with_their_usual_buffers_shed_what_they_cannot_carry` and
 `a_network_that_loses_datagrams_and_is_not_full_gets_no_page_shed` hold what has been gained.
 
-**Cost.** A path that both loses over 1% of its datagrams and has 250 µs of jitter looks full, and gets pages shed.
+**Cost.** Paths to two or more servers that lose over 1% of a caller's datagrams, and have 250 µs of jitter, look full. That caller then sheds pages, also those that need neither server.

@@ -4,6 +4,7 @@
 //! and delay alone a stall, and shedding mends neither. The cutoff follows the share of such losses
 //! and has no level of its own, so the callers that share a link shed the same pages.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{Caller, Origin};
@@ -22,6 +23,8 @@ const LUMP_DATAGRAMS: u8 = 32;
 pub(super) struct Lump {
     datagrams: u8,
     losses: f32,
+    /// The server of the latest loss. One that loses alone is sick, and calls can go round it.
+    server: Option<SocketAddr>,
 }
 
 impl Origin {
@@ -49,12 +52,17 @@ impl<T> Caller<T> {
             // A shallow buffer adds little delay, so it has to lose more to be believed.
             let queueing = session.queueing().saturating_sub(self.backlog.wait(now));
             let weight = queueing.div_duration_f32(QUEUE_UNIT / 4).min(1.0).powi(2);
-            self.lump.losses += if session.lost() > lost_before { weight } else { -weight };
+            if session.lost() < lost_before {
+                self.lump.losses -= weight;
+            } else if self.lump.server.replace(session.path.0) != Some(session.path.0) {
+                self.lump.losses += weight;
+            }
         }
         if self.lump.datagrams < LUMP_DATAGRAMS {
             return;
         }
-        let (origin, losses) = (&session.origin, std::mem::take(&mut self.lump).losses);
+        self.lump.datagrams = 0;
+        let (origin, losses) = (&session.origin, std::mem::take(&mut self.lump.losses));
         let (share, age) = origin.congestion(now);
         // While all is well nothing is written, since all lanes read it.
         if losses != 0.0 || share > CONGESTION_LOSS.0 / 8.0 {

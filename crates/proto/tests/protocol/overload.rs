@@ -591,6 +591,18 @@ fn a_caller_hears_that_an_overload_ended_while_it_was_not_calling() {
 }
 
 #[test]
+fn loss_and_delay_on_the_path_to_one_server_shed_no_page() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    (world.weather.loss, world.one_way) = (0.1, micros(500));
+    for _ in 0..10_000 {
+        call_of_any_page(&mut world, 0, READ);
+        world.run_for(micros(50));
+    }
+    assert!(world.counters().probes > 500 && world.counters().shed == 0, "{:?}", world.counters());
+}
+
+#[test]
 fn a_long_message_on_a_lossy_path_never_runs_out_of_probes() {
     for seed in 0..8 {
         let mut world = World::new(seed, Settings::default(), 1);
