@@ -62,12 +62,13 @@ These are twelve servers in three racks at 1.5 times their uplinks' rate, so 67%
 | and its link is paced at up to a third of its speed | | 40; 0 |
 | no pacing, loss over 100 ms, counted only while the round trip is 250 µs over its least | 46; 0 | 20; 6.6 |
 | a shorter delay counts by its square | 45; 0 | 32; 0.4 |
-| **shedding begins at 1.25% of such loss, and not 0.5** | 41; 0 | 32; 0.4 |
+| shedding begins at 1.25% of such loss, and not 0.5 | 41; 0 | 32; 0.4 |
+| **two losses in a row to one server count once** | 41; 0 | 25; 1.3 |
 
 **The controller that we had does not fit.** A caller starts under one page a millisecond, so one that sheds takes no samples, and its stale queue held the cutoff up for 60 ms.
 
-**The last three rows buy safety.** By loss alone, a bad cable would shed most pages. From 0.5%, a random loss of 2% on `peak` still shed 7% of calls. Now neither that nor a loss of 5% at half of the load sheds any.
-A datagram that is only overtaken, as on any real card, takes its gap back. Two losses in a row to one server count once, or one sick link would shed the pages of all.
+**The last four rows buy safety.** By loss alone, a bad cable would shed most pages. From 0.5%, a random loss of 2% on `peak` still shed 7% of calls. Now neither that nor a loss of 5% at half of the load sheds any.
+A datagram that is only overtaken, as on any real card, takes its gap back. Without the last row, one sick link would shed the pages of all servers.
 
 Just past the uplinks' rate the gain is largest: at 1.2 in place of 2, the sixth row has 72; 0 against 26; 12. Pacing gained four points at one setting and lost ten at the next, so it is not shipped.
 

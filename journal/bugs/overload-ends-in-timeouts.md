@@ -28,7 +28,7 @@ A read need not be proved not to have run. So one that is overdue for the second
 Over four seeds that leaves 2,095 timeouts a run where there were 3,290, and 5% more calls are answered. To call every read that times out `Busy` would only hide the rest, and still leaves 89 writes.
 Those may have run, so no change at the caller can bring the count to none.
 
-**Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` fails at times. With [the present onset](../onset.md) most seeds have under 3 timeouts, and a change that should not matter gave 30. Hundreds still fall in its warm-up. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
+**Test.** `what_an_overload_cannot_serve_is_refused_and_does_not_time_out` fails at times. With [the present onset](../onset.md) runs have had from under 3 timeouts to about 85, by changes that should not matter. Hundreds still fall in its warm-up. `no_more_than_a_few_calls_time_out_as_an_overload_begins` holds what has been gained,
 with `a_read_that_was_lost_before_its_caller_heard_of_a_cutoff_above_it_is_refused`, `a_slow_read_that_is_running_when_a_cutoff_passes_it_is_answered`,
 `a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.
 
