@@ -98,6 +98,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [racks](racks.md): a rack that dies at peak, and uplinks that are oversubscribed.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.
+- [sixty-four-machines](sixty-four-machines.md): why goodput fell from 4 servers to 64, beside bare UDP, and a power cut under load.
 - [fuzzing](fuzzing.md): getting past tags and checksums, and what was found there.
 - [verdicts](verdicts.md): every promise, and what the last audit found of it.
 - [promise-tests](promise-tests.md): the tests of each promise, and what they leave out.

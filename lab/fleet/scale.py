@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures how a fleet's control plane grows, with real processes on this machine.
+"""Measures how a fleet's control plane grows, with real processes.
 
     lab/fleet/scale.py 10 30 100
 
@@ -14,15 +14,19 @@ alone. The steps are:
     repair-one  kill one server; the time is from its being given up until its replicas are back
     rolling     restart five servers in turn, as docs/fleet.md says
     power       kill all, lose their proofs, and start all
-    absent      the same, but 1% stay off; the time is until 99% of the shards without those serve
+    absent      the same, but 1% stay off; the time is until 99% of the other shards' replicas serve
     repair-10   kill a tenth, of which no two share a shard
     add-10      add a tenth more
+    drain-10    drain a tenth, drawn at random
 
 A step that passes --limit is shown with how far it came, and ends that size's run. Meanwhile a
 client saves and reads back 20 keys a second. All the servers share this machine's cores, so a time
 beside "cores busy" near 100% is the machine's: go by the CPU seconds, versions and bytes then.
-Allow 5 MB of disk, 21 threads and up to 100 MB of memory for each server. For more
-servers than the machine has the CPU for, see slow-clock.c.
+Allow 5 MB of disk, 27 threads and up to 100 MB of memory for each server.
+
+For more servers than a machine has the CPU for, see slow-clock.c. Or run the same command on several
+machines, with --machines and --me. They share out the racks and take each step together, and each
+has a gateway and a client. etcd then has no login, so keep that to a test's own network.
 
 The program is $ONCUE, or target/release/oncue. It needs Linux and `etcd`.
 """
@@ -47,9 +51,11 @@ import threading
 import time
 from pathlib import Path
 
+import meeting
+
 ONCUE = os.path.abspath(os.environ.get("ONCUE", "target/release/oncue"))
-STEPS = "idle,change,repair-one,rolling,power,absent,repair-10,add-10"
-CALL_PORT, MEMCACHED_PORT, HTTP_PORT, ETCD_PORT, PEER_PORT = 30400, 30411, 30480, 30379, 30380
+STEPS = "idle,change,repair-one,rolling,power,absent,repair-10,add-10,drain-10"
+ETCD_PORT, PEER_PORT, MEMCACHED_PORT, CALL_PORTS, HTTP_PORTS = 9979, 9980, 9981, 10000, 13000
 REPAIR_AFTER_SECONDS = 3
 
 
@@ -137,8 +143,12 @@ class Fleet:
         folder = lambda at: Path(stack.enter_context(tempfile.TemporaryDirectory("", "fleet-", at)))
         self.folder, self.proofs = folder(options.dir), folder("/dev/shm")
         self.net = random.randrange(100, 250)
-        self.servers, self.others, self.ended_cpu = {}, [], 0.0
-        self.client = Client((self.ip(-2), MEMCACHED_PORT))
+        self.machines = list(map(socket.gethostbyname, options.machines or [f"127.{self.net}.0.1"]))
+        self.me = socket.gethostbyname(options.me or self.machines[0])
+        self.leads = self.me == self.machines[0]
+        # All the servers that run, and this machine's processes among them.
+        self.running, self.servers, self.others, self.ended_cpu = set(), {}, [], 0.0
+        self.client = Client((self.me, MEMCACHED_PORT))
         self.pool = concurrent.futures.ThreadPoolExecutor(16)
         self.log = stack.enter_context(open(self.folder / "log", "ab"))
         (self.folder / "spare").touch()
@@ -158,13 +168,28 @@ class Fleet:
                 with contextlib.suppress(OSError):
                     shutil.copy(self.folder / name, f"{self.options.keep}/{self.size}-{name}")
 
+    def meet(self, data=b""):
+        return meeting.meet(self.me, self.machines, data)
+
+    def share(self, name):
+        meeting.share(self.me, self.machines, self.folder / name)
+
+    def rack(self, number):
+        racks = max(5, round(self.size / self.options.rack))
+        return number * racks // self.size if number < self.size else number % racks
+
+    def machine(self, number):
+        return self.machines[self.rack(number) % len(self.machines)]
+
     def ip(self, number):
-        return f"127.{self.net}.{(number + 2) // 250}.{(number + 2) % 250 + 1}"
+        own = f"127.{self.net}.{number // 250 + 1}.{number % 250 + 1}"
+        return self.machine(number) if self.options.machines else own
+
+    def ask(self, number, path):
+        return http(self.ip(number), HTTP_PORTS + number, path)
 
     def entry(self, number):
-        racks = max(5, round(self.size / self.options.rack))
-        rack = number * racks // self.size if number < self.size else number % racks
-        return f"s{number}={self.ip(number)}:{CALL_PORT}@rack{rack}"
+        return f"s{number}={self.ip(number)}:{CALL_PORTS + number}@rack{self.rack(number)}"
 
     def spawn(self, *words):
         words = list(map(str, words))
@@ -181,7 +206,9 @@ class Fleet:
         return done.returncode == 0
 
     def cluster(self, *words, check=True):
-        return self.oncue("cluster", *words, "--map", self.folder / "map.toml", check=check)
+        passed = self.leads and self.oncue("cluster", *words, "--map", self.folder / "map.toml", check=check)
+        self.share("map.toml")
+        return bool(self.meet(b"passed" * passed))
 
     def start(self, numbers):
         def start_one(number):
@@ -196,9 +223,11 @@ class Fleet:
             self.servers[number] = self.spawn(
                 *pin, ONCUE, "serve", "--name", f"s{number}", "--map", home / "map.toml",
                 "--secret-file", self.folder / "secret", "--data-dir", home / "data",
-                "--memory-dir", self.proofs, "--http", f"{self.ip(number)}:{HTTP_PORT}",
-                "--threads", self.options.threads, "--core-wait-max-ms=10", "--log-level=warn")
-        list(self.pool.map(start_one, numbers))
+                "--memory-dir", self.proofs, "--http", f"{self.ip(number)}:{HTTP_PORTS + number}",
+                "--threads", self.options.threads, "--core-wait-max-ms=10", "--log-level=warn",
+                "--mtu", self.options.mtu)
+        self.running.update(numbers)
+        list(self.pool.map(start_one, [it for it in numbers if self.machine(it) == self.me]))
 
     def lower_savers(self):
         """All save a new map at once. On machines of their own that would delay no heartbeat."""
@@ -209,6 +238,9 @@ class Fleet:
                         os.setpriority(os.PRIO_PROCESS, int(name.parent.name), 19)
 
     def kill(self, numbers, how=signal.SIGKILL):
+        self.meet()
+        self.running.difference_update(numbers)
+        numbers = self.servers.keys() & numbers
         for number in numbers:
             self.ended_cpu += cpu_seconds(self.servers[number])
             self.servers[number].send_signal(how)
@@ -226,11 +258,10 @@ class Fleet:
             time.sleep(pause)
 
     def wait_for(self, path, numbers, limit=None):
-        left = list(numbers)
+        left = list(self.servers.keys() & numbers)
 
         def lack():
-            ask = lambda number: http(self.ip(number), HTTP_PORT, path)
-            answers = dict(zip(left, self.pool.map(ask, left)))
+            answers = dict(zip(left, self.pool.map(lambda number: self.ask(number, path), left)))
             left[:] = [number for number in left if answers[number][0] != 200]
             return left and f"{len(left)} fail {path}; s{left[0]}: {answers[left[0]][1][:200]!r}"
         self.wait(lack, 0.02 + len(left) / 1000, limit)
@@ -239,7 +270,7 @@ class Fleet:
         return Map(self.folder / "gateway.toml")
 
     def counters(self):
-        etcd = http(self.ip(-1), ETCD_PORT, "/metrics")[1]
+        etcd = http(self.machines[0], ETCD_PORT, "/metrics")[1]
         busy, ticks = machine_ticks()
         return dict(time=time.monotonic(), busy=busy, ticks=ticks,
                     cpu=self.ended_cpu + sum(map(cpu_seconds, self.servers.values())),
@@ -257,22 +288,24 @@ class Fleet:
 
     @contextlib.contextmanager
     def costs(self, step):
+        self.meet()
         before, has_ended = self.counters(), False
         try:
             yield
+            self.meet()
             has_ended = True
         finally:
             used = self.since(before)
             self.note(f"{step}: seconds", used["time"] if has_ended else f">{used['time']:.0f}")
             self.note(f"{step}: cores busy, %", round(100 * used["busy"] / max(used["ticks"], 1)))
-            self.note(f"{step}: CPU seconds a server", used["cpu"] / self.size)
+            self.note(f"{step}: CPU seconds a server", used["cpu"] * len(self.machines) / self.size)
             self.note(f"{step}: CPU seconds of a steward", used["steward"])
             self.note(f"{step}: versions of the map", used["version"])
             self.note(f"{step}: MB from etcd", used["sent"] / 1e6)
             self.note(f"{step}: client's failures", f"{used['failures']}/{used['calls']}")
 
-    def found(self):
-        url, peer = (f"http://{self.ip(-1)}:{port}" for port in (ETCD_PORT, PEER_PORT))
+    def make_map(self):
+        url, peer = (f"http://{self.machines[0]}:{port}" for port in (ETCD_PORT, PEER_PORT))
         self.others.append(self.spawn(
             "etcd", "--name=e", "--logger=zap", "--log-level=error",
             "--data-dir", self.folder / "etcd", f"--initial-cluster=e={peer}",
@@ -286,12 +319,19 @@ class Fleet:
         cache = text[text.index("[[caches]]"):]
         more = (cache.replace('"default"', f'"cache{n}"') for n in range(1, self.options.caches))
         path.write_text("\n".join([text, *more]))
-        self.wait(lambda: http(self.ip(-1), ETCD_PORT, "/health")[0] != 200 and "etcd is not up")
-        self.cluster("use-etcd", url)
+        self.wait(lambda: http(self.machines[0], ETCD_PORT, "/health")[0] != 200 and "etcd is not up")
+        self.oncue("cluster", "use-etcd", url, "--insecure", "--map", path)
+
+    def found(self):
+        if self.leads:
+            self.make_map()
+        self.share("secret")
+        self.share("map.toml")
+        path = self.folder / "map.toml"
         shutil.copy(path, self.folder / "gateway.toml")
         self.others.append(self.spawn(
             ONCUE, "gateway", "--map", self.folder / "gateway.toml", "--log-level=warn",
-            "--core-wait-max-ms=10", "--timeout-ms=500", f"--listen={self.ip(-2)}:{MEMCACHED_PORT}"))
+            "--core-wait-max-ms=10", "--timeout-ms=500", f"--listen={self.me}:{MEMCACHED_PORT}"))
         with self.costs("found"):
             self.start(range(self.size))
             self.lower_savers()
@@ -302,8 +342,8 @@ class Fleet:
 
     def idle(self):
         time.sleep(3)  # for the roll calls to end
-        sample = random.sample(list(self.servers), min(self.size, 15))
-        scrape = lambda: [http(self.ip(number), HTTP_PORT, "/metrics")[1] for number in sample]
+        sample = random.sample(list(self.servers), min(len(self.servers), 15))
+        scrape = lambda: [self.ask(number, "/metrics")[1] for number in sample]
         processes = list(self.servers.values())
         texts, before, cpu = scrape(), self.counters(), list(map(cpu_seconds, processes))
         time.sleep(self.options.idle)
@@ -341,7 +381,7 @@ class Fleet:
             for server in shard:
                 near[server].update(shard)
         # s0 is a steward, and is spared.
-        for server in random.Random(1).sample(sorted(self.servers), len(self.servers)):
+        for server in random.Random(1).sample(sorted(self.running), len(self.running)):
             if server and len(dead) < count and near[server].isdisjoint(dead):
                 dead.append(server)
         self.set_repair(REPAIR_AFTER_SECONDS)
@@ -353,21 +393,25 @@ class Fleet:
             return left and f"{left} of {before.replicas_on(dead)} replicas are not repaired"
         self.note(f"{step}: replicas", before.replicas_on(dead))
         with self.costs(step):
-            self.wait(lack)
+            self.wait(lack, 0.1 + self.size / 2000)
         self.note_placement(step)
         self.set_repair(300)
 
     def note_placement(self, step):
         after = self.map()
         pairs = {(one, other) for shard in after.shards for one in shard for other in shard}
-        self.note(f"{step}: then, peers a server", len(pairs) / len(self.servers) - 1)
+        peers = collections.Counter(one for one, other in pairs if one != other).values()
+        held = collections.Counter(server for shard in after.shards for server in shard).values()
+        self.note(f"{step}: then, peers a server", statistics.fmean(peers))
+        self.note(f"{step}: then, most peers", max(peers))
+        self.note(f"{step}: then, replicas a server", f"{min(held)}-{max(held)}")
         self.note(f"{step}: then, map's kB", after.bytes / 1e3)
 
     def repair_one(self):
         self.repair("repair-one", 1)
 
     def repair_10(self):
-        self.repair("repair-10", max(1, len(self.servers) // 10))
+        self.repair("repair-10", max(1, len(self.running) // 10))
 
     def add_10(self):
         new = range(self.size, self.size + max(1, self.size // 10))
@@ -379,12 +423,26 @@ class Fleet:
         with self.costs("add-10"):
             self.cluster("add", *map(self.entry, new), "--no-wait")
             self.start(new)
-            self.wait(lack)
+            self.wait(lack, 0.1 + self.size / 2000)
         self.note("add-10: replicas", self.map().replicas_on(new))
         self.note_placement("add-10")
 
+    def drain_10(self):
+        # s0 is a steward, and is spared.
+        some = random.Random(2).sample(sorted(self.running)[1:], max(1, self.size // 10))
+        replicas = self.map().replicas_on(some)
+
+        def lack():
+            left = self.map().replicas_on(some)
+            return left and f"{left} of {replicas} replicas have not left"
+        self.note("drain-10: replicas", replicas)
+        with self.costs("drain-10"):
+            self.cluster("drain", *(f"s{number}" for number in some), "--no-wait")
+            self.wait(lack, 0.1 + self.size / 2000)
+        self.note_placement("drain-10")
+
     def rolling(self):
-        some, started = sorted(self.servers)[-5:], time.monotonic()
+        some, started = sorted(self.running)[-5:], time.monotonic()
         with self.costs("rolling"):
             for number in some:
                 self.wait(lambda: not self.cluster("can-stop", f"s{number}", check=False)
@@ -396,7 +454,7 @@ class Fleet:
         self.note("rolling: seconds for all, extrapolated", each * self.size)
 
     def cut_power(self):
-        numbers = sorted(self.servers)
+        numbers = sorted(self.running)
         self.kill(numbers)
         for path in self.proofs.iterdir():
             shutil.rmtree(path)
@@ -411,18 +469,22 @@ class Fleet:
     def absent(self):
         numbers, shards = self.cut_power(), self.map().shards
         off = set(random.Random(1).sample(numbers, max(1, len(numbers) // 100)))
-        whole = {index for index, servers in enumerate(shards) if off.isdisjoint(servers)}
+        whole = {(index, server) for index, servers in enumerate(shards) if off.isdisjoint(servers)
+                 for server in servers if self.machine(server) == self.me}
         each = len(shards) // self.options.caches
         first = {f"cache{n}" if n else "default": n * each for n in range(self.options.caches)}
 
+        def ready_on(server):
+            pattern = r'\noncue_replica_ready{cache="(\w+)",shard="(\d+)"} 1'
+            ready = re.findall(pattern, self.ask(server, "/metrics")[1])
+            return [(first[cache] + int(shard), server) for cache, shard in ready]
+
         def lack():
-            texts = self.pool.map(lambda it: http(self.ip(it), HTTP_PORT, "/metrics")[1], self.servers)
-            ready = re.findall(r'^oncue_replica_ready{cache="(\w+)",shard="(\d+)"} 1', "".join(texts), re.M)
-            left = whole - {first[cache] + int(shard) for cache, shard in ready}
-            return len(left) > len(whole) / 100 and f"{len(left)} of {len(whole)} shards do not serve"
+            left = whole.difference(*self.pool.map(ready_on, self.servers))
+            return len(left) > len(whole) / 100 and f"{len(left)} of {len(whole)} replicas do not serve"
         with self.costs("absent"):
             self.start([number for number in numbers if number not in off])
-            self.wait(lack, 0.1 + self.size / 500)
+            self.wait(lack, 0.5 + len(self.servers) / 500)
         self.start(off)
         self.wait_for("/ready", self.servers)
 
@@ -455,7 +517,12 @@ def main():
     add("--limit", type=int, default=300, help="seconds for each wait (300)")
     add("--dir", help="where the data goes, such as a tmpfs (the system's temporary folder)")
     add("--keep", metavar="DIR", help="keeps each size's log and last map there")
+    add("--mtu", type=int, default=1500, help="the servers' (1500)")
+    add("--machines", nargs="+", metavar="HOST", help="all that run this; the first runs etcd too")
+    add("--me", metavar="HOST", help="this one, as it is listed")
     options = parser.parse_args()
+    if options.me not in (options.machines or [None]):
+        parser.error("--me must be one of --machines")
     if min(options.sizes) < 6 or not set(options.steps) <= set(STEPS.split(",")):
         parser.error(f"give sizes of 6 or more, and steps from {STEPS}")
     if not shutil.which(ONCUE) or not shutil.which("etcd"):

@@ -44,6 +44,8 @@ pub(crate) struct Visit {
     pub(crate) position: String,
     /// In place of the default ones.
     pub(crate) timeout: Option<Duration>,
+    /// Whether its servers are on other machines, so that the builder shares no core with them.
+    pub(crate) is_remote: bool,
 }
 
 /// The second and last line that a node reads.

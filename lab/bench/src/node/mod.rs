@@ -161,7 +161,8 @@ fn config(spec: &NodeSpec) -> Result<Config> {
         CoreSpec::Pinned(cores) => Cores::Pinned(cores),
         CoreSpec::Floating(count) => Cores::Floating(count),
     };
-    if matches!(spec.cores, CoreSpec::Floating(_)) {
+    let is_alone = spec.visit.as_ref().is_some_and(|visit| visit.is_remote);
+    if matches!(spec.cores, CoreSpec::Floating(_)) && !is_alone {
         config.core_wait_max = SHARED_CORE_WAIT_MAX;
     }
     config.grants = spec.policies.grants.parse().map_err(|error| anyhow!("{error}"))?;

@@ -7,6 +7,7 @@ mod layout;
 mod links;
 mod member;
 mod muster;
+mod read_back;
 mod results;
 mod running;
 mod search;

@@ -98,6 +98,9 @@ impl Fleet {
             load_history(&builder.spec.folder, &mut records)
                 .with_context(|| format!("cannot read what {} recorded", builder.name))?;
         }
+        if let Some(cluster) = &self.running {
+            cluster.read_back(&self.plan, &self.clock, &mut records)?;
+        }
         let (count, findings) = (records.len(), oncue_history::check(records));
         tally.add_history(
             count as u64,

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Buffer, Config, Host, Outcome, Refusal, Secret, Stats, Time};
-use oncue_cache::{Cache, Reply, ShardMap, Write};
+use oncue_cache::{Cache, Reply, Session, ShardMap, Write};
+use oncue_history::Record;
 use oncue_rig::{ClusterFile, OwnUsage};
 
-use super::{Observer, Progress, muster};
+use super::{Observer, Progress, muster, read_back};
 use crate::clock::RunClock;
 use crate::measure::Latencies;
 use crate::node::{GUEST_SERVICE, STATS, Usage, Visit};
@@ -29,6 +30,7 @@ pub(super) struct RunningCluster {
     pub(super) cores: usize,
     pub(super) secret: Secret,
     pub(super) map: ShardMap,
+    is_remote: bool,
     call_timeout: Option<Duration>,
     host: Host,
 }
@@ -51,6 +53,7 @@ impl RunningCluster {
         let file = ClusterFile::read_if_json(path)?;
         let map_path = if file.is_some() { &path.with_file_name("map.toml") } else { path };
         let map = ShardMap::load(map_path)?;
+        let is_remote = file.is_none();
         let is_shaped = file.is_some_and(|file| file.servers.iter().any(|it| it.netns.is_some()));
         let placement = Placement { servers: map.servers.len() };
         let ring = (0..placement.servers).map(|shard| placement.replicas(shard).to_vec());
@@ -64,16 +67,14 @@ impl RunningCluster {
         let secret = Secret::load(path.with_file_name("secret"))?;
         let config = Config::new((Ipv4Addr::UNSPECIFIED, 0).into());
         let host = Host::bind(Config { secret: secret.clone(), ..config })?.start()?;
-        let mut cluster = Self { is_shaped, cores: 0, secret, map, call_timeout, host };
+        let mut cluster = Self { is_shaped, cores: 0, secret, map, is_remote, call_timeout, host };
         cluster.cores = cluster.read_stats()?[0].host.1.cores;
         Ok(cluster)
     }
 
     /// Writes every key's first value, over whatever an earlier run left.
     pub(super) fn load_keys(&self, plan: &Plan, observer: Observer) -> Result<Visit> {
-        let cache =
-            Cache::new(&self.map, &self.map.caches[0].name)?.with_timeouts(TIMEOUT, TIMEOUT);
-        let session = cache.session(self.host.client());
+        let session = self.session()?;
         let shards =
             |(service, _)| (0..plan.size.servers).flat_map(move |shard| plan.keys(service, shard));
         let mut keys: Vec<Key> = plan.workload.caches().flat_map(shards).collect();
@@ -113,7 +114,24 @@ impl RunningCluster {
             muster::wait_for_all(&session, plan.workload.portion, observer)?;
         }
         let position = session.position().to_string();
-        Ok(Visit { map: self.map.clone(), position, timeout: self.call_timeout })
+        let (timeout, is_remote) = (self.call_timeout, self.is_remote);
+        Ok(Visit { map: self.map.clone(), position, timeout, is_remote })
+    }
+
+    /// Adds to `records` a last read of each key that they write.
+    pub(super) fn read_back(
+        &self,
+        plan: &Plan,
+        clock: &RunClock,
+        records: &mut Vec<Record>,
+    ) -> Result<()> {
+        let client = self.host.client().with_timeout(TIMEOUT);
+        read_back::add_last_reads(&self.session()?, &client, plan, clock, records)
+    }
+
+    fn session(&self) -> Result<Session> {
+        let cache = Cache::new(&self.map, &self.map.caches[0].name)?;
+        Ok(cache.with_timeouts(TIMEOUT, TIMEOUT).session(self.host.client()))
     }
 
     /// What the servers did in the measured time. Takes until the end of the run.

@@ -1,0 +1,41 @@
+"""A barrier for machines that each run the same script."""
+
+import socket
+import time
+
+PORT = 7390
+PATIENCE_SECONDS = 120
+
+
+def insist(attempt):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            return attempt()
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
+
+
+def meet(me, machines, data=b""):
+    """Waits until all have come, and returns the first one's data."""
+    if me != machines[0]:
+        with insist(lambda: socket.create_connection((machines[0], PORT))) as stream:
+            stream.settimeout(PATIENCE_SECONDS)
+            return stream.makefile("rb").read()
+    if machines[1:]:
+        with socket.create_server((me, PORT), backlog=len(machines)) as door:
+            door.settimeout(PATIENCE_SECONDS)
+            streams = [door.accept()[0] for _ in machines[1:]]
+        for stream in streams:
+            with stream:
+                stream.sendall(data)
+    return data
+
+
+def share(me, machines, path):
+    """Gives every machine the first one's file."""
+    fresh = path.with_suffix(".new")
+    fresh.write_bytes(meet(me, machines, me == machines[0] and path.read_bytes()))
+    fresh.rename(path)
