@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use futures_lite::future::block_on;
-use futures_util::future::join_all;
 use oncue::{Client, Outcome};
 use oncue_cache::{
     CacheEntry, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
@@ -21,7 +20,9 @@ use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
 
 /// How long a server has to take an epoch.
-pub(crate) const ORDER_TIME: Duration = Duration::from_secs(2);
+const ORDER_TIME: Duration = Duration::from_secs(2);
+/// Each order is repeated until its replica has flushed it.
+const SHARDS_TOLD_AT_ONCE: usize = 512;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A shard that begins again with nothing may do so from an early copy of its map. Its roster skips
@@ -381,9 +382,18 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     let client = client.with_timeout(ORDER_TIME);
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
-    block_on(join_all(choices.iter().map(|choice| choice.tell_all(&map, &client))))
-        .into_iter()
-        .collect()
+    tell_shards(&map, &client, choices)
+}
+
+/// One shard's failure does not keep the others from being told.
+pub(crate) fn tell_shards(
+    map: &ShardMap,
+    client: &Client,
+    choices: &[Choice],
+) -> Result<(), Error> {
+    let client = client.with_timeout(ORDER_TIME);
+    let orders = choices.iter().map(|choice| choice.tell_all(map, &client)).collect();
+    block_on(crate::call_all(orders, SHARDS_TOLD_AT_ONCE)).into_iter().collect()
 }
 
 #[cfg(test)]

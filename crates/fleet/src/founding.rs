@@ -7,12 +7,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use futures_lite::future::block_on;
-use futures_util::future::join_all;
 use oncue::Client;
 use oncue_cache::{CacheEntry, Disk, Epoch, ReplicaStatus, ShardMap};
 
-use crate::epochs::{self, AllReplicas, Choice, ORDER_TIME};
+use crate::epochs::{self, AllReplicas, Choice};
 use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
 
@@ -78,18 +76,19 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
             let count = told.len();
             told.extend(lossy.iter().chain(&new).map(|choice| choice.replica.shard_id));
+            if lossy.is_empty() {
+                failure = epochs::tell_shards(&map, client, &new).err().or(failure);
+            } else {
+                done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
+                done.shards += lossy.len();
+                begun_again.extend(lossy.iter().map(|choice| choice.replica.shard_id));
+            }
             if told.len() > count {
                 give_up_at = give_up_at.max(Instant::now() + FORMING_TIME);
             }
             if !lossy.is_empty() {
-                done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
-                done.shards += lossy.len();
-                begun_again.extend(lossy.iter().map(|choice| choice.replica.shard_id));
                 continue;
             }
-            let client = client.with_timeout(ORDER_TIME);
-            let results = block_on(join_all(new.iter().map(|it| it.tell_all(&map, &client))));
-            failure = results.into_iter().find_map(Result::err).or(failure);
             // A shard that was begun again has its epoch in the map before it has formed.
             let pending = stages.iter().filter(|(shard @ (cache, at), stage)| {
                 let is_begun_again = begun_again.contains(&map.shard_id(cache, *at));

@@ -24,6 +24,7 @@ mod source;
 pub mod steward;
 
 pub use founding::{Founded, Terms, found};
+use futures_util::{StreamExt, stream};
 pub use source::MapSource;
 
 /// Why the map could not be read or changed.
@@ -49,6 +50,12 @@ impl From<oncue_etcd::Error> for Error {
 
 fn invalid(message: String) -> Error {
     oncue_cache::Error::Invalid(message).into()
+}
+
+/// Makes calls with at most `open_max` open, and returns their results as they came. Made all at
+/// once, a fleet's calls would have to pass this host's link and cores within one timeout.
+async fn call_all<T>(calls: Vec<impl Future<Output = T>>, open_max: usize) -> Vec<T> {
+    stream::iter(calls).buffer_unordered(open_max).collect().await
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {

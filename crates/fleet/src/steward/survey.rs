@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
-use futures_util::future::join_all;
 use oncue::Client;
 use oncue_cache::{
     CacheEntry, Capacity, MapSeen, MoveEntry, ReplicaStatus, ServerEntry, ServerState, ShardMap,
@@ -14,10 +13,13 @@ use oncue_cache::{
 use super::health::CatchUps;
 use super::plan::MOVE_PATIENCE;
 use super::saved_moves::SavedMoves;
+use crate::call_all;
 
 /// A server that is busy refuses at once, so it is asked again.
 const ATTEMPTS: usize = 2;
 const CALL_TIME: Duration = Duration::from_millis(200);
+/// With four caches their answers are up to 4 MB.
+const ASKED_AT_ONCE: usize = 128;
 
 /// The replicas of every server that answered. Anyone else at its address counts as its silence.
 #[derive(Default)]
@@ -33,7 +35,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Asks all the map's servers at once, and blocks for under half a second.
+    /// Asks all the map's servers. It blocks for under half a second for every 128 that are silent.
     pub fn take(client: &Client, map: &ShardMap) -> Self {
         Self::take_within(client, map, CALL_TIME)
     }
@@ -51,9 +53,10 @@ impl Survey {
     ) -> Self {
         let (client, mut survey) = (client.with_timeout(time), Self::default());
         for _ in 0..ATTEMPTS {
-            let silent: Vec<_> = servers.iter().filter(|it| !survey.hears(&it.name)).collect();
-            let calls = Vec::from_iter(silent.iter().map(|it| admin::report(&client, map, it)));
-            for (server, answer) in silent.into_iter().zip(join_all(calls).await) {
+            let silent = servers.iter().filter(|it| !survey.hears(&it.name));
+            let calls = silent.map(async |it| (it, admin::report(&client, map, it).await));
+            let calls = Vec::from_iter(calls);
+            for (server, answer) in call_all(calls, ASKED_AT_ONCE).await {
                 if let Ok((replicas, capacity, caches, seen)) = answer.into_result() {
                     survey.servers.insert(server.name.clone(), replicas);
                     survey.capacities.insert(server.name.clone(), capacity);
@@ -82,7 +85,7 @@ impl Survey {
                 drop(admin::compare(&client, &map.cluster, server, &shards).await);
             }
         };
-        block_on(join_all(map.servers.iter().map(tell)));
+        block_on(call_all(map.servers.iter().map(tell).collect(), ASKED_AT_ONCE));
     }
 
     /// Whether a replica knows of a move that the map has neither recorded nor asked for.
