@@ -12,7 +12,10 @@ use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Announce, Kind, short_micros};
-use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
+use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
+
+/// More than the datagrams of a first grant, at the usual MTU.
+const EARLY_PIECES_MAX: usize = 64;
 
 /// What is settled when an attempt is opened.
 #[derive(Clone, Copy)]
@@ -71,6 +74,8 @@ pub(super) struct Attempt {
     pub(super) response: Option<(Status, Inbound)>,
     /// When that began to come.
     pub(super) replied_at: Time,
+    /// Pieces of it that have overtaken its `Reply`, with their offsets.
+    pub(super) early_pieces: Vec<(u32, Buffer)>,
     /// When the response's credit goes back, unless more of it comes.
     pub(super) lease_ends_at: Time,
 
@@ -119,6 +124,17 @@ impl Attempt {
         let is_early = now < call.deadline - call.margin();
         let is_whole = bytes as usize == call.payload.len();
         !self.bar.is_down() || is_whole && is_early && self.delayed_until <= Some(now)
+    }
+
+    /// Two cores that read one socket reorder its datagrams, and a piece that was dropped for that
+    /// would be missed only after a timeout. No more is kept than the server may send unasked.
+    pub(super) fn keep_early_piece(&mut self, offset: u32, piece: &[u8]) {
+        let kept_bytes: usize = self.early_pieces.iter().map(|(_, it)| it.len()).sum();
+        if kept_bytes + piece.len() <= self.first_grant_bytes as usize
+            && self.early_pieces.len() < EARLY_PIECES_MAX
+        {
+            self.early_pieces.push((offset, piece.into()));
+        }
     }
 
     /// Until now it has waited for its own host, which is no reason to probe.
@@ -219,6 +235,7 @@ impl<T> Caller<T> {
             clearance: Clearance::Unasked,
             response: None,
             replied_at: Time::NEVER,
+            early_pieces: Vec::new(),
             lease_ends_at: Time::NEVER,
             owes_announce: true,
             was_announced: false,

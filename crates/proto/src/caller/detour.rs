@@ -6,11 +6,16 @@
 use super::Caller;
 use super::call::ATTEMPTS_MAX;
 use crate::Time;
+use crate::tuning::RETRANSMISSION_MARGIN;
 
 impl<T> Caller<T> {
     /// The server has said that the session's datagram of this `number` waits for such a lane.
     #[cold]
     pub(super) fn on_stalled(&mut self, now: Time, key: usize, number: u64) {
+        // Going round gains only on a stall that lasts a round trip, which on a long path few do.
+        if self.sessions.round_trip(key) > RETRANSMISSION_MARGIN {
+            return;
+        }
         let session = &mut self.sessions[key];
         // So a copy of that word, or one for another datagram of the same send, does nothing.
         if session.is_detour || number < session.stalled_before {

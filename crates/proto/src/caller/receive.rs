@@ -221,7 +221,8 @@ impl<T> Caller<T> {
                 match attempt.response.as_mut().map(|(_, it)| it.insert(offset, bytes, link)) {
                     Some(Piece::New) => self.on_response_progress(now, key),
                     Some(Piece::Stray) => self.counters.stray_pieces += 1,
-                    Some(Piece::Repeated) | None => {}
+                    Some(Piece::Repeated) => {}
+                    None => attempt.keep_early_piece(offset, bytes),
                 }
             }
             Frame::Refuse { reason, report, .. } => {
@@ -287,7 +288,11 @@ impl<T> Caller<T> {
         let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));
         let window = link.window_bytes_at(round_trip);
         attempt.replied_at = now;
-        attempt.response = Some((status, Inbound::new(size, (first, first), window)));
+        let mut inbound = Inbound::new(size, (first, first), window);
+        for (offset, piece) in std::mem::take(&mut attempt.early_pieces) {
+            inbound.insert(offset, &piece, link);
+        }
+        attempt.response = Some((status, inbound));
         self.on_response_progress(now, key);
     }
 
