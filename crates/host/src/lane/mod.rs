@@ -37,6 +37,7 @@ pub(crate) struct Lane {
     pub(crate) queue: Queue,
     attended_at_ns: CachePadded<AtomicU64>,
     drops: AtomicU32,
+    pub(crate) reading_since_ns: CachePadded<AtomicU64>,
 }
 
 impl Lane {
@@ -49,6 +50,7 @@ impl Lane {
             queue: Queue::new(services, wait_max),
             attended_at_ns,
             drops,
+            reading_since_ns: Default::default(),
         }
     }
 
