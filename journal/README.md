@@ -80,6 +80,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
 - [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.
+- [a-thousand-servers](a-thousand-servers.md): starts, power cuts and repairs of 1,000 real processes, at full speed.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [names](names.md): finding services, hundreds of replicas, and when to believe that a host is gone.
 - [mistakes](mistakes.md): a wrong secret, a long deadline and a debug build, and how each says what it is.
