@@ -71,3 +71,37 @@ fn at_a_round_trip_of_2_ms_the_largest_message_fills_the_link() {
         assert_eq!(world.counters().probes, 0);
     }
 }
+
+#[test]
+fn a_response_whose_pieces_overtake_its_head_takes_one_round_trip() {
+    let mut world = far_world();
+    // Its caller learns to let responses of this size come unasked.
+    for _ in 0..100 {
+        world.call(0, READ, (50, 5000));
+        world.run_for(micros(1000));
+    }
+    world.run_for(TIMEOUT);
+    world.reverses_answers = true;
+    let calls = [(); 10].map(|()| world.call(0, READ, (50, 5000)));
+    world.assert_drains();
+    assert!(calls.iter().all(|&call| world.is_answered(call)));
+    let latencies = calls.map(|call| world.latency(call));
+    assert!(latencies.iter().all(|&it| it < micros(2200)), "{latencies:?}");
+}
+
+#[test]
+fn word_of_a_stall_that_is_a_millisecond_old_draws_no_hedge() {
+    let mut world = far_world();
+    let calls = [(); 100].map(|()| world.call(0, READ, (50, 50)));
+    world.run_for(micros(50));
+    world.handler_time = micros(300);
+    let stuck = world.call(0, READ, (50, 50));
+    world.run_for(micros(990));
+    world.stuck_lane = Some(0);
+    world.run_for(micros(30));
+    world.stuck_lane = None;
+    world.assert_drains();
+    assert!(calls.into_iter().chain([stuck]).all(|call| world.is_answered(call)));
+    let counters = world.counters();
+    assert_eq!((counters.hedges, counters.probes), (0, 1), "the world drops the stuck datagram");
+}

@@ -78,6 +78,8 @@ pub(crate) struct World {
     pub(crate) is_down: bool,
     /// A lane that gets no datagram, and for which the other speaks.
     pub(crate) stuck_lane: Option<usize>,
+    /// Whether the datagrams of each send reach a caller last first.
+    pub(crate) reverses_answers: bool,
     /// Whether a write may be told that there was no room for its response.
     pub(crate) may_lack_room: bool,
     pub(crate) one_way: Duration,
@@ -169,6 +171,7 @@ impl World {
             path_mtus: [usize::MAX; 2],
             is_down: false,
             stuck_lane: None,
+            reverses_answers: false,
             may_lack_room: false,
             one_way: ONE_WAY,
             handler_time: HANDLER,
@@ -503,7 +506,11 @@ impl World {
     }
 
     fn put_on_wire(&mut self, direction: usize, client: usize) {
-        for datagram in self.transmit.datagrams() {
+        let mut datagrams = Vec::from_iter(self.transmit.datagrams());
+        if direction == 1 && self.reverses_answers {
+            datagrams.reverse();
+        }
+        for datagram in datagrams {
             assert!(datagram.len() + 28 <= self.settings.mtu);
             let mut datagram = datagram.to_vec();
             if direction == 0 {
