@@ -25,12 +25,3 @@ pub use {
     shuttle::sync::{MutexGuard, atomic},
     shuttle::{thread, thread_local},
 };
-
-/// A trial's switch.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default().contains($name));
-        *IS_ON
-    }};
-}

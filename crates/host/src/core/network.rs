@@ -115,22 +115,6 @@ impl Core<'_> {
     /// Reads one batch into the machines. Returns the time, its size and the lanes that it was for,
     /// which are this one unless the kernel could not steer.
     fn read(&mut self, index: usize) -> (Time, usize, u64) {
-        use std::sync::atomic::Ordering::SeqCst;
-        if !oncue_sync::trial!('B') {
-            return self.read_now(index);
-        }
-        let (since, now) = (&self.shared.lanes[index].reading_since_ns, os::now());
-        let claim = |at| (now - Time::from_nanos(at) > oncue_sched::tuning::TAKE_OVER_AFTER).then_some(now.as_nanos());
-        if since.fetch_update(SeqCst, SeqCst, claim).is_err() {
-            self.urgent_lanes |= 1 << index;
-            return (now, 0, 0);
-        }
-        let read = self.read_now(index);
-        let _ = since.compare_exchange(now.as_nanos(), 0, SeqCst, SeqCst);
-        read
-    }
-
-    fn read_now(&mut self, index: usize) -> (Time, usize, u64) {
         let (shared, lane) = (self.shared, &self.shared.lanes[index]);
         let is_home = index == self.home;
         let Some(batch) = self.port.receive(self.meter.now(), index, is_home) else {

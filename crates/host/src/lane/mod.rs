@@ -37,7 +37,6 @@ pub(crate) struct Lane {
     pub(crate) queue: Queue,
     attended_at_ns: CachePadded<AtomicU64>,
     drops: AtomicU32,
-    pub(crate) reading_since_ns: CachePadded<AtomicU64>,
 }
 
 impl Lane {
@@ -50,7 +49,6 @@ impl Lane {
             queue: Queue::new(services, wait_max),
             attended_at_ns,
             drops,
-            reading_since_ns: Default::default(),
         }
     }
 

@@ -13,7 +13,7 @@ impl<T> Caller<T> {
     #[cold]
     pub(super) fn on_stalled(&mut self, now: Time, key: usize, number: u64) {
         // Going round gains only on a stall that lasts a round trip, which on a long path few do.
-        if oncue_sync::trial!('C') && self.sessions.round_trip(key) > RETRANSMISSION_MARGIN {
+        if self.sessions.round_trip(key) > RETRANSMISSION_MARGIN {
             return;
         }
         let session = &mut self.sessions[key];

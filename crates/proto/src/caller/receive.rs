@@ -222,7 +222,6 @@ impl<T> Caller<T> {
                     Some(Piece::New) => self.on_response_progress(now, key),
                     Some(Piece::Stray) => self.counters.stray_pieces += 1,
                     Some(Piece::Repeated) => {}
-                    None if !oncue_sync::trial!('A') => {}
                     None => attempt.keep_early_piece(offset, bytes),
                 }
             }
