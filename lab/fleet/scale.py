@@ -14,7 +14,7 @@ alone. The steps are:
     repair-one  kill one server; the time is from its being given up until its replicas are back
     rolling     restart five servers in turn, as docs/fleet.md says
     power       kill all, lose their proofs, and start all
-    absent      the same, but 1% stay off; the time is until 99% of the other shards' replicas serve
+    absent      the same, but 1% stay off; the time is until 99% of the shards without those serve
     repair-10   kill a tenth, of which no two share a shard
     add-10      add a tenth more
     drain-10    drain a tenth, drawn at random
@@ -35,6 +35,7 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import functools
 import json
 import os
 import random
@@ -112,12 +113,17 @@ class Map:
         self.bytes = len(text)
         lists = re.findall(r"^shards = (.*)$", text, re.M)
         self.shards = [shard for found in lists for shard in json.loads(found)]
+        self.held = collections.Counter(server for shard in self.shards for server in shard)
         self.moves = len(re.findall(r"^\[caches\.moves\.", text, re.M))
         self.states = collections.Counter(re.findall(r'^state = "(\w+)"', text, re.M))
 
     def replicas_on(self, servers):
-        servers = set(servers)
-        return sum(server in servers for shard in self.shards for server in shard)
+        return sum(self.held[server] for server in servers)
+
+
+@functools.lru_cache(1)
+def read_map(path, _version):
+    return Map(path)
 
 
 class Client(threading.Thread):
@@ -168,8 +174,8 @@ class Fleet:
                 with contextlib.suppress(OSError):
                     shutil.copy(self.folder / name, f"{self.options.keep}/{self.size}-{name}")
 
-    def meet(self, data=b""):
-        return meeting.meet(self.me, self.machines, data)
+    def meet(self, news=None):
+        return meeting.meet(self.me, self.machines, news)
 
     def share(self, name):
         meeting.share(self.me, self.machines, self.folder / name)
@@ -208,7 +214,7 @@ class Fleet:
     def cluster(self, *words, check=True):
         passed = self.leads and self.oncue("cluster", *words, "--map", self.folder / "map.toml", check=check)
         self.share("map.toml")
-        return bool(self.meet(b"passed" * passed))
+        return self.meet(passed)[0]
 
     def start(self, numbers):
         def start_one(number):
@@ -251,10 +257,13 @@ class Fleet:
     def wait(self, lack, pause=0.1, limit=None):
         """Until `lack` returns nothing."""
         limit = limit or self.options.limit
-        deadline = time.monotonic() + limit
+        started, said = time.monotonic(), None
         while what := lack():
-            if time.monotonic() > deadline:
+            seconds = time.monotonic() - started
+            if seconds > limit:
                 raise TooSlow(f"after {limit} s, {what}")
+            if what != said:
+                print(f"{self.size:5}    after {seconds:.1f} s, {(said := what)}", file=sys.stderr)
             time.sleep(pause)
 
     def wait_for(self, path, numbers, limit=None):
@@ -267,7 +276,8 @@ class Fleet:
         self.wait(lack, 0.02 + len(left) / 1000, limit)
 
     def map(self):
-        return Map(self.folder / "gateway.toml")
+        path = self.folder / "gateway.toml"
+        return read_map(path, version_of(path))
 
     def counters(self):
         etcd = http(self.machines[0], ETCD_PORT, "/metrics")[1]
@@ -393,7 +403,7 @@ class Fleet:
             return left and f"{left} of {before.replicas_on(dead)} replicas are not repaired"
         self.note(f"{step}: replicas", before.replicas_on(dead))
         with self.costs(step):
-            self.wait(lack, 0.1 + self.size / 2000)
+            self.wait(lack)
         self.note_placement(step)
         self.set_repair(300)
 
@@ -401,7 +411,7 @@ class Fleet:
         after = self.map()
         pairs = {(one, other) for shard in after.shards for one in shard for other in shard}
         peers = collections.Counter(one for one, other in pairs if one != other).values()
-        held = collections.Counter(server for shard in after.shards for server in shard).values()
+        held = after.held.values()
         self.note(f"{step}: then, peers a server", statistics.fmean(peers))
         self.note(f"{step}: then, most peers", max(peers))
         self.note(f"{step}: then, replicas a server", f"{min(held)}-{max(held)}")
@@ -423,7 +433,7 @@ class Fleet:
         with self.costs("add-10"):
             self.cluster("add", *map(self.entry, new), "--no-wait")
             self.start(new)
-            self.wait(lack, 0.1 + self.size / 2000)
+            self.wait(lack)
         self.note("add-10: replicas", self.map().replicas_on(new))
         self.note_placement("add-10")
 
@@ -438,7 +448,7 @@ class Fleet:
         self.note("drain-10: replicas", replicas)
         with self.costs("drain-10"):
             self.cluster("drain", *(f"s{number}" for number in some), "--no-wait")
-            self.wait(lack, 0.1 + self.size / 2000)
+            self.wait(lack)
         self.note_placement("drain-10")
 
     def rolling(self):
@@ -469,19 +479,20 @@ class Fleet:
     def absent(self):
         numbers, shards = self.cut_power(), self.map().shards
         off = set(random.Random(1).sample(numbers, max(1, len(numbers) // 100)))
-        whole = {(index, server) for index, servers in enumerate(shards) if off.isdisjoint(servers)
-                 for server in servers if self.machine(server) == self.me}
+        whole = sum(1 << index for index, servers in enumerate(shards) if off.isdisjoint(servers))
         each = len(shards) // self.options.caches
         first = {f"cache{n}" if n else "default": n * each for n in range(self.options.caches)}
 
         def ready_on(server):
             pattern = r'\noncue_replica_ready{cache="(\w+)",shard="(\d+)"} 1'
             ready = re.findall(pattern, self.ask(server, "/metrics")[1])
-            return [(first[cache] + int(shard), server) for cache, shard in ready]
+            return sum(1 << first[cache] + int(shard) for cache, shard in ready)
 
         def lack():
-            left = whole.difference(*self.pool.map(ready_on, self.servers))
-            return len(left) > len(whole) / 100 and f"{len(left)} of {len(whole)} replicas do not serve"
+            own = functools.reduce(int.__or__, self.pool.map(ready_on, self.servers), 0)
+            ready = functools.reduce(int.__or__, (int(it, 16) for it in self.meet(hex(own))))
+            left, count = (whole & ~ready).bit_count(), whole.bit_count()
+            return left > count / 100 and f"{left} of {count} shards do not serve"
         with self.costs("absent"):
             self.start([number for number in numbers if number not in off])
             self.wait(lack, 0.5 + len(self.servers) / 500)

@@ -60,7 +60,12 @@ impl ShardMap {
     /// Records a later roster that a replica reported, which settles the shard's move. It does
     /// nothing if the roster names a server that the map does not have.
     pub fn record(&mut self, cache: usize, shard: usize, roster: Roster) {
-        let index = |member: &Member| self.servers.iter().position(|it| it.id() == member.server);
+        let entry = &self.caches[cache];
+        // A steward records thousands at once, so all servers are searched only as a last resort.
+        let likely = entry.shards[shard].iter().chain(entry.moves.get(&shard).map(|it| &it.to));
+        let all = likely.copied().chain(0..self.servers.len());
+        let index =
+            |member: &Member| all.clone().find(|&it| self.servers[it].id() == member.server);
         let servers: Option<Replicas> = roster.members.iter().map(index).collect();
         let is_later = roster.version > self.roster(&self.caches[cache], shard).version;
         let Some(servers) = servers.filter(|_| is_later) else { return };

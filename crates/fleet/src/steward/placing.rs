@@ -20,6 +20,9 @@ const NEARLY_FULL_TENTHS: u64 = 9;
 /// Servers whose numbers of replicas differ by under one part in this many count as equal, so that
 /// a shard's neighbours can follow it to one server.
 const LOAD_STEPS: usize = 10;
+/// A move that gives nobody a new peer improves few offers, so the next is chosen from this many of
+/// the best. To rank a large fleet's for every move would take seconds.
+const OFFERS_KEPT: usize = 64;
 
 /// How many of `others` share a failure domain with `server`.
 pub fn clashes(map: &ShardMap, server: usize, others: impl Iterator<Item = usize>) -> usize {
@@ -56,6 +59,8 @@ struct Gain {
     /// Equal numbers of each rank make for equal numbers of leaders.
     same_rank: Reverse<usize>,
 }
+
+type Offer<'a> = (Gain, &'a Bundle);
 
 /// The servers that keep a shard while its third replica moves.
 type Stayers = [usize; REPLICAS_MAX - 1];
@@ -335,19 +340,23 @@ impl<'a> Placer<'a> {
     ///
     /// A seat whose shard has begun to move since `bundles` were made is still waited for.
     fn fill(&mut self, server: usize, bundles: &[Bundle], ages: &Ages) {
+        let mut offers: Vec<Offer> = Vec::new();
         while self.can_receive_now(server, 0) {
-            let mut offers: Vec<_> =
-                bundles.iter().filter_map(|it| Some((self.gain(it, server)?, it))).collect();
-            offers.sort_unstable_by_key(|(gain, _)| Reverse(*gain));
-            let seats = offers.iter().flat_map(|(gain, bundle)| {
-                let fits = |seat: &&Seat| self.fits(**seat, bundle, server, gain.parted > 0);
-                bundle.seats.iter().filter(fits).copied()
+            let choose = |offers: &[Offer]| {
+                self.wanted(offers, server).find(|&(_, seat)| self.is_movable(seat, ages))
+            };
+            offers = self.rank(offers.iter().take(OFFERS_KEPT).map(|&(_, it)| it), server);
+            let choice = choose(&offers).filter(|(gain, _)| gain.new_pairs == 0).or_else(|| {
+                offers = self.rank(bundles.iter(), server);
+                choose(&offers)
             });
-            let mut wanted = seats.peekable();
-            let is_sated = wanted.peek().is_none();
-            match wanted.find(|&seat| self.is_movable(seat, ages)) {
-                Some(seat) if self.can_receive_now(server, self.bytes(seat)) => {
+            let is_sated = self.wanted(&offers, server).next().is_none();
+            match choice {
+                Some((gain, seat)) if self.can_receive_now(server, self.bytes(seat)) => {
                     self.start(seat, server);
+                    if gain.new_pairs > 0 {
+                        offers.clear();
+                    }
                 }
                 None if is_sated
                     && self.traffic.to(server) == 0
@@ -359,6 +368,20 @@ impl<'a> Placer<'a> {
                 _ => return,
             }
         }
+    }
+
+    /// The best first.
+    fn rank<'b>(&self, bundles: impl Iterator<Item = &'b Bundle>, server: usize) -> Vec<Offer<'b>> {
+        let offers = bundles.filter_map(|it| Some((self.gain(it, server)?, it)));
+        offers.sorted_unstable_by_key(|(gain, _)| Reverse(*gain)).collect()
+    }
+
+    /// The seats of these offers that the server has the memory for.
+    fn wanted(&self, offers: &[Offer], server: usize) -> impl Iterator<Item = (Gain, Seat)> {
+        offers.iter().flat_map(move |&(gain, bundle)| {
+            let fits = move |seat: &&Seat| self.fits(**seat, bundle, server, gain.parted > 0);
+            bundle.seats.iter().filter(fits).map(move |&seat| (gain, seat))
+        })
     }
 
     /// What it gains to move one of these seats to `server`, if anything.
