@@ -18,6 +18,7 @@ authentication on two of them, so keep it to a test's own network.
 
 import argparse
 import collections
+import contextlib
 import json
 import os
 import socket
@@ -31,8 +32,18 @@ from pathlib import Path
 from meeting import insist, meet, share
 
 BARE_PORT, CALL_PORTS, HTTP_PORTS = 7391, 7400, 9400
-# After the builders have started: time to load the keys, and to warm up.
-SETTLING_SECONDS = 5
+# At 64 servers, `split` makes about as many sends as oncue does, for the bytes of `bare`.
+CONTROLS = {"bare": [], "split": ["--batch=3"]}
+
+
+def own_seconds():
+    """The CPU time of our programs. The rest of a machine's is the network's."""
+    ticks = 0
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            _, name, *fields = path.read_text().split()
+            ticks += name.startswith(("(oncue", "(exe)")) and int(fields[11]) + int(fields[12])
+    return ticks / 100
 
 
 def kernel_counters(interface):
@@ -40,7 +51,7 @@ def kernel_counters(interface):
     names = "rx_packets", "tx_packets", "rx_bytes", "tx_bytes", "tx_dropped"
     folder = Path("/sys/class/net", interface, "statistics")
     return dict({name: int((folder / name).read_text()) for name in names}, seconds=time.monotonic(),
-                busy=(sum(ticks[:7]) - ticks[3] - ticks[4]) / 100, stolen=ticks[7] / 100)
+                busy=(sum(ticks[:7]) - ticks[3] - ticks[4]) / 100, stolen=ticks[7] / 100, own=own_seconds())
 
 
 class Machine:
@@ -122,29 +133,35 @@ class Machine:
                         meet(self.me, self.servers + options.builders)
                         name = f"{system}_{size}_{len(options.builders)}_{scale}_{seed}"
                         offer = self.me in options.builders and self.offer(name, system, size, scale, seed)
-                        self.watch(name, size, SETTLING_SECONDS if system == "oncue" else 2)
+                        meet(self.me, self.servers + options.builders)
+                        self.watch(name, size)
                         if offer and offer.wait():
                             print(f"{name} failed; see its log")
 
     def offer(self, name, system, size, scale, seed):
+        """Returns once the keys are loaded, and pages are being made."""
         options, (servers, builders) = self.options, self.cluster(size)
         flags = [options.workload, f"--builder={builders.index(self.me)}/{len(builders)}",
                  # A builder adds its index to the seed, so each has the same arrivals at every size.
                  f"--seed={seed * 1000 + options.builders.index(self.me) - builders.index(self.me)}",
                  f"--scale={scale}", "--scale-keys=0.04", f"--seconds={options.seconds}",
                  f"--slo-us={options.slo_us}"]
-        if system == "bare":
-            return self.spawn(f"{name}.pages", self.bare, "pages", *flags, *bare_addresses(servers))
-        return self.spawn(f"{name}.log", self.oncue, "bench", *flags, "--on=cluster",
-                          "--cluster", self.home(size) / "map.toml", f"--timeout-ms={options.timeout_ms}",
-                          "--json", options.results / f"{name}.pages")
+        if system in CONTROLS:
+            return self.spawn(f"{name}.pages", self.bare, "pages", *flags, *CONTROLS[system],
+                              *bare_addresses(servers))
+        bench = self.spawn(f"{name}.log", self.oncue, "bench", *flags, "--on=cluster",
+                           "--cluster", self.home(size) / "map.toml", f"--timeout-ms={options.timeout_ms}",
+                           "--json", options.results / f"{name}.pages")
+        while bench.poll() is None and "calls/s" not in (options.results / f"{name}.log").read_text():
+            time.sleep(0.1)
+        return bench
 
-    def watch(self, name, size, after_seconds):
+    def watch(self, name, size):
         others = bare_addresses(name for name in self.cluster(size)[0] if name != self.me)
         interface = self.options.interface
-        time.sleep(after_seconds)
+        time.sleep(1)
         before = kernel_counters(interface)
-        pings = subprocess.check_output([self.bare, "ping", f"--seconds={0.6 * self.options.seconds}",
+        pings = subprocess.check_output([self.bare, "ping", f"--seconds={0.5 * self.options.seconds}",
                                          f"--slo-us={self.options.slo_us}", *others])
         grown = {name: value - before[name] for name, value in kernel_counters(interface).items()}
         figures = {name: value / grown["seconds"] for name, value in grown.items()}
@@ -164,7 +181,7 @@ def report(folder):
             system, size, builders, scale, seed = path.stem.split("_")
             runs[scale, int(builders), system, int(size), seed][kind].append(json.loads(path.read_text()))
     print("Goodput is calls in time, a second and a server. Latencies are the median machine's, in ms.\n"
-          "For each role: ping's p50, p99 and % lost; cores busy and stolen; 1,000 packets and Mbit a second out.\n"
+          "For each role: ping's p50, p99 and % lost; cores busy, ours and stolen; 1,000 packets and Mbit a second out.\n"
           "scale builders system servers seed goodput in-time answered  whole wrong   p50   p99")
     for (scale, builders, system, size, seed), run in sorted(runs.items()):
         pages = run["pages"]
@@ -180,7 +197,7 @@ def report(folder):
         for role in "builder", "server":
             mean = lambda name: total(run[role], name) / len(run[role])
             print(f" | {role} {quantiles(run[role])} {1 - answered(run[role]):.2%} {mean('busy'):.2f}"
-                  f" {mean('stolen'):.2f} {mean('tx_packets') / 1e3:4.1f} {mean('tx_bytes') / 125e3:3.0f}", end="")
+                  f" {mean('own'):.2f} {mean('stolen'):.2f} {mean('tx_packets') / 1e3:4.1f} {mean('tx_bytes') / 125e3:3.0f}", end="")
         print()
 
 
@@ -216,7 +233,7 @@ def main():
     commands.add_parser("report").add_argument("folder", type=Path)
     add = commands.add_parser("load").add_argument
     add("--workload", default="workloads/peak.toml")
-    add("--systems", nargs="+", choices=["oncue", "bare"], default=["oncue", "bare"])
+    add("--systems", nargs="+", choices=["oncue", *CONTROLS], default=["oncue", "bare"])
     add("--scales", type=float, nargs="+", default=[0.1], help="0.1 is 7,500 calls a second a server")
     add("--seeds", type=int, nargs="+", default=[1])
     add("--seconds", type=float, default=10)

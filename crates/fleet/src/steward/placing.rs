@@ -346,7 +346,7 @@ impl<'a> Placer<'a> {
                 self.wanted(offers, server).find(|&(_, seat)| self.is_movable(seat, ages))
             };
             offers = self.rank(offers.iter().take(OFFERS_KEPT).map(|&(_, it)| it), server);
-            let choice = choose(&offers).filter(|(gain, _)| gain.new_pairs == 0).or_else(|| {
+            let choice = choose(&offers).filter(|(gain, _)| gain.new_pairs.0 == 0).or_else(|| {
                 offers = self.rank(bundles.iter(), server);
                 choose(&offers)
             });
@@ -354,7 +354,7 @@ impl<'a> Placer<'a> {
             match choice {
                 Some((gain, seat)) if self.can_receive_now(server, self.bytes(seat)) => {
                     self.start(seat, server);
-                    if gain.new_pairs > 0 {
+                    if gain.new_pairs.0 > 0 {
                         offers.clear();
                     }
                 }

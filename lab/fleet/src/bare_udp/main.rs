@@ -33,6 +33,9 @@ enum Command {
         /// Of each server. The rate of pages shrinks with them.
         #[arg(long, default_value_t = 2)]
         cores: usize,
+        /// The most calls that leave together. Fewer show what the network charges for a send.
+        #[arg(long, default_value_t = u64::MAX)]
+        batch: u64,
         #[command(flatten)]
         run: Run,
     },
@@ -54,7 +57,7 @@ fn main() -> Result<()> {
     let (pages, run) = match Command::parse() {
         Command::Serve { listen } => return exchange::serve(listen),
         Command::Ping(run) => (pages::pings(run.servers.len(), run.seconds), run),
-        Command::Pages { workload, scale, scale_keys, seed, builder, cores, run } => {
+        Command::Pages { workload, scale, scale_keys, seed, builder, cores, batch, run } => {
             let mut workload: Workload = std::fs::read_to_string(workload)?.parse()?;
             workload.pages_per_server_per_second *= scale;
             workload.seed = seed;
@@ -62,7 +65,7 @@ fn main() -> Result<()> {
             workload.scale_keys(scale_keys);
             workload.take_portion(builder);
             let size = Size { servers: run.servers.len(), cores, whole_pages: true };
-            (pages::draw(&Plan::new(workload, size)), run)
+            (pages::draw(&Plan::new(workload, size), batch), run)
         }
     };
     println!("{}", exchange::call(&pages, &run.servers, run.slo_us * 1000)?);

@@ -15,7 +15,7 @@ pub(crate) struct Page {
     pub(crate) batches: Vec<Batch>,
 }
 
-/// A page's calls to one server.
+/// Calls of a page that go to one server together.
 #[derive(Default)]
 pub(crate) struct Batch {
     pub(crate) server: usize,
@@ -33,7 +33,7 @@ pub(crate) fn pings(servers: usize, seconds: f64) -> Vec<Page> {
     (0..(seconds * 1e9) as u64 / PING_EVERY_NS).map(ping).collect()
 }
 
-pub(crate) fn draw(plan: &Plan) -> Vec<Page> {
+pub(crate) fn draw(plan: &Plan, calls_max: u64) -> Vec<Page> {
     let (mut pages, mut calls) = (Vec::new(), Vec::new());
     for stream in 0..STREAMS {
         let arrivals = Arrivals::new(plan, stream, 1.0 / STREAMS as f64);
@@ -43,7 +43,7 @@ pub(crate) fn draw(plan: &Plan) -> Vec<Page> {
             let _id: u64 = random.random();
             if arrivals.keeps_page(plan, due_ns, &mut random) {
                 plan.draw_page(due_ns, &mut random, &mut calls);
-                let batches = gather(plan, &calls, &mut random);
+                let batches = gather(plan, &calls, calls_max, &mut random);
                 pages.push(Page { due_ns, is_measured: due_ns >= plan.measure_from_ns(), batches });
             }
             due_ns = next_ns;
@@ -54,10 +54,11 @@ pub(crate) fn draw(plan: &Plan) -> Vec<Page> {
 }
 
 /// A call joins a batch that goes to one of its replicas anyway, so a page touches few servers.
-fn gather(plan: &Plan, calls: &[Call], random: &mut impl Rng) -> Vec<Batch> {
+fn gather(plan: &Plan, calls: &[Call], calls_max: u64, random: &mut impl Rng) -> Vec<Batch> {
     let placement = Placement { servers: plan.size.servers };
     let mut batches =
         Vec::from_iter((0..placement.servers).map(|server| Batch { server, ..Batch::default() }));
+    let mut full = Vec::new();
     for call in calls {
         let value_bytes = |key| plan.value(key, PRELOADED).bytes;
         let ring = placement.replicas(call.shard);
@@ -73,11 +74,15 @@ fn gather(plan: &Plan, calls: &[Call], random: &mut impl Rng) -> Vec<Batch> {
         replicas.shuffle(random);
         let server = replicas.into_iter().find(|&server| batches[server].calls > 0);
         let batch = &mut batches[server.unwrap_or(replicas[0])];
+        if batch.calls == calls_max {
+            full.push(std::mem::replace(batch, Batch { server: batch.server, ..Batch::default() }));
+        }
         batch.calls += 1;
         batch.request_bytes += request_bytes;
         batch.response_bytes += response_bytes;
     }
     batches.retain(|batch| batch.calls > 0);
+    batches.extend(full);
     batches.shuffle(random);
     batches
 }
