@@ -42,7 +42,7 @@ def own_seconds():
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
             _, name, *fields = path.read_text().split()
-            ticks += name.startswith(("(oncue", "(exe)")) and int(fields[11]) + int(fields[12])
+            ticks += name.startswith("(oncue") and int(fields[11]) + int(fields[12])
     return ticks / 100
 
 
