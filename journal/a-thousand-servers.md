@@ -9,3 +9,4 @@ One machine cannot say. An idle server with 120 replicas took 7.6 to 8.6% of a c
 We tried it again beside other work, where the servers got 8.5 cores, and stopped it unfounded after 40 s of their time.
 
 So `lab/fleet/scale.py` now runs on several machines at once. The smallest cluster that leaves the servers half of its CPU for the work is 25 machines of 8 cores, each of which holds a rack of 40.
+Those turned out to be 80 to 95% busy in every step, and the slowest held elections while idle. So their times were the machines', and the later runs have 50 machines with 20 servers each.
