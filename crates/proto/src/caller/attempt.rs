@@ -187,11 +187,10 @@ impl<T> Caller<T> {
         let (first_grant_bytes, expected_bytes) =
             first_grant(&self.settings, (call, estimate), session);
         let packet_bytes = self.settings.packet_prefix_bytes();
+        let reserve = |bytes| estimate.reserve(bytes, round_trip, &self.settings);
         let (first_grant_bytes, reserved_bytes) = match expected_bytes {
             bytes if bytes <= packet_bytes => (first_grant_bytes, 0),
-            bytes if bytes <= first_grant_bytes && estimate.reserve(bytes, &self.settings) => {
-                (first_grant_bytes, bytes)
-            }
+            bytes if bytes <= first_grant_bytes && reserve(bytes) => (first_grant_bytes, bytes),
             _ => (packet_bytes, 0),
         };
         let timeout = path + estimate.quiet_max(time_left).max(2 * queue);

@@ -167,9 +167,11 @@ impl Estimate {
     }
 
     /// Sets room aside in the port for a response, if the method has any left. Pacing the calls is
-    /// not enough, since slow handlers can send all their responses at once.
-    pub(super) fn reserve(&self, bytes: u32, settings: &Settings) -> bool {
-        let room = settings.unscheduled_bytes_max() - settings.granted_burst_bytes();
+    /// not enough, since slow handlers can send all their responses at once. A long path holds
+    /// responses too, as it does granted bytes.
+    pub(super) fn reserve(&self, bytes: u32, round_trip: Duration, settings: &Settings) -> bool {
+        let on_the_path = settings.bytes_in(round_trip.saturating_sub(RETRANSMISSION_MARGIN));
+        let room = settings.unscheduled_bytes_max() - settings.granted_burst_bytes() + on_the_path;
         let add = |held: u32| Some(held + bytes).filter(|&it| it <= room);
         self.reserved_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
     }

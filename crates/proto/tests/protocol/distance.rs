@@ -105,3 +105,22 @@ fn word_of_a_stall_that_is_a_millisecond_old_draws_no_hedge() {
     let counters = world.counters();
     assert_eq!((counters.hedges, counters.probes), (0, 1), "the world drops the stuck datagram");
 }
+
+#[test]
+fn responses_that_fill_a_fifth_of_a_long_path_need_no_grants() {
+    let mut world = far_world();
+    let mut grants_for = |calls| {
+        let before = world.counters().grants;
+        for _ in 0..calls {
+            world.call(0, READ, (50, 3000));
+            world.run_for(micros(12));
+        }
+        world.run_for(TIMEOUT);
+        world.counters().grants - before
+    };
+    // The first teach their caller their size.
+    grants_for(100);
+    assert_eq!(grants_for(1000), 0);
+    world.assert_drains();
+    assert!((0..world.records.len()).all(|call| world.is_answered(call)));
+}
