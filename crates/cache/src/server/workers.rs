@@ -8,6 +8,7 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use oncue::Messenger;
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
 use super::disk::{Disk, STAMP_INTERVAL};
@@ -15,6 +16,7 @@ use super::fatal::exit_if_disk_failed;
 use super::inbox::Order;
 use super::shared::Shared;
 use super::slot::Slot;
+use super::spinner::Spinner;
 
 const WRITE_RETRY: Duration = Duration::from_millis(100);
 /// A write that takes longer counts as blocked. By then the replicas have stopped taking entries.
@@ -43,11 +45,13 @@ pub(super) struct Worker {
 
 impl Worker {
     /// One flush covers the saves of every shard that came during the last.
-    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>) {
+    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>, host: &Messenger) {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
-        while let Ok(mut saves) = queue.recv() {
+        let mut spinner = Spinner::default();
+        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
+        while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
                 && let Ok(more) = queue.try_recv()
