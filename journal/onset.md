@@ -100,6 +100,8 @@ Pages lost of 900, on oncue; on tonic. Both ran at once, [as before](levels.md#a
 | a quota of two | 45; 45 | 38; 37 | 78; 70 |
 | half a CPU, and all on two CPUs | 140; 170 | 232; 213 | 216; 205 |
 
+On quiet CPUs, sixteen callers that wait for their pages got 496 and 503 whole ones a second where four got 505 and 504. That was before these changes.
+
 ## The counts
 
 Lines and named constants, counted [as before](one-controller.md#the-design). **The aim of half is missed,** and the table above says why: eleven rules of sixteen win something.

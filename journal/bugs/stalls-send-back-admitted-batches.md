@@ -18,6 +18,6 @@ This is open.
 | 500 and 500 | 21, 10, 35 | 2,863, 2,767, 2,783 |
 | 400 and 375 | 1, 0, 5 | 2,767, 2,687, 2,719 |
 
-The last holds, but a long batch then takes over twice as many sends, which is what a saturated leaf is short of. `e8e2f9f9` has it only for short bursts.
+The last holds, but its sends cost saturated leaves a quarter to a third more CPU. Four open pages gave 483 and 497 a second against 505, and sixteen gave 453 and 472 against 500. `e8e2f9f9` has it only for short bursts.
 
 **Test.** `a_batch_leaves_half_of_the_limit_for_a_stall`.

@@ -12,7 +12,10 @@ use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
 use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Announce, Kind, short_micros};
-use crate::{MESSAGE_BYTES_MAX, Settings, Status, Time};
+use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
+
+/// More than the datagrams of a first grant, at the usual MTU.
+const EARLY_PIECES_MAX: usize = 64;
 
 /// What is settled when an attempt is opened.
 #[derive(Clone, Copy)]
@@ -71,6 +74,8 @@ pub(super) struct Attempt {
     pub(super) response: Option<(Status, Inbound)>,
     /// When that began to come.
     pub(super) replied_at: Time,
+    /// Pieces of it that have overtaken its `Reply`, with their offsets.
+    pub(super) early_pieces: Vec<(u32, Buffer)>,
     /// When the response's credit goes back, unless more of it comes.
     pub(super) lease_ends_at: Time,
 
@@ -110,6 +115,17 @@ impl Attempt {
     /// False only if it has not run, and never will unless more is sent.
     pub(super) fn may_have_run(&self) -> bool {
         self.was_announced && self.request.is_all_sent() && !self.bar.is_down()
+    }
+
+    /// Two cores that read one socket reorder its datagrams, and a piece that was dropped for that
+    /// would be missed only after a timeout. No more is kept than the server may send unasked.
+    pub(super) fn keep_early_piece(&mut self, offset: u32, piece: &[u8]) {
+        let kept_bytes: usize = self.early_pieces.iter().map(|(_, it)| it.len()).sum();
+        if kept_bytes + piece.len() <= self.first_grant_bytes as usize
+            && self.early_pieces.len() < EARLY_PIECES_MAX
+        {
+            self.early_pieces.push((offset, piece.into()));
+        }
     }
 
     /// Until now it has waited for its own host, which is no reason to probe.
@@ -162,11 +178,10 @@ impl<T> Caller<T> {
         let (first_grant_bytes, expected_bytes) =
             first_grant(&self.settings, (call, estimate), session);
         let packet_bytes = self.settings.packet_prefix_bytes();
+        let reserve = |bytes| estimate.reserve(bytes, round_trip, &self.settings);
         let (first_grant_bytes, reserved_bytes) = match expected_bytes {
             bytes if bytes <= packet_bytes => (first_grant_bytes, 0),
-            bytes if bytes <= first_grant_bytes && estimate.reserve(bytes, &self.settings) => {
-                (first_grant_bytes, bytes)
-            }
+            bytes if bytes <= first_grant_bytes && reserve(bytes) => (first_grant_bytes, bytes),
             _ => (packet_bytes, 0),
         };
         let timeout = path + estimate.quiet_max(time_left).max(2 * queue);
@@ -210,6 +225,7 @@ impl<T> Caller<T> {
             clearance: Clearance::Unasked,
             response: None,
             replied_at: Time::NEVER,
+            early_pieces: Vec::new(),
             lease_ends_at: Time::NEVER,
             owes_announce: true,
             was_announced: false,
