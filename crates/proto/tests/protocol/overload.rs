@@ -335,6 +335,29 @@ fn an_overload_sheds_background_pages_first_and_critical_ones_last() {
     assert!(background < 0.01 && normal > 0.3 && critical == 1.0, "{normal} and {critical}");
 }
 
+/// The line is too long for either page, and no overload has begun.
+#[test]
+fn a_critical_page_passes_the_line_that_a_normal_one_is_lost_in() {
+    for client in 0..2 {
+        let is_whole = |class: PageClass| {
+            let mut world = world();
+            world.make_runs();
+            let mut page = |client, class: PageClass, calls: u8| {
+                let of_page = |it| Call { priority: class.priority(0), siblings: calls - 1, ..it };
+                let call = |_| world.call_with(client, READ, (50, 8), of_page);
+                let calls = Vec::from_iter((0..calls).map(call));
+                world.run_for(micros(200));
+                calls
+            };
+            (0..9).for_each(|_| _ = page(2, PageClass::Normal, 20));
+            let calls = page(client, class, 40);
+            world.assert_drains();
+            calls.iter().all(|&call| world.is_answered(call))
+        };
+        assert_eq!([PageClass::Normal, PageClass::Critical].map(is_whole), [false, true]);
+    }
+}
+
 #[test]
 fn the_highest_priority_is_never_shed() {
     let mut world = world();
