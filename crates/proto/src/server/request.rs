@@ -14,9 +14,9 @@ use super::peers::{Account, Table};
 use super::{Claim, Server, Target, Workers};
 use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Bar, Inbound, Outbound, unscheduled_bytes};
-use crate::tuning::{LOAD_MEMORY, TEND_EVERY};
+use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Reason};
-use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, PageClass, Settings, Status, Time};
+use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
@@ -146,17 +146,6 @@ impl Request {
 
     pub(super) fn deadline(&self) -> Time {
         self.announced_at + self.announce.timeout
-    }
-
-    /// Whether it is of a critical page. The top rank is not, since it carries bulk transfers.
-    pub(super) fn is_critical(&self) -> bool {
-        let priority = self.announce.priority;
-        PageClass::of(priority) == PageClass::Critical && priority < u8::MAX
-    }
-
-    /// Its place among deferred requests. A critical one counts as a default timeout older.
-    pub(super) fn seniority(&self) -> Time {
-        self.announced_at - LOAD_MEMORY * self.is_critical().into()
     }
 
     /// When it is predicted to leave the line. Grants are paced, so the round trip that its wait

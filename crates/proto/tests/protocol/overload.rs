@@ -335,27 +335,25 @@ fn an_overload_sheds_background_pages_first_and_critical_ones_last() {
     assert!(background < 0.01 && normal > 0.3 && critical == 1.0, "{normal} and {critical}");
 }
 
-/// The line is too long for either page, and no overload has begun.
+/// Pages of 2 ms come at random, twice as fast as the core can serve them. A tenth are critical.
 #[test]
-fn a_critical_page_passes_the_line_that_a_normal_one_is_lost_in() {
-    for client in 0..2 {
-        let is_whole = |class: PageClass| {
-            let mut world = world();
-            world.make_runs();
-            let mut page = |client, class: PageClass, calls: u8| {
-                let of_page = |it| Call { priority: class.priority(0), siblings: calls - 1, ..it };
-                let call = |_| world.call_with(client, READ, (50, 8), of_page);
-                let calls = Vec::from_iter((0..calls).map(call));
-                world.run_for(micros(200));
-                calls
-            };
-            (0..9).for_each(|_| _ = page(2, PageClass::Normal, 20));
-            let calls = page(client, class, 40);
-            world.assert_drains();
-            calls.iter().all(|&call| world.is_answered(call))
-        };
-        assert_eq!([PageClass::Normal, PageClass::Critical].map(is_whole), [false, true]);
+fn critical_pages_are_not_lost_in_the_line_of_an_overload() {
+    let (mut world, mut critical) = (world(), Vec::new());
+    world.make_runs();
+    for page in 0..4000 {
+        let gap = -(1.0 - world.random.random::<f64>()).ln();
+        world.run_for(micros(1000).mul_f64(gap));
+        let class = if page % 10 == 0 { PageClass::Critical } else { PageClass::Normal };
+        let priority = class.priority(world.random.random());
+        for _ in 0..20 {
+            let of_page = |call| Call { priority, siblings: 19, ..call };
+            let call = world.call_with(page % 3, READ, (50, 8), of_page);
+            critical.extend((page > 500 && class == PageClass::Critical).then_some(call));
+        }
     }
+    world.assert_drains();
+    let lost = critical.iter().filter(|&&call| !world.is_answered(call)).count();
+    assert_eq!(lost, 0, "of {}", critical.len());
 }
 
 #[test]
