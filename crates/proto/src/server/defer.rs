@@ -21,10 +21,9 @@ impl Server {
         self.start_afresh(key);
         let wait = self.predict_wait(now, key, Commitment::Deferred);
         self.requests[key].wait = wait;
-        // One that has been let in before keeps its place, and a critical one passes the line.
-        let request = &self.requests[key];
-        let is_last = !request.was_let_in && self.seniority(key) == request.announced_at;
-        let soonest_start = if is_last { self.first_forecast(now, key) } else { now };
+        // One that has been let in before keeps its place, so the line says nothing of its start.
+        let is_new = !self.requests[key].was_let_in;
+        let soonest_start = if is_new { self.first_forecast(now, key) } else { now };
         if self.refuses(now, key, (wait, soonest_start)) {
             return;
         }
@@ -33,7 +32,7 @@ impl Server {
             self.send_soon(now, key);
         }
         self.counters.deferred += 1;
-        self.join_line(now, key, Class::Deferred, self.seniority(key));
+        self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
     /// Turns down a request that should not wait here, given the `wait` that is predicted for it

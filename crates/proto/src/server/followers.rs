@@ -183,7 +183,7 @@ impl Server {
         self.link.service(target).note_recall(now + self.settings.core_wait_max);
         self.link.service(target).note_grant(
             now,
-            self.seniority(key),
+            announced_at,
             self.workers.interval(target) * calls,
         );
         let (credit, ends_at) =

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::{Commitment, Server, Target};
+use crate::Time;
 use crate::credit::{Event, Reading};
-use crate::tuning::{FULL, LOAD_MEMORY};
+use crate::tuning::FULL;
 use crate::wire::{Announce, Kind};
-use crate::{PageClass, Time};
 
 /// The page that a lane's last request was of. A page's calls arrive together.
 #[derive(Default)]
@@ -55,16 +55,6 @@ impl Server {
         let (id, bit) = page_and_bit(target, announce);
         self.last_page.shed_by & bit != 0 && self.last_page.id == id
             || self.link.service(target).overload.excludes(now, announce.priority, announce.timeout)
-    }
-
-    /// A request's place among the deferred. In an overload a critical page counts as a default
-    /// timeout older. The top rank does not, since it carries bulk transfers.
-    pub(super) fn seniority(&self, key: usize) -> Time {
-        let (request, priority) = (&self.requests[key], self.requests[key].announce.priority);
-        let passes = PageClass::of(priority) == PageClass::Critical
-            && priority < u8::MAX
-            && self.link.service(request.target()).overload.is_present();
-        request.announced_at - LOAD_MEMORY * passes.into()
     }
 
     pub(super) fn count(&self, target: Target, event: Event, calls: u32) {
