@@ -41,7 +41,28 @@ These are the writes that timed out in all six steps of a flood. Runs in one col
 | and a place for each write | | | 569 | | 604 |
 | and a place for every three | | | 786 | | 335 |
 
+On a quiet machine, in one run each, `flood` had 479 timeouts before and 110 with a place for each write. But it then saved 79% of its best rate at 256 connections, where 80% are promised and it had saved 88%.
+That build still had the margin for large requests. The audit's clients rest for 100 ms after any refusal, so refusing 3% of the writes costs a fifth of the rate.
+Without that margin, and with a place for every two writes, both floods passed. With 128 and 256 connections `flood` saved 156,000 and 167,000 a second, and `swamp` 68,000 and 84,000. At most 0.1% timed out in those steps.
+The same margin had refused 86 to 117 times in each of three bulk loads, in which 0 to 7 writes timed out.
+
+Making a gate strict only once it refuses 20% of its writers, and not 2% (`a4f303aa`), had more timeouts in three pairs of runs out of four.
+
 Sending a long turn's envelopes in its midst was not built. It would shorten each write's wait, but make rounds smaller, and these servers are bound by what a round costs.
+
+## A gateway that is full
+
+Clients that send again at once keep a full gateway refusing. Each refusal is due within a timeout, so 384 pipelines of 16 need 150,000 a second, and many are made at a gate, after most of their cost.
+These are thousands saved a second by a gateway on two CPUs, in one run each on a quiet machine. `be6f45c8` has the switches, and none is kept. Nothing timed out.
+
+| connections | 48 | 225 | 384 |
+|---|---|---|---|
+| as it ships | 151 | 310 | 171 |
+| no second line for turns while it is full | 137 | 238 | 156 |
+| the connections' threads at `nice` 5 | 136 | 214 | 151 |
+| a margin of at most 60% of the timeout, and not 83 | 148 | 315 | 224 |
+
+The last deserves more runs, on full servers too, where a like limit once gave 1.3% of timeouts. Where other programs shared its CPUs, the gateway saved 14,000 to 16,000 from 48 connections and under 1,000 from 900, before these changes and after.
 
 ## What a gate did to a stall
 
@@ -61,3 +82,6 @@ So a flood needs the gate's memory of its last turn, and a stall must not have i
 An usher could also put its first turn off by 200 ms when only a few callers had met a slow spell. That is read from the code: no trace showed it. The delay now shrinks with the attempts that are open, below 32.
 
 On starved CPUs the longest gap was 5.8 s before and 4.0 s after, in one run each, with a tenth of all calls in time. Most attempts there take longer than a write has, so no gate can help.
+
+Five quiet runs then had longest gaps of 60, 40, 31, 32 and 78 ms, the last two with the seed of the 228. We never caught the 228 in a trace, so its cause is inferred.
+In the gaps of 60 and 78 ms no gate rested. While a server was catching up, its shards' saves took 11 ms to over 19, of the 22 that a write has, though no flush took over 6. All five runs were from before a leader cut its snapshot's chunks one at a time.

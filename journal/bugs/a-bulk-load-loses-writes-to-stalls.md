@@ -12,6 +12,7 @@ With all servers paused once for 100 ms, 9,480 and 10,931 of 32,000 were `busy`,
 
 **Fix.** The second part is mended: a load stays in its socket while a silence is under 200 ms old. The same pause then failed 317 in one run. In another it failed none, but may have come as the load ended.
 Nothing that keeps the 50 ms can save the writes in flight. `d7e37e3b` let them wait 2 s, and lost none.
+A gate's [margin for large requests](../flood-timeouts.md) refused about 100 more with no stall at all, and is gone. For some seconds after any timeout, a gate still refuses writes that have waited for one attempt.
 
 **Test.** `eight_loaders_have_every_write_saved_with_the_default_timeout` still fails when the machine stalls. `a_stall_fails_only_the_writes_of_a_bulk_load_that_are_under_way` has the part that is mended.
 

@@ -7,6 +7,7 @@
 **Cause.** Writes that wait go together in one request, which had the first one's deadline, and they all ended with it.
 
 **Fix.** Only those end that are due, or have under 12 ms more. If the request cannot have run, the others wait again. If it may have, it is sent on as it is, to their deadline.
+An attempt that is under way [now goes on for them](../flood-timeouts.md).
 
 **Test.** `a_write_outlasts_an_earlier_one_of_its_request`.
 

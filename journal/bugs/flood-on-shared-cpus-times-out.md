@@ -46,4 +46,6 @@ The forecast halved the timeouts of large values, but added nothing that stood o
 Slices of 0.1 to 0.5 ms for the cores did not help. What mattered most was the time that the hypervisor took: in steps that lost a fifth of it, 3 to 10% timed out. The table leaves such steps out.
 Not tried: one call for many sessions' writes.
 
+[Two causes in the client](../flood-timeouts.md) were mended later, and the audit's floods then passed on a quiet machine. At a load of 100 on 32 CPUs, up to 2.9% still timed out.
+
 **Test.** `few_writes_time_out_in_a_flood_whose_callers_and_servers_share_their_cpus`, `a_flood_of_large_values_on_two_cpus_has_few_timeouts_and_no_election`.

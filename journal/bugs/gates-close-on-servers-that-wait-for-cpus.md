@@ -45,6 +45,7 @@ The fit takes a machine that has slowed for one that is loaded, since at a stead
 The fit is now gone, and [the margin holds only at a gate that is full or goes unanswered](../one-controller-for-writes.md#second-and-third-designs). The marked test was then run six times beside the build from before, on other CPUs, at a load of about 60.
 It refused under 0.05% in three runs, and 1.3, 4.2 and 5.5% in the others, with 0.09 to 0.21% of timeouts. The old build refused 0.4 to 7.2%, had 0.05% of timeouts at most, and made about a fifth more writes. The builds' servers differed too.
 At a load of 150 both refused 13 to 46%. Whether writers gather at a busy gate made no difference there.
+[Attempts that outlive their first write](../flood-timeouts.md) changed nothing that stood out: in twelve pairs of runs at a load of about 80, 9 to 52% were refused before and 8 to 44% after, and 0.3 to 2.6% timed out in both.
 
 **Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`.
 On real hosts, `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused` still fails at times.

@@ -8,4 +8,7 @@ With a fifth or more of the CPU time stolen, earlier commits had gaps of 1.0 to 
 **Cause.** The 228 ms were not traced. In traces on a starved machine, stalls of 20 to 100 ms were stretched mostly by the client's gate, which made 80 to 90% of the refusals.
 Three causes at the servers were mended: one stall passed for a trend, heartbeats queued behind the chunks of snapshots, and the lead returned to a server that was still being filled. The rig's servers also share one disk.
 
+**Fix.** A gate's own rests could turn a stall of 160 ms into a gap of 220, and [now add at most a third](../flood-timeouts.md#what-a-gate-did-to-a-stall). Five quiet runs since had gaps of 31 to 78 ms.
+That is too few to close so rare a fault. Saves still took most of a write's time while a server caught up, and on starved CPUs a gap was still 4 s.
+
 **Test.** `writes_stop_for_under_200_ms_while_servers_fail_and_return`, which needs root and 32 quiet cores to mean anything.
