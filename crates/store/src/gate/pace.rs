@@ -171,6 +171,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
+pub(super) fn show(&self) -> String { format!("w{:.0} o{} t{} d{} c{:.1}", self.window, self.shards.open_in_all(), self.took.as_millis(), self.deviation.as_millis(), self.caution()) } //TR
     pub(super) fn new() -> Self {
         Self { window: WINDOW_FIRST, trips: [Duration::MAX; 2], ..Self::default() }
     }
@@ -355,6 +356,7 @@ impl Pace {
         }
         .min(REST_MAX);
         self.rests_until = now + self.rest;
+if !self.rest.is_zero() { crate::tr!(now, "Z {} {}", if sign.notice().is_some() { "told" } else { "own" }, self.rest.as_micros()); } //TR
         if sign.notice().is_some() {
             self.flooded_until =
                 if self.rest.is_zero() { now } else { self.rests_until + NOTICE_LIFE };

@@ -8,6 +8,7 @@ use crate::{Time, Write, WriteRequest};
 
 #[derive(Debug)]
 pub(super) struct Flight<Tag> {
+pub(super) born: Time, //TR
     pub(super) request: WriteRequest,
     /// The writes that earlier attempts had after these. The shard runs one attempt at most, and
     /// the number of its replies tells which.
@@ -40,6 +41,7 @@ impl<Tag> Flight<Tag> {
             probe: needs_probe.then(|| WriteRequest { expires_ms: 0, ..request.clone() }),
             request,
             withheld: Vec::new(),
+born: now, //TR
             callers: Vec::new(),
             bytes: 0,
             deadline: now,
@@ -95,8 +97,10 @@ impl<Tag> Flight<Tag> {
     /// Says whether the request must go on as it is, since it may have run and is still wanted.
     pub(super) fn end_due(&mut self, due: Due, ended: &mut Ended<Tag>) -> bool {
         let may_have_run = self.unknown > 0;
+let (n0, d0) = (ended.len(), self.deadline); //TR
         self.callers.iter_mut().for_each(|callers| callers.end_due(due, may_have_run, ended));
         self.recount();
+if may_have_run && ended.len() > n0 { crate::tr!(d0, "T {}.{} {} {} {} {}", self.request.client as u32, self.request.sequence, ended.len() - n0, self.callers.len(), self.attempts, self.born.as_micros()); } //TR
         may_have_run && !self.callers.iter().all(Callers::is_empty)
     }
 }
