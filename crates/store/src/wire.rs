@@ -181,6 +181,15 @@ pub struct Addressed {
     pub staged: U64,
     /// How many places are in use at the caller's [gate](crate::gate).
     pub places: U16,
+    /// The first of its writes must end this long before its call does.
+    pub spare_us: U32,
+}
+
+impl Addressed {
+    /// By when it should be saved or refused, if its call has this `deadline`.
+    pub fn first_deadline(&self, deadline: crate::Time) -> crate::Time {
+        deadline.saturating_sub(crate::Time::from_micros(self.spare_us.get().into()))
+    }
 }
 
 /// A read, at the replica that is asked. Each response is given to `join` as parts, so that the

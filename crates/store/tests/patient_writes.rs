@@ -130,7 +130,7 @@ impl World {
                     assert!(before.is_none(), "{tag} ended twice");
                 }
             }
-            self.is_due[0] = self.writers.writer(0).needs_timer();
+            self.is_due[0] = self.writers.writer(0).review_at().is_some();
         }
     }
 

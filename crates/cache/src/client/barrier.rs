@@ -83,7 +83,7 @@ impl Barrier {
         // The read that follows has the rest checked.
         let (latest, others) = routes.seen(self.shard).owed();
         let seen = [latest, others.first().copied().unwrap_or_default()];
-        let header = routes.header(self.shard, seen, 0, places);
+        let header = routes.header(self.shard, seen, 0, (places, Duration::ZERO));
         let call = (routes.cache.methods.barrier, header.as_bytes().into());
         let time = ATTEMPT_TIME * (1 + self.silences) + patience;
         let deadline = self.deadline.min(oncue::now() + time);

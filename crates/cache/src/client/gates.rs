@@ -71,6 +71,8 @@ impl ServerGate {
         self.serve(&mut state);
     }
 
+    pub(super) fn more(&self, shard: usize, n: usize) { if n > 0 { let (mut s, now) = (self.0.lock(), crate::now()); (0..n).for_each(|_| s.gate.take_more(shard, now)); } } //TR
+    pub(super) fn less(&self, shard: usize, n: usize, sample: Option<Sample>) { if n > 0 { let (mut s, now) = (self.0.lock(), crate::now()); (0..n).for_each(|_| s.gate.leave(shard, sample, now)); } } //TR
     pub(super) fn excuses_silence(&self, sent_at: oncue_store::Time) -> bool {
         self.0.lock().gate.excuses_silence(sent_at)
     }

@@ -47,7 +47,8 @@ pub(super) fn briefly(client: &Client, resume: impl FnOnce() + Send + 'static) {
     until(oncue::now(), client, resume);
 }
 
-fn until(at: Time, client: &Client, resume: impl FnOnce() + Send + 'static) {
+/// The thread ends this after one pause, whatever `at` is.
+pub(super) fn until(at: Time, client: &Client, resume: impl FnOnce() + Send + 'static) {
     let sink = once(|_| resume());
     if !client.start_timer(at, Arc::clone(&sink), 0) {
         QUEUE.send((Instant::now() + PAUSE, sink)).expect("the timer thread never ends");

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
@@ -102,7 +103,7 @@ impl Routes {
         shard: usize,
         seen: [Place; 2],
         staged: u64,
-        places: u16,
+        (places, spare): (u16, Duration),
     ) -> Addressed {
         let place = self.place(shard);
         Addressed {
@@ -111,6 +112,7 @@ impl Routes {
             seen,
             staged: staged.into(),
             places: places.into(),
+            spare_us: (spare.as_micros() as u32).into(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use oncue::{Buffer, CallError, ErrorKind, Outcome, Time};
 use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
 use oncue_store::{
-    Answer, Attempt, Ending, Heard, NextCall, RETRY_TIME, Reading, Refusal, Retry, Step, Writer,
+    Answer, Attempt, Ending, Heard, NextCall, PAUSE, RETRY_TIME, Reading, Refusal, Retry, Step, Writer,
     WriterSet, encode,
 };
 use parking_lot::Mutex;
@@ -51,7 +51,8 @@ pub(super) struct ShardWriter {
     last_refusal: AtomicCell<oncue::Refusal>,
     /// The time that its latest write was given.
     timeout_us: AtomicU32,
-    has_timer: AtomicBool,
+    /// When the first of its timers is due.
+    timer_at_ns: AtomicU64,
     strangers: Strangers,
 }
 
@@ -68,7 +69,7 @@ enum Input {
     Verdict(Verdict, Arc<ServerGate>),
     Resume,
     /// Writes may have fallen due while they are held up.
-    Timer,
+    Timer(Time),
     /// Another writer of its set has given it something to do.
     Stir,
 }
@@ -88,7 +89,7 @@ struct Decision {
     unused_place: Option<Arc<ServerGate>>,
     ended: Vec<(Done, Ending)>,
     refusal: oncue::Refusal,
-    needs_timer: bool,
+    timer_at: Option<Time>,
     /// Which writer of the set has decided, and which others must now.
     number: usize,
     stirred: Vec<usize>,
@@ -96,11 +97,13 @@ struct Decision {
 
 /// An attempt, which holds a place at its server's gate.
 struct Sending {
+    extra: usize, //TR
     /// Its writer's, in the set.
     number: usize,
     gate: Arc<ServerGate>,
     rank: usize,
     deadline: Time,
+    spare: Duration,
     sent_at: oncue_store::Time,
     size_time: Duration,
     places: u16,
@@ -131,7 +134,7 @@ impl ShardWriters {
                 writers: Mutex::new(WriterSet::new(writer)),
                 last_refusal: AtomicCell::new(oncue::Refusal::Deadline),
                 timeout_us: AtomicU32::new(0),
-                has_timer: AtomicBool::new(false),
+                timer_at_ns: AtomicU64::new(u64::MAX),
                 strangers: Strangers::default(),
             })
         };
@@ -162,11 +165,11 @@ if &write.key[..] == b"probe" { static O: std::sync::Once = std::sync::Once::new
 
     fn handle(self: &Arc<Self>, number: usize, input: Input) {
         let error = if let Input::Error(error) = &input { Some(error.clone()) } else { None };
-        let Decision { next, unused_place, ended, refusal, needs_timer, number, stirred } =
+        let Decision { next, unused_place, ended, refusal, timer_at, number, stirred } =
             self.decide(number, input);
-        if needs_timer {
+        if let Some(at) = timer_at {
             let this = Arc::clone(self);
-            pause::then(&self.routes.client, move || this.handle(0, Input::Timer));
+            pause::until(at, &self.routes.client, move || this.handle(0, Input::Timer(at)));
         }
         // The lock is released by now: a call may end, and come back here, before it has started.
         match next {
@@ -222,11 +225,13 @@ if &write.key[..] == b"probe" { static O: std::sync::Once = std::sync::Once::new
             verdict
         });
         let next = match step {
-            Step::Send(Attempt { replica: rank, request, deadline, size_time, places }) => {
+            Step::Send(Attempt { replica: rank, request, deadline, spare, size_time, places }) => {
                 let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
-                let sending =
-                    Sending { number, gate, rank, deadline, sent_at: now, size_time, places };
+                let extra = (request.writes.len().saturating_sub(1) as f32 / oncue_store::k!("W", 1000.0)) as usize; gate.more(self.shard, extra); //TR
+                let sending = Sending {
+                    extra, //TR
+                    number, gate, rank, deadline, spare, sent_at: now, size_time, places };
                 Next::Send(sending, encode(request))
             }
             Step::Pause => Next::Pause,
@@ -234,11 +239,14 @@ if &write.key[..] == b"probe" { static O: std::sync::Once = std::sync::Once::new
         };
         self.owner.iter().for_each(|owner| owner.note_sequence(writer.sequence()));
         // A bypass has one write, so none waits behind another.
-        let needs_timer =
-            number == 0 && writer.needs_timer() && !self.has_timer.swap(true, Relaxed);
+        let review_at = writer.review_at().filter(|_| number == 0);
+        let timer_at = review_at
+            .map(|at| at.max(now + PAUSE).as_nanos() as u64)
+            .filter(|&at_ns| at_ns < self.timer_at_ns.fetch_min(at_ns, Relaxed))
+            .map(Time::from_nanos);
         let ((ended, stirred), refusal) =
             (writers.take_ended(number, now), self.last_refusal.load());
-        Decision { next, unused_place: passed, ended, refusal, needs_timer, number, stirred }
+        Decision { next, unused_place: passed, ended, refusal, timer_at, number, stirred }
     }
 
     /// Returns the number of the writer that has taken it, which for a write may be any.
@@ -277,7 +285,9 @@ if &write.key[..] == b"probe" { static O: std::sync::Once = std::sync::Once::new
                 writer.handle_verdict(verdict);
             }
             Input::Resume => writer.resume(),
-            Input::Timer => self.has_timer.store(false, Relaxed),
+            Input::Timer(at) => {
+                _ = self.timer_at_ns.compare_exchange(at.as_nanos(), u64::MAX, Relaxed, Relaxed);
+            }
             Input::Stir => {}
         }
         number
@@ -370,11 +380,11 @@ if &write.key[..] == b"probe" { static O: std::sync::Once = std::sync::Once::new
 
     fn send_checked(self: &Arc<Self>, sending: Sending, request: Vec<u8>, seen: [Place; 2]) {
         if request.len() <= PART_BYTES_MAX {
-            let header = self.routes.header(self.shard, seen, 0, sending.places);
+            let header = self.routes.header(self.shard, seen, 0, (sending.places, sending.spare));
             return self.send_write(sending, join(&[header.as_bytes(), &request]));
         }
         let staged = unique::<u64>() | 1;
-        let header = self.routes.header(self.shard, seen, staged, sending.places);
+        let header = self.routes.header(self.shard, seen, staged, (sending.places, sending.spare));
         let (start, end) = request.split_at(PART_BYTES_MAX);
         let [start, end] = [start, end].map(|part| join(&[header.as_bytes(), part]));
         let (this, stage) = (Arc::clone(self), self.routes.cache.methods.stage);
@@ -426,10 +436,11 @@ oncue_store::tr!(crate::now(), "A {} {rank} {} {} {}", self.routes.place(self.sh
             Input::Answer(_, Some(_)) => self.strangers.forget(),
             _ => {}
         }
-        gate.leave(
-            self.shard,
-            sign_of(&input).map(|sign| Sample { sign, sent_at, size_time, timeout }),
-        );
+        // An answer that came too late for some of the writes must make the gate more careful.
+        let is_late = !sending.spare.is_zero() && sending.deadline < oncue::now() + sending.spare;
+        let sign = sign_of(&input).map(|sign| if is_late { Sign::Silence } else { sign });
+        gate.less(self.shard, sending.extra, sign.map(|sign| Sample { sign, sent_at, size_time, timeout })); //TR
+        gate.leave(self.shard, sign.map(|sign| Sample { sign, sent_at, size_time, timeout }));
         self.handle(
             number,
             match input {

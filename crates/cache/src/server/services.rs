@@ -69,7 +69,7 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
                         header,
                         payload,
                         arrived_at,
-                        deadline,
+                        deadline: header.first_deadline(deadline),
                         may_flush,
                         answer,
                     })

@@ -178,6 +178,11 @@ crate::tr!(now, "R margin {} {}", needed.as_micros(), self.pace.show()); //TR
         }
     }
 
+    /// Trial.
+    pub fn take_more(&mut self, shard: usize, now: Time) {
+        self.pace.open(shard, now);
+    }
+
     /// Takes back a shard's place, with how its attempt ended if one was made.
     pub fn leave(&mut self, shard: usize, sample: Option<Sample>, now: Time) {
         let is_wanted = self.has_waiters() && self.pace.is_full(now);

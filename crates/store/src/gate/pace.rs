@@ -33,6 +33,8 @@ const PEAK_DECAY: f32 = 0.25;
 const MEAN_MEMORY: Duration = Duration::from_millis(100);
 /// A server that has answered nothing for this long may be dead.
 const SILENCE_MIN: Duration = Duration::from_millis(25);
+/// A gate that has no turn rests for one part in this many of the time that it has waited in vain.
+const REST_PARTS: u32 = 3;
 /// An attempt is given more time for its size than it should need. One part in this many is what a
 /// link of 1 Gbit/s takes.
 const SIZE_TIME_PARTS: u32 = 3;
@@ -144,6 +146,9 @@ pub(super) struct Pace {
     rest: Duration,
     rests_until: Time,
     answered_at: Time,
+    /// For how long attempts have been open in vain since then, as of the last one's end.
+    unanswered_for: Duration,
+    ended_at: Time,
     silent_at: Time,
     saved_at: Time,
     /// Until then a silence is put down to the flood that the server has told of.
@@ -344,15 +349,23 @@ pub(super) fn show(&self) -> String { format!("w{:.0} o{} t{} d{} c{:.1}", self.
     }
 
     /// A gate of one place rests until the turn that its server gives it. Without an answer it has
-    /// no turn, and rests for twice as long each time.
+    /// no turn, and cannot tell a flood from a stall. So it rests for a part of the silence so far,
+    /// which soon drains a flood, and makes a stall only that much longer.
     fn rest(&mut self, Sample { sign, sent_at, timeout, .. }: Sample, now: Time) {
+        let last_ended_at = std::mem::replace(&mut self.ended_at, now);
+        let counted_until = last_ended_at.max(sent_at.saturating_sub(self.rest));
+        self.unanswered_for = match sign.notice() {
+            Some(_) => Duration::ZERO,
+            None => self.unanswered_for + now.saturating_sub(counted_until),
+        };
         self.rest = match sign {
             // A write that was only sent on or told the time has not had its turn.
             Sign::SentBack(_) | Sign::Answered(_) => return,
             Sign::Saved(notice) | Sign::Crowded(notice) => notice.rest,
             // Attempts that were open together fail together, and count as one.
             _ if self.window > 1.0 || sent_at < self.rests_until => return,
-            _ => (2 * self.rest).clamp(self.usual_target(timeout), REST_MAX),
+            _ if sent_at < self.flooded_until => (2 * self.rest).max(self.usual_target(timeout)),
+            _ => self.unanswered_for / REST_PARTS,
         }
         .min(REST_MAX);
         self.rests_until = now + self.rest;

@@ -97,11 +97,23 @@ born: now, //TR
     /// Says whether the request must go on as it is, since it may have run and is still wanted.
     pub(super) fn end_due(&mut self, due: Due, ended: &mut Ended<Tag>) -> bool {
         let may_have_run = self.unknown > 0;
+        self.end_callers(due, may_have_run, ended);
+        may_have_run && !self.callers.iter().all(Callers::is_empty)
+    }
+
+    /// For how long an answer is worth waiting for. Callers who must end sooner time out alone.
+    pub(super) fn awaited_until(&self) -> Time {
+        let deadlines = self.callers.iter().flat_map(Callers::deadlines);
+        let last = deadlines.clone().map(|(at, _)| at).max();
+        let lasting = deadlines.filter(|(_, is_final)| !is_final).map(|(at, _)| at);
+        lasting.chain(last).min().filter(|_| self.probe.is_none()).unwrap_or(self.deadline)
+    }
+
+    pub(super) fn end_callers(&mut self, due: Due, may_have_run: bool, ended: &mut Ended<Tag>) {
 let (n0, d0) = (ended.len(), self.deadline); //TR
         self.callers.iter_mut().for_each(|callers| callers.end_due(due, may_have_run, ended));
-        self.recount();
 if may_have_run && ended.len() > n0 { crate::tr!(d0, "T {}.{} {} {} {} {}", self.request.client as u32, self.request.sequence, ended.len() - n0, self.callers.len(), self.attempts, self.born.as_micros()); } //TR
-        may_have_run && !self.callers.iter().all(Callers::is_empty)
+        self.recount();
     }
 }
 

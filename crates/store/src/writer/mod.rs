@@ -95,6 +95,8 @@ pub struct Attempt<'a> {
     pub request: &'a WriteRequest,
     /// When to stop waiting and report [`Answer::Unknown`].
     pub deadline: Time,
+    /// Its first write must end this much sooner, so its replica should refuse it by then.
+    pub spare: Duration,
     /// The part of its time that it was given for its size.
     pub size_time: Duration,
     /// As in its gate's [`Verdict`].
@@ -257,13 +259,17 @@ impl<Tag> Writer<Tag> {
         std::mem::take(&mut self.ended)
     }
 
-    /// Whether a write may fall due before the attempt or the gate that holds it up is done. While
-    /// that is so, poll every [`PAUSE`].
-    pub fn needs_timer(&self) -> bool {
-        let is_sooner = |deadline: Time| deadline < self.phase_ends_at.saturating_sub(PAUSE);
-        matches!(self.phase, Phase::Sent | Phase::AtGate)
-            && self.waiting.next_deadline().is_some_and(is_sooner)
-            || self.is_held && self.phase == Phase::Ready
+    /// When to poll again, if a write falls due before the attempt or the gate that holds it up is
+    /// done. That is never needed sooner than after a [`PAUSE`].
+    pub fn review_at(&self) -> Option<Time> {
+        if !matches!(self.phase, Phase::Sent | Phase::AtGate) {
+            return (self.is_held && self.phase == Phase::Ready).then_some(Time::ZERO);
+        }
+        let is_sooner = |&deadline: &Time| deadline < self.phase_ends_at.saturating_sub(PAUSE);
+        let waiting = self.waiting.next_deadline().filter(is_sooner);
+        let sent = self.flight.as_ref().filter(|_| self.phase == Phase::Sent);
+        let sent = sent.map(|flight| flight.deadline).filter(is_sooner);
+        waiting.map(|it| it.saturating_sub(ATTEMPT_TIME_MIN)).into_iter().chain(sent).min()
     }
 
     /// The writes of its open attempt, if no other of its writes can still run.
@@ -290,7 +296,8 @@ impl<Tag> Writer<Tag> {
         let due = Due { by, patient_by: by };
         let mut verdict = match self.phase {
             Phase::Sent | Phase::Paused | Phase::AtGate => {
-                if self.needs_timer() {
+                if self.review_at().is_some_and(|at| at <= now) {
+                    self.time_out_sent(now);
                     self.waiting.end_due(due, &mut self.ended);
                 }
                 return Step::Wait;
@@ -379,6 +386,14 @@ impl<Tag> Writer<Tag> {
         flight.or_else(|| self.waiting.first().filter(|_| !self.is_held))
     }
 
+    /// Ends the writes that cannot wait for the attempt that is under way, which goes on.
+    fn time_out_sent(&mut self, now: Time) {
+        if let Some(flight) = self.flight.as_mut().filter(|_| self.phase == Phase::Sent) {
+            let due = Due::unless_patient(now.min(self.phase_ends_at.saturating_sub(PAUSE)));
+            flight.end_callers(due, true, &mut self.ended);
+        }
+    }
+
     /// Gives up the writes that are `due`. No attempt is under way.
     fn end_due(&mut self, due: Due) {
         if self.flight.as_ref().is_some_and(|flight| flight.deadline <= due.by) {
@@ -421,11 +436,13 @@ impl<Tag> Writer<Tag> {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
         };
-        let time = (time + size_time) * (1 + flight.extensions) + patience;
-        let deadline = flight.deadline.min(now + time);
-        flight.is_last_attempt = deadline == flight.deadline;
+        let ends_at = now + (time + size_time) * (1 + flight.extensions) + patience;
+        let deadline = ends_at.min(flight.awaited_until());
+        let deadline = if crate::k!("LISTEN", 1.0) > 0.0 { deadline } else { deadline.min(flight.deadline) }; //TR
+        let spare = deadline.saturating_sub(flight.deadline);
+        flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
-        Attempt { replica: self.leader, request, deadline, size_time, places }
+        Attempt { replica: self.leader, request, deadline, spare, size_time, places }
     }
 
     /// Ends a [`Step::Pause`].

@@ -79,6 +79,11 @@ impl<Tag> Callers<Tag> {
         self.list.iter().filter(|it| !it.is_patient()).map(|caller| caller.deadline).min()
     }
 
+    /// Each one's deadline, and whether that ends it even if it may have run.
+    pub(super) fn deadlines(&self) -> impl Iterator<Item = (Time, bool)> + Clone {
+        self.list.iter().map(|caller| (caller.deadline, caller.retry == Retry::Briefly))
+    }
+
     pub(super) fn adopt(&mut self, others: Self) {
         self.list.extend(others.list.into_iter().map(|it| Caller { is_adopted: true, ..it }));
     }

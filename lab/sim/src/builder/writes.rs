@@ -258,7 +258,7 @@ impl Builder {
                 self.watch_gate(client, (service, it), context);
             }),
             Step::Pause => self.pause(errand, context),
-            Step::Send(Attempt { request, deadline, size_time, places, .. }) => {
+            Step::Send(Attempt { request, deadline, spare, size_time, places, .. }) => {
                 let server = place.take().expect("it sends only with a place");
                 let (request, route) = (encode(request), routes.to([server], context.random));
                 let (id, start_ns) = (self.new_id(context), context.now_ns);
@@ -272,6 +272,7 @@ impl Builder {
                     seen: Default::default(),
                     staged: u64::from(id).into(),
                     places: places.into(),
+                    spare_us: (spare.as_micros() as u32).into(),
                 };
                 let call = plain_call(
                     route,
@@ -285,7 +286,7 @@ impl Builder {
         // Only a waiter can be left with an unused place, and its gate is being opened.
         place.inspect(|&server| self.gate(client, (service, server)).0.leave(shard, None, now));
         let lane = self.lane(client, shard_id);
-        if lane.writer.needs_timer() && !std::mem::replace(&mut lane.has_timer, true) {
+        if lane.writer.review_at().is_some() && !std::mem::replace(&mut lane.has_timer, true) {
             self.pause(Errand::HeldWrites { client, shard_id }, context);
         }
         for (pending, ending) in self.lane(client, shard_id).writer.take_ended() {
