@@ -84,6 +84,8 @@ impl Turns {
             let turn = match tokio::time::timeout(self.prompt_time, self.free.acquire()).await {
                 Ok(turn) => turn.ok(),
                 Err(_) => {
+                    static HOLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_HOLD").is_ok());
+                    if *HOLD && self.is_full(oncue::now()) { std::future::pending::<()>().await; }
                     let _head = self.second_line.acquire().await;
                     self.free.acquire().await.ok()
                 }

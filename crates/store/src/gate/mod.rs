@@ -154,6 +154,7 @@ impl<Waiter> Gate<Waiter> {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }
         if send_by <= now {
+crate::tr!(now, "R margin {} {}", needed.as_micros(), self.pace.show()); //TR
             self.pace.note_late(want.deadline.saturating_sub(now), now);
             return Some(Verdict::Refuse { until: now + needed });
         }
@@ -228,6 +229,7 @@ impl<Waiter> Gate<Waiter> {
                 }
                 self.pace.count_writer(true, now);
                 let (_, (until, waiter)) = self.take(place, false);
+crate::tr!(now, "R place {} {}", until.saturating_sub(now).as_micros(), self.pace.show()); //TR
                 return Some((waiter, Verdict::Refuse { until }));
             }
         }
