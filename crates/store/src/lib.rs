@@ -28,6 +28,7 @@ mod table;
 pub mod wire;
 mod write;
 mod writer;
+pub mod tr; //TR
 
 pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};

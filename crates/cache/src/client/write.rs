@@ -151,6 +151,7 @@ impl ShardWriters {
 
 impl ShardWriter {
     pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
+if &write.key[..] == b"probe" { static O: std::sync::Once = std::sync::Once::new(); O.call_once(|| oncue_store::tr!(crate::now(), "P")); } //TR
         self.handle(0, Input::Write(write, deadline, retry, done));
     }
 
@@ -435,6 +436,7 @@ impl ShardWriter {
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
         let Sending { number, gate, rank, sent_at, size_time, .. } = sending;
+oncue_store::tr!(crate::now(), "A {} {rank} {} {} {}", self.routes.place(self.shard).id, sent_at.as_micros(), match &input { Input::Answer(Answer::Done(r, _), _) => format!("ok{}", r.len()), Input::Answer(a, _) => format!("{a:?}").replace(" ", ""), Input::Undelivered(w) => format!("U{w:?}"), _ => "err".into() }, if let Input::Answer(_, Some(n)) = &input { n.held.as_micros() } else { 0 }); //TR
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {
             Input::Error(error) if self.strangers.passes_over(error, rank, replicas) => {

@@ -14,6 +14,7 @@ const RELAYED_MAX: usize = 16;
 
 /// The engine's end of a handler's wait. If it is dropped, the answer is [`Answer::Unknown`].
 pub(super) struct Waiter {
+pub(super) id: (u32, u64), //TR
     sender: oneshot::Sender<(Noted, Relay)>,
     /// Set once the engine has taken its write or barrier.
     visit: Option<(Kind, Visit)>,
@@ -45,6 +46,7 @@ impl Drop for Relay {
 /// A waiter, and the answer that it will be given.
 pub(super) fn wait() -> (Waiter, impl Future<Output = Noted>) {
     let (sender, receiver) = oneshot::channel();
+let waiter = Waiter { sender, visit: None, id: (0, 0) }; #[cfg(any())] //TR
     let waiter = Waiter { sender, visit: None };
     let answer = async move {
         receiver.await.map_or((Answer::Unknown, Notice::default()), |(answer, _relay)| answer)
@@ -74,6 +76,7 @@ impl Ushers {
         let mut answers = answers.map(|(waiter, answer)| {
             let notice =
                 waiter.visit.map(|(kind, visit)| self.0[kind as usize].answer(visit, *now));
+if let Some((_, v)) = waiter.visit { oncue_store::tr!(*now, "S {}.{} {} {} {:?}", waiter.id.0, waiter.id.1, v.arrived_at.as_micros(), v.taken_at.as_micros(), if let Answer::Refused(r) = &answer { Some(r) } else { None }); } //TR
             (waiter, (answer, notice.unwrap_or_default()))
         });
         while let Some((Waiter { sender, .. }, answer)) = answers.next() {

@@ -59,6 +59,7 @@ pub(super) struct Engine {
 
 impl Driven for Engine {
     fn turn(&mut self) -> Time {
+let _d = oncue_store::tr::D("turn", crate::now(), crate::now); //TR
         self.take_inputs(crate::now());
         self.replicas.replicate(&mut self.outlets, crate::now());
         let is_awaited = self.replicas.outgoing().is_pressing();
@@ -91,6 +92,7 @@ impl Driven for Engine {
     }
 
     fn do_chore(&mut self) -> bool {
+let _d = oncue_store::tr::D("chore", crate::now(), crate::now); //TR
         let chunk = self.inbox().chunks.pop();
         chunk.inspect(|chunk| self.replicas.handle_envelopes(chunk, crate::now())).is_some()
     }
@@ -182,6 +184,7 @@ impl Engine {
     }
 
     fn handle(&mut self, input: Input, now: Time) {
+if let Input::Envelopes(p) = &input && let Some((l, _)) = p.iter().next() { let _d = oncue_store::tr::D("frame", l.arrived_at, crate::now); } //TR
         match input {
             Input::Envelopes(parcel) => self.replicas.handle_envelopes(&parcel, now),
             Input::Silence(server) => self.replicas.handle_silence(server, now),
@@ -205,6 +208,7 @@ impl Engine {
                 let check = if may_flush { Ok } else { WriteRequest::refuse_flushes };
                 match self.read_request(&payload).and_then(check) {
                     Ok(request) => {
+let mut answer = answer; answer.id = (request.client as u32, request.sequence); //TR
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
                             if !replica.turns_away(

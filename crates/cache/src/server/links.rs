@@ -103,6 +103,7 @@ pub(super) struct Links {
 
 impl Driven for Links {
     fn turn(&mut self) -> Time {
+let _d = oncue_store::tr::D("links", crate::now(), crate::now); //TR
         let (now, has_delivered) = (crate::now(), self.deliver());
         // Each engine's turn is followed by one of ours, and may bring more for the same frames.
         if self.take_outgoing(now) || !has_delivered || self.due_at <= now {

@@ -132,6 +132,7 @@ impl Surroundings for Outlets {
             retired = slot.view.swap(Some(Arc::clone(&view)));
             self.outgrown.extend(retired.take_if(|old| view.follows(old)));
         }
+if replica.leader().is_some_and(|l| l as u8 == slot.rank.load(Ordering::Relaxed) && l as u8 != slot.leader.load(Ordering::Relaxed)) { oncue_store::tr!(now, "L {}", slot.id); } //TR
         slot.leader.store(replica.leader().map_or(NO_RANK, |rank| rank as u8), Ordering::Relaxed);
         let is_outdated = |status: &Arc<oncue_store::Status>| {
             !status.ready || status.roster.version != replica.roster().version

@@ -56,6 +56,7 @@ impl Worker {
                 saves.extend(more);
             }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
+let _d = oncue_store::tr::D("log", crate::now(), crate::now); //TR
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
@@ -65,6 +66,7 @@ impl Worker {
             }
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
             self.shared.order_all(saves.iter().map(saved));
+let _d = oncue_store::tr::D("fill", crate::now(), crate::now); //TR
             self.disk.fill_ahead();
         }
     }

@@ -38,7 +38,7 @@ const TURN_ATTEMPTS: usize = 8;
 pub const WRITES_A_PLACE: usize = 2;
 
 fn places_of(writes: usize) -> u32 {
-    writes.div_ceil(WRITES_A_PLACE).max(1) as u32
+    writes.div_ceil(crate::k!("W", 2.0) as usize).max(1) as u32
 }
 
 /// A writer that has an attempt to make.
@@ -154,6 +154,7 @@ impl<Waiter> Gate<Waiter> {
             return Some(self.admit(kind, (want.deadline, needed), now));
         }
         if send_by <= now {
+crate::tr!(now, "R margin {} {}", needed.as_micros(), self.pace.show()); //TR
             self.pace.note_late(want.deadline.saturating_sub(now), now);
             return Some(Verdict::Refuse { until: now + needed });
         }
@@ -228,6 +229,7 @@ impl<Waiter> Gate<Waiter> {
                 }
                 self.pace.count_writer(true, now);
                 let (_, (until, waiter)) = self.take(place, false);
+crate::tr!(now, "R place {} {}", until.saturating_sub(now).as_micros(), self.pace.show()); //TR
                 return Some((waiter, Verdict::Refuse { until }));
             }
         }

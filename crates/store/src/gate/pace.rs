@@ -180,6 +180,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
+pub(super) fn show(&self) -> String { format!("w{:.0} o{} t{} d{} c{:.1}", self.window, self.shards.open_in_all(), self.took.as_millis(), self.deviation.as_millis(), self.caution()) } //TR
     pub(super) fn new() -> Self {
         Self { window: WINDOW_FIRST, trips: [Duration::MAX; 2], ..Self::default() }
     }
@@ -221,7 +222,7 @@ impl Pace {
         let least = self.took_least.max(self.rest).min(timeout / 2);
         // One with nothing open must try, or a stall's silences would keep it shut.
         let caution = if self.shards.open_in_all() == 0 { 0.0 } else { self.caution() };
-        let strictness = (self.refused(now) / FULL_SHARE + caution).min(1.0);
+        let strictness = (self.refused(now) / crate::k!("FULL", 0.02) + caution).min(1.0);
         let safe = (self.took + DEVIATIONS_NEEDED * self.deviation).min(timeout * 5 / 6);
         least + safe.saturating_sub(least).mul_f32(strictness)
     }
@@ -369,6 +370,7 @@ impl Pace {
         }
         .min(REST_MAX);
         self.rests_until = now + self.rest;
+if !self.rest.is_zero() { crate::tr!(now, "Z {} {}", if sign.notice().is_some() { "told" } else { "own" }, self.rest.as_micros()); } //TR
         if sign.notice().is_some() {
             self.flooded_until =
                 if self.rest.is_zero() { now } else { self.rests_until + NOTICE_LIFE };

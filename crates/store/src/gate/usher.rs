@@ -96,6 +96,7 @@ impl Usher {
         // One burst of slow answers may be all that a short stall held up.
         let is_lasting = self.slow_in_a_row > 0 && visit.arrived_at > self.slow_since;
         if needs_turns && is_crowded && excess > 0.0 && is_lasting {
+crate::tr!(now, "F open{open:.0},row{},n{:.0},ex{:.1}", self.slow_in_a_row, self.count, excess * 1e3); //TR
             self.flood = Some((now, self.rate.max(self.count / MEMORY.as_secs_f32())));
             let rest = Duration::from_secs_f32(ONSET_FACTOR * excess).min(ONSET_REST_MAX);
             // With few attempts open there are few others, and it may be only a slow spell.

@@ -8,6 +8,7 @@ use crate::{Time, Write, WriteRequest};
 
 #[derive(Debug)]
 pub(super) struct Flight<Tag> {
+pub(super) born: Time, //TR
     pub(super) request: WriteRequest,
     /// The writes that earlier attempts had after these. The shard runs one attempt at most, and
     /// the number of its replies tells which.
@@ -40,6 +41,7 @@ impl<Tag> Flight<Tag> {
             probe: None,
             request,
             withheld: Vec::new(),
+born: now, //TR
             callers: Vec::new(),
             bytes: 0,
             deadline: now,
@@ -113,7 +115,9 @@ impl<Tag> Flight<Tag> {
     }
 
     pub(super) fn end_callers(&mut self, due: Due, may_have_run: bool, ended: &mut Ended<Tag>) {
+let (n0, d0) = (ended.len(), self.deadline); //TR
         self.callers.iter_mut().for_each(|callers| callers.end_due(due, may_have_run, ended));
+if may_have_run && ended.len() > n0 { crate::tr!(d0, "T {}.{} {} {} {} {}", self.request.client as u32, self.request.sequence, ended.len() - n0, self.callers.len(), self.attempts, self.born.as_micros()); } //TR
         self.recount();
     }
 }
