@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use super::followers::{Followers, Following};
+use super::followers::{Followers, Following, patience};
 use super::origin::Estimate;
 use super::session::Session;
 use super::{Call, Caller};
@@ -161,9 +161,9 @@ impl<T> Caller<T> {
         }
 
         let is_again = open.following != Following::Never && open.attempts_made == 0;
-        let (prefix_bytes, queue) = match open.following {
+        let (prefix_bytes, patience) = match open.following {
             Following::Recalled if is_again => {
-                (call.payload.len() as u32, self.settings.core_wait_max)
+                (call.payload.len() as u32, patience(&self.settings, time_left))
             }
             _ => (prefix_bytes(&self.settings, now, call, session), Duration::ZERO),
         };
@@ -178,7 +178,7 @@ impl<T> Caller<T> {
             }
             _ => (packet_bytes, 0),
         };
-        let timeout = path + estimate.quiet_max(time_left).max(2 * queue);
+        let timeout = path + estimate.quiet_max(time_left).max(patience);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
         // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.

@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use super::Caller;
-use crate::Time;
 use crate::wire::{Reason, Report};
+use crate::{Settings, Time};
 
 /// Where a call stands with the one that it has followed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +32,12 @@ pub(super) struct Followers {
     waiting: VecDeque<(u8, usize)>,
 }
 
+/// How long a server that works through a batch may be silent: it fills its queue, and then holds
+/// the answers. However long that may take, a call with `time_left` has time to ask again.
+pub(super) fn patience(settings: &Settings, time_left: Duration) -> Duration {
+    (2 * settings.core_wait_max).min(time_left / 3)
+}
+
 impl<T> Caller<T> {
     /// The `count` attempts after `leader` are over, and have not run. The first `recalled` of them
     /// may come again.
@@ -41,17 +48,18 @@ impl<T> Caller<T> {
         count: u8,
         recalled: u8,
     ) {
-        // A server that works through a batch fills its queue, and then holds the answers.
-        let patience = self.sessions.round_trip(session) + 2 * self.settings.core_wait_max;
+        let round_trip = self.sessions.round_trip(session);
+        let timeout =
+            |key: usize| round_trip + patience(&self.settings, self.calls[key].call.deadline - now);
         let mut known = 0;
         if let Some(key) = self.sessions[session].attempts.get(leader) {
             let attempt = &mut self.attempts[key];
             (known, attempt.followers.count) =
                 (attempt.followers.count, attempt.followers.count.max(count));
-            attempt.terms.timeout = attempt.timeout.max(patience);
+            attempt.terms.timeout = attempt.timeout.max(timeout(attempt.call));
         }
-        if let Some((batch, _)) = self.find_batched(session, leader.wrapping_add(1)) {
-            self.batches.allow(batch, patience);
+        if let Some((batch, call)) = self.find_batched(session, leader.wrapping_add(1)) {
+            self.batches.allow(batch, timeout(call));
         }
         self.line_up(now, (session, leader), known..count);
         let Some(key) = self.sessions[session].attempts.get(leader) else { return };

@@ -113,6 +113,23 @@ fn single_calls_that_start_together_cost_about_as_few_datagrams_as_a_page() {
 }
 
 #[test]
+fn a_page_repairs_a_loss_although_its_host_lets_requests_wait_for_longer_than_its_timeout() {
+    for lost_from_us in (0..3000).step_by(250) {
+        let mut world = world_with_runs(1);
+        world.add_client_with(Settings { core_wait_max: TIMEOUT, ..Settings::default() });
+        world.call(2, READ, (8, 8));
+        world.run_for(micros(1000));
+        let calls = page(&mut world, 2, READ, 60);
+        world.run_for(micros(lost_from_us));
+        world.weather.loss = 1.0;
+        world.run_for(micros(400));
+        world.weather.loss = 0.0;
+        world.assert_drains();
+        assert!(calls.iter().all(|&call| world.is_answered(call)), "from {lost_from_us} µs");
+    }
+}
+
+#[test]
 fn a_lone_call_passes_a_long_page() {
     for mut world in both_worlds(1) {
         let calls = page(&mut world, 0, READ, 250);
