@@ -142,17 +142,37 @@ fn a_host_of_two_cores_admits_only_what_one_of_them_could_start() {
 }
 
 #[test]
-fn a_probe_that_finds_room_needs_no_grant() {
+fn a_deferred_request_comes_back_by_one_grant_and_not_by_its_probes() {
     let mut world = World::new(1, Settings::default(), 1);
     world.warm_up();
-    // This queue is too long for a grant, so only the probe can bring the request back.
     world.host.workers.set_start_us(READ, 600);
     let call = world.call(0, READ, (8, 8));
     world.run_for(micros(100));
+    // This queue is too long for a grant, until the request has waited for half of its time.
     world.host.workers.set_start_us(READ, 300);
     world.assert_drains();
     assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
-    assert_eq!((world.counters().deferred, world.counters().grants), (1, 0));
+    assert_eq!((world.counters().deferred, world.counters().grants), (1, 1));
+}
+
+/// Its grant brings it to a core that has stalled. By then its time is shorter than the line.
+#[test]
+fn a_request_that_is_deferred_again_is_not_refused_for_the_line_behind_it() {
+    let mut world = world();
+    world.host.workers.set_start_us(READ, 2000);
+    let eldest = world.call(0, READ, (50, 8));
+    world.run_for(micros(8000));
+    burst(&mut world, 130, READ, 50);
+    world.run_for(micros(500));
+    world.host.workers.set_start_us(READ, 0);
+    while world.counters().grants == 0 {
+        world.run_for(micros(5));
+    }
+    world.host.workers.set_start_us(READ, 2000);
+    world.run_for(micros(200));
+    world.host.workers.set_start_us(READ, 0);
+    world.assert_drains();
+    assert!(world.counters().deferred > 131 && world.is_answered(eldest), "{:?}", world.counters());
 }
 
 #[test]
