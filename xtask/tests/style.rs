@@ -17,6 +17,7 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/attach/src/os/files.rs",
     "crates/attach/src/os/memory.rs",
     "crates/attach/src/os/mod.rs",
+    "crates/attach/src/os/parts.rs",
     "crates/attach/src/os/signal.rs",
     "crates/attach/src/os/sockets.rs",
     "crates/attach/src/os/threads.rs",

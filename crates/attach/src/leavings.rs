@@ -131,7 +131,7 @@ fn a_service_cannot_punch_holes_in_its_seats() {
         tell(&socket, &ToHost::Hello { version: VERSION, name: "impostor", methods: "" }).unwrap();
         let mut buffer = Vec::new();
         assert!(matches!(line::read(&socket, &mut buffer), Ok(ToService::Welcome(_))));
-        let [memory, _recalls] = [(); 2].map(|()| os::receive_file(&socket).unwrap());
+        let [memory, _recalls, bays] = [(); 3].map(|()| os::receive_file(&socket).unwrap());
         // It may try to keep the host from adding any seal.
         let _ = fcntl(&memory, FcntlArg::F_ADD_SEALS(seals));
         tell(&socket, &ToHost::Ready { started_at_ns: 0 }).unwrap();
@@ -139,6 +139,7 @@ fn a_service_cannot_punch_holes_in_its_seats() {
         assert!(is_in || !seals.is_empty());
         let punch = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
         assert!(!is_in || fallocate(&memory, punch, 0, 4096).is_err());
+        assert!(fallocate(&bays, punch, 0, 4096).is_err());
     }
 }
 

@@ -8,12 +8,14 @@
 //! ```text
 //!     host/                                         service/
 //!     core n    ── seat n: one turn's messages ──   worker n       the path of every request
+//!     lanes     ── bays: large requests ────────►   any worker     mapped, and not copied
 //!     warden    ── recall: a signal ────────────►   worker n       ends a turn that is too long
 //!     attendant ── line: a Unix socket ──────────   other threads  attaching; calls between turns
 //! ```
 //!
 //! The host believes nothing that a service writes or does. Users want the `oncue` crate.
 
+mod bays;
 mod host;
 #[cfg(test)]
 mod impostor;

@@ -58,7 +58,7 @@ pub(crate) enum ToService<'a> {
     Refused {
         reason: &'a str,
     },
-    /// The memory's file follows, and then a socket for each core's recalls.
+    /// The seats' file follows, then a socket for each core's recalls, and then the bays' file.
     Welcome(Welcome),
     /// Requests go to this process from now on.
     Attached,
@@ -101,6 +101,8 @@ pub(crate) struct Incoming<'a> {
     #[serde(borrow)]
     pub(crate) caller: Option<(&'a str, Option<Access>)>,
     pub(crate) method: u32,
+    /// The offset and the length of its payload, if that is in a bay and not in `content`.
+    pub(crate) bay: Option<(usize, usize)>,
     #[serde(borrow)]
     pub(crate) content: Content<'a>,
 }

@@ -49,7 +49,7 @@ pub(crate) struct Seats(Memory);
 impl Seats {
     /// Seats whose last turn was `turn`, and the file with which the service maps them.
     pub(crate) fn create(cores: usize, turn: u32) -> io::Result<(Self, OwnedFd)> {
-        let (memory, file) = Memory::create(cores * SEAT_BYTES)?;
+        let (memory, file) = Memory::create("oncue-seats", cores * SEAT_BYTES)?;
         let seats = Self::populated(memory, cores);
         for core in 0..cores {
             for word in [Side::Worker as usize, Side::Host as usize, RECALLED] {

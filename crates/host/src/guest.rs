@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use oncue_proto::Time;
+use oncue_proto::{Buffer, Time};
 
 use crate::{Request, Started};
 
@@ -15,6 +15,9 @@ use crate::{Request, Started};
 pub trait Guest: Send + Sync {
     /// Lends `core` for a request's first turn. Also says when its handler began, if it has.
     fn start(&self, core: usize, order: Order) -> (Started, Option<Time>);
+
+    /// An empty buffer for a request of this size, if there is one that it need not copy.
+    fn buffer_for(&self, bytes: usize) -> Option<Buffer>;
 
     /// Whether `core` was taken back from a handler that it must return to.
     fn unfinished(&self, core: usize) -> Option<Unfinished>;

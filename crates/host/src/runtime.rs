@@ -88,6 +88,8 @@ impl Runtime {
         for (service, hosted) in services.iter().enumerate() {
             if let Some(guest) = hosted.guest.clone() {
                 scheduler.watch_version(service, guest.version());
+                let owner = Arc::clone(&guest);
+                scheduler.take_buffers_from(service, Box::new(move |it| owner.buffer_for(it)));
                 scheduler.open(service, Box::new(move || guest.describe()));
             }
         }

@@ -96,7 +96,9 @@ impl Planner {
             // Beside a handler that is more than brief, a look at every queue costs little.
             let eldest = (0..self.lanes).map(|lane| (lanes.shared_at(lane), lane)).min();
             self.helping = eldest.filter(|&(shared_at, _)| shared_at <= now).map(|it| it.1);
-            queued_for = eldest.map_or(queued_for, |it| now - it.0).min(Duration::from_micros(oncue_sync::knob!("K_TAKE", 0)));
+            queued_for = eldest
+                .map_or(queued_for, |it| now - it.0)
+                .min(Duration::from_micros(oncue_sync::knob!("K_TAKE", 0)));
             if self.has_backlog(lanes) {
                 queued_for = queued_for.max(Duration::from_micros(oncue_sync::knob!("K_BUSY", 0)));
             }
@@ -154,10 +156,15 @@ impl Planner {
         lanes: &mut L,
         may_run: impl Fn(&usize) -> bool,
     ) -> Option<Work<L::Task>> {
-        let is_behind = |&lane: &usize| lanes.shared_at(lane) + Duration::from_micros(oncue_sync::knob!("K_HELP", 0)) < lanes.shared_at(self.home);
+        let is_behind = |&lane: &usize| {
+            lanes.shared_at(lane) + Duration::from_micros(oncue_sync::knob!("K_HELP", 0))
+                < lanes.shared_at(self.home)
+        };
         self.helping = self.helping.filter(is_behind);
         let is_empty = |queue| lanes.shared_at(queue) == Time::NEVER;
-        if !self.has_backlog(lanes) && (self.lanes..self.lanes + scheduler.shares.len()).all(is_empty) {
+        if !self.has_backlog(lanes)
+            && (self.lanes..self.lanes + scheduler.shares.len()).all(is_empty)
+        {
             return None;
         }
         let order = || self.picker.order().filter(&may_run);

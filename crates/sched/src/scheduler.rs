@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use oncue_proto::{Claim, Commitment, MethodId, Target, Workers};
+use oncue_proto::{Buffer, Claim, Commitment, MethodId, Target, Workers};
 
 use crate::Lending;
 use crate::cost::{Cost, Course};
@@ -54,6 +54,9 @@ pub struct ServiceLoad {
     pub used: Duration,
 }
 
+/// As [`Workers::buffer_for`], for one service.
+type BufferSource = Box<dyn Fn(usize) -> Option<Buffer> + Send + Sync>;
+
 /// A number of cores that one core writes now and then, and all read.
 pub(crate) struct Cores(AtomicU32);
 
@@ -96,6 +99,7 @@ pub struct Scheduler {
     deferred: Vec<CachePadded<AtomicU32>>,
     /// For each service, how many processes have taken it over.
     versions: Vec<Option<Arc<AtomicU64>>>,
+    buffer_sources: Vec<Option<BufferSource>>,
 }
 
 impl Scheduler {
@@ -138,6 +142,7 @@ impl Scheduler {
             directory,
             costs,
             versions: vec![None; services.len()],
+            buffer_sources: services.iter().map(|_| None).collect(),
         }
     }
 
@@ -151,6 +156,11 @@ impl Scheduler {
     /// Has `version` say when another process has taken `service` over.
     pub fn watch_version(&mut self, service: usize, version: Arc<AtomicU64>) {
         self.versions[service] = Some(version);
+    }
+
+    /// Has the large requests of `service` put together in buffers from `source`.
+    pub fn take_buffers_from(&mut self, service: usize, source: BufferSource) {
+        self.buffer_sources[service] = Some(source);
     }
 
     /// How much of the cores has lately been in use, from 0 to 1.
@@ -316,6 +326,10 @@ impl Workers for Scheduler {
 
     fn version(&self, target: Target) -> u64 {
         self.versions[target.service].as_ref().map_or(0, |it| it.load(Relaxed))
+    }
+
+    fn buffer_for(&self, target: Target, bytes: usize) -> Option<Buffer> {
+        self.buffer_sources[target.service].as_ref()?(bytes)
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {

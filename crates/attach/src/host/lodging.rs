@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use crossbeam_utils::CachePadded;
 use oncue_host::{Error, Guest, Order, Started, Unfinished, now};
-use oncue_proto::{Answer, Time};
+use oncue_proto::{Answer, Buffer, Time};
 use parking_lot::Mutex;
 
 use super::loan::Loans;
@@ -16,10 +15,6 @@ use super::tenancy::{Lease, Tenancy};
 use super::visit::{Answering, Visit};
 use super::{Attachable, House};
 use crate::messages::{Content, Incoming, ToService, append};
-
-/// A request is copied and hashed on its way to the handler. That is work on it, and no wait for a
-/// core, so its worker may start it this much later. It allows for memory that is yet to be mapped.
-const COPYING_NS_A_BYTE: u64 = 8;
 
 /// It outlives the processes that take the name, so its queue does too.
 pub(super) struct Lodging {
@@ -85,19 +80,30 @@ impl Guest for Lodging {
         let Some(visit) = self.current.load_full().filter(is_usable).and_then(open) else {
             return (Started::Done(Answer::Declined), None);
         };
+        let mut payload = request.payload;
+        let bay = visit.tenancy().bays.offset_of(&payload).map(|offset| (offset, payload.len()));
+        if bay.is_some() {
+            visit.hold_for_first_turn(std::mem::take(&mut payload));
+        }
         let content = Content {
             is_write,
             is_traced: request.is_traced,
             deadline_ns: request.deadline.as_nanos(),
             priority: request.priority,
-            payload: &request.payload,
+            payload: &payload,
         };
-        let copying = Duration::from_nanos(COPYING_NS_A_BYTE * request.payload.len() as u64);
         let arrived_at_ns = request.arrived_at.as_nanos();
-        let start_by_ns = (start_by + copying).min(request.deadline).as_nanos();
+        let start_by_ns = start_by.as_nanos();
         let caller = request.caller.map(|it| (it.name, it.access));
-        let incoming =
-            Incoming { request: visit.id, caller, arrived_at_ns, start_by_ns, method, content };
+        let incoming = Incoming {
+            request: visit.id,
+            caller,
+            arrived_at_ns,
+            start_by_ns,
+            method,
+            bay,
+            content,
+        };
         let start = ToService::Start(incoming);
         let lent_at = now();
         loans.lend(&visit, |messages| append(messages, &start));
@@ -109,6 +115,12 @@ impl Guest for Lodging {
             }
         };
         (started, Some(began_at).filter(|at| (lent_at..=start_by).contains(at)))
+    }
+
+    fn buffer_for(&self, bytes: usize) -> Option<Buffer> {
+        // A process that has been detached may still be reading any of its bays.
+        let lease = self.current.load_full()?;
+        lease.0.bays.take(bytes).filter(|_| !lease.0.is_over())
     }
 
     fn unfinished(&self, core: usize) -> Option<Unfinished> {

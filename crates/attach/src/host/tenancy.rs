@@ -19,6 +19,7 @@ use super::House;
 use super::calls::Calls;
 use super::lodging::Lodging;
 use super::visit::Visit;
+use crate::bays::Bays;
 use crate::line::Line;
 use crate::messages::{ToHost, ToService, Welcome};
 use crate::seat::{Garbled, Seats, Side};
@@ -30,6 +31,7 @@ pub(super) struct Tenancy {
     pub(super) about: String,
     pub(super) house: Arc<House>,
     pub(super) seats: Seats,
+    pub(super) bays: Bays,
     pub(super) desks: Box<[CachePadded<Desk>]>,
     pub(super) line: Line,
     pub(super) calls: Calls,
@@ -85,6 +87,8 @@ impl Tenancy {
             desks.push(CachePadded::new(Desk { turn, is_lent, recalls, visits }));
             files.push(workers_end.into());
         }
+        let (bays, bays_file) = Bays::create()?;
+        files.push(bays_file);
         let (cpus, addresses) = (house.cpus.clone(), house.addresses.clone());
         let welcome = Welcome { cpus, last_turn, hang_limit: house.hang_limit, addresses };
         let tenancy = Self {
@@ -92,6 +96,7 @@ impl Tenancy {
             about,
             house,
             seats,
+            bays,
             desks: desks.into(),
             line: Line::new(socket)?,
             calls: Calls::new(cores, Arc::clone(&lodging.calls_turned_away)),

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use crossbeam_utils::CachePadded;
 use oncue_host::Cancellation;
-use oncue_proto::{Answer, Status, Time};
+use oncue_proto::{Answer, Buffer, Status, Time};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::loan::Loans;
@@ -37,6 +37,8 @@ struct State {
     /// The ends of the calls that it has made. They go with its next turn.
     mail: VecDeque<Letter>,
     waker: Option<Waker>,
+    /// Its request, while the worker has that mapped.
+    bay: Option<Box<Buffer>>,
 }
 
 #[derive(Default)]
@@ -72,6 +74,10 @@ impl Visit {
         &self.lease.0
     }
 
+    pub(super) fn hold_for_first_turn(&self, request: Buffer) {
+        self.state.lock().bay = Some(request.into());
+    }
+
     pub(super) fn wake(&self) {
         let mut state = self.state.lock();
         state.is_woken = true;
@@ -89,6 +95,7 @@ impl Visit {
 
     pub(super) fn end_turn(&self, answer: Option<Answer>) {
         let mut state = self.state.lock();
+        state.bay = None;
         if answer.is_some() {
             state.stage = Stage::Answered(answer);
             state.mail.drain(..).for_each(|letter| self.tenancy().line.post(letter));

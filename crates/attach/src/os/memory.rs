@@ -25,10 +25,10 @@ unsafe impl Send for Memory {}
 unsafe impl Sync for Memory {}
 
 impl Memory {
-    /// Zeroed memory, and the only way to it: it has no name that a third process could open.
-    pub(crate) fn create(bytes: usize) -> io::Result<(Self, OwnedFd)> {
+    /// Zeroed memory, and the only way to it: no third process can open it by its `name`.
+    pub(crate) fn create(name: &str, bytes: usize) -> io::Result<(Self, OwnedFd)> {
         let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
-        let file = File::from(memfd_create("oncue-seats", flags)?);
+        let file = File::from(memfd_create(name, flags)?);
         file.set_len(bytes as u64)?;
         // A service that could shrink the file would crash the host at its next access.
         let seals = SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_GROW;
@@ -97,7 +97,7 @@ impl Memory {
         }
     }
 
-    fn at(&self, offset: usize, bytes: usize) -> *mut u8 {
+    pub(super) fn at(&self, offset: usize, bytes: usize) -> *mut u8 {
         assert!(offset <= self.bytes && bytes <= self.bytes - offset);
         self.start.as_ptr().wrapping_add(offset)
     }

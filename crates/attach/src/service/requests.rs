@@ -77,8 +77,13 @@ impl Requests {
         };
         let [arrived_at, deadline] = [incoming.arrived_at_ns, deadline_ns].map(Time::from_nanos);
         let cancellation = self.cancellations.nth(incoming.request);
+        let (payload, hold) = match incoming.bay.map(|(at, bytes)| session.bays.open(at, bytes)) {
+            None => (payload.into(), None),
+            Some(Ok((payload, hold))) => (payload, Some(hold)),
+            Some(Err(_)) => return Some(Answer::Declined),
+        };
         let request = Request {
-            payload: payload.into(),
+            payload,
             is_traced,
             arrived_at,
             deadline,
@@ -92,7 +97,8 @@ impl Requests {
             return Some(Answer::Busy);
         }
         seat.note_began(now);
-        match catch_unwind(AssertUnwindSafe(|| self.service.handlers[index](request))) {
+        let answer = match catch_unwind(AssertUnwindSafe(|| self.service.handlers[index](request)))
+        {
             Err(panic) => Some(panicked(&*panic)),
             Ok(Started::Done(answer)) => Some(within_limit(answer)),
             Ok(Started::Later(future)) => {
@@ -100,7 +106,11 @@ impl Requests {
                 let bell = Arc::new(Bell { session, request, has_turn_coming: true.into() });
                 self.poll(Task { future, bell, drop_at: (!is_write).then_some(deadline) })
             }
+        };
+        if let (Some(hold), Some(Answer::Response(_, response))) = (hold, &answer) {
+            hold.end_with(response);
         }
+        answer
     }
 
     /// Takes a task whose turn has come. What wakes it before it is polled asks for no other.

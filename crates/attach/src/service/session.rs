@@ -1,6 +1,7 @@
 //! One stay with one life of a host.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use super::calls::OpenCalls;
 use super::requests::Requests;
 use super::{Failure, TICK, worker};
+use crate::bays::BayReader;
 use crate::line::{self, Budget, Letter, Line};
 use crate::messages::{ToHost, ToService, VERSION, Welcome};
 use crate::os;
@@ -31,6 +33,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct Session {
     pub(super) welcome: Welcome,
     pub(super) seats: Seats,
+    pub(super) bays: BayReader,
     pub(super) line: Line,
     pub(super) requests: Requests,
     pub(super) calls: Mutex<OpenCalls>,
@@ -52,9 +55,12 @@ impl Session {
         let (socket, welcome) = greet(path, service)?;
         let socket = Arc::new(socket);
         let seats = Seats::map(&os::receive_file(&socket)?, welcome.cpus.len())?;
+        let recalls = welcome.cpus.iter().map(|_| os::receive_file(&socket));
+        let recalls = recalls.collect::<io::Result<_>>()?;
         let session = Arc::new(Self {
             welcome,
             seats,
+            bays: BayReader::new(os::receive_file(&socket)?),
             line: Line::new(&socket)?,
             requests: Requests::new(service),
             calls: Mutex::default(),
@@ -64,7 +70,7 @@ impl Session {
             is_over: false.into(),
             workers: Mutex::default(),
         });
-        if let Err(error) = session.start_threads(socket, reactor) {
+        if let Err(error) = session.start_threads(socket, recalls, reactor) {
             session.wind_up().map_err(Failure::Lasting)?;
             return Err(error.into());
         }
@@ -74,12 +80,13 @@ impl Session {
     fn start_threads(
         self: &Arc<Self>,
         socket: Arc<UnixStream>,
+        recalls: Vec<OwnedFd>,
         reactor: &Reactor,
     ) -> io::Result<()> {
         let mut reports = Vec::new();
-        for core in 0..self.welcome.cpus.len() {
+        for (core, recalls) in recalls.into_iter().enumerate() {
             let (session, reactor) = (Arc::clone(self), reactor.clone());
-            let (recalls, (report, heard)) = (os::receive_file(&socket)?, mpsc::channel());
+            let (report, heard) = mpsc::channel();
             let builder = std::thread::Builder::new().name(format!("oncue-worker-{core}"));
             let worker = builder.spawn(move || {
                 let _entered = reactor.enter();

@@ -13,6 +13,9 @@ const ISLANDS_MAX: usize = 128;
 /// A piece this long has filled its datagram, so the next is likely to be just behind it.
 const RUN_PIECE_BYTES: usize = 1024;
 
+/// More than any prefix, so a message that has come this far is being granted.
+const UNDER_WAY_BYTES: usize = 16 << 10;
+
 /// What became of a piece of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Piece {
@@ -100,6 +103,17 @@ impl Inbound {
 
     /// Stores a piece and returns its credit.
     pub(crate) fn insert(&mut self, offset: u32, piece: &[u8], link: &Downlink) -> Piece {
+        self.insert_with(offset, piece, link, |_| None)
+    }
+
+    /// The same. Once a large message is well under way, `room` may give it a buffer of its size.
+    pub(crate) fn insert_with(
+        &mut self,
+        offset: u32,
+        piece: &[u8],
+        link: &Downlink,
+        room: impl FnOnce(usize) -> Option<Buffer>,
+    ) -> Piece {
         let (start, end) = (offset as usize, offset as usize + piece.len());
         if piece.is_empty() || end > self.granted as usize {
             return Piece::Stray;
@@ -110,6 +124,12 @@ impl Inbound {
         let missing_before = self.missing_bytes();
         if !self.mark(offset..end as u32) {
             return Piece::Stray;
+        }
+        if (self.bytes.len()..end).contains(&UNDER_WAY_BYTES)
+            && let Some(mut bytes) = room(self.size as usize)
+        {
+            bytes.extend_from_slice(&self.bytes);
+            self.bytes = bytes;
         }
         // To copy a large buffer as it grew would keep the last bytes waiting in the socket.
         let room = if end > link.window_bytes() as usize { self.size } else { self.granted };

@@ -167,7 +167,8 @@ impl Server {
             &self.requests[key];
         let target = request.target();
         let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
-        let may_join = (self.is_batched(&announce) || oncue_sync::knob!("K_NOREC", 1) == 1 && announce.size <= self.link.window_bytes())
+        let may_join = (self.is_batched(&announce)
+            || oncue_sync::knob!("K_NOREC", 1) == 1 && announce.size <= self.link.window_bytes())
             && self.needs_no_record(&read)
             && request.room_bytes == announce.size as usize
             && request.followers.waiting() == 0;

@@ -105,9 +105,11 @@ impl Server {
             }
             _ => {}
         }
+        let target = self.requests[key].target;
         match (frame, &mut self.requests[key].stage) {
             (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
-                let piece = arriving.inbound.insert(offset, bytes, &self.link);
+                let room = |size| self.workers.buffer_for(target?, size);
+                let piece = arriving.inbound.insert_with(offset, bytes, &self.link, room);
                 if piece != Piece::New {
                     // The bytes that follow a deferred announcement are dropped on purpose.
                     let is_deferred = matches!(arriving.place, Some((Class::Deferred, _)));

@@ -98,6 +98,11 @@ pub trait Workers: Send + Sync {
         0
     }
 
+    /// An empty buffer in which to put a request of this size together, if its service needs one.
+    fn buffer_for(&self, _target: Target, _bytes: usize) -> Option<Buffer> {
+        None
+    }
+
     /// Sets aside the time that a request is expected to take.
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim;
 

@@ -1,7 +1,9 @@
 //! Message bytes that are recycled instead of freed.
 
 use std::cell::RefCell;
+use std::hash::{Hash, Hasher};
 use std::ops::{Deref, DerefMut};
+use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Mutex;
 use std::{fmt, io, mem};
 
@@ -33,8 +35,39 @@ thread_local! {
 static SHARED: [Mutex<Shelf>; CLASSES] = [const { Mutex::new(Vec::new()) }; CLASSES];
 
 /// A growable run of bytes, like `Vec<u8>`, whose memory comes from a pool and returns to it.
-#[derive(Default, PartialEq, Eq, Hash)]
-pub struct Buffer(SmallVec<[u8; INLINE_BYTES]>);
+#[derive(Default)]
+pub struct Buffer {
+    own: SmallVec<[u8; INLINE_BYTES]>,
+    /// If there is this, it has all the bytes.
+    foreign: Option<Box<Foreign>>,
+}
+
+/// Memory of a fixed size that is not the allocator's, such as what two processes share.
+pub trait BufferMemory: Send + Sync + UnwindSafe + RefUnwindSafe + 'static {
+    /// All of it.
+    fn bytes(&self) -> &[u8];
+
+    /// The same, to change.
+    fn bytes_mut(&mut self) -> &mut [u8];
+}
+
+struct Foreign {
+    memory: Box<dyn BufferMemory>,
+    len: usize,
+}
+
+impl Foreign {
+    #[cold]
+    fn content(&self) -> &[u8] {
+        &self.memory.bytes()[..self.len]
+    }
+
+    /// Returns what that has added. There must be room for it.
+    #[cold]
+    fn set_len(&mut self, len: usize) -> &mut [u8] {
+        &mut self.memory.bytes_mut()[mem::replace(&mut self.len, len).min(len)..len]
+    }
+}
 
 impl Buffer {
     /// A message this short, such as a read of a key, is kept in the buffer itself. Memory from the
@@ -43,7 +76,14 @@ impl Buffer {
 
     /// An empty buffer, which holds no memory.
     pub const fn new() -> Self {
-        Self(SmallVec::new_const())
+        Self { own: SmallVec::new_const(), foreign: None }
+    }
+
+    /// A buffer of the first `len` bytes of `memory`. It stays there until it outgrows that.
+    #[doc(hidden)]
+    pub fn in_memory(memory: impl BufferMemory, len: usize) -> Self {
+        let foreign = Some(Box::new(Foreign { memory: Box::new(memory), len }));
+        Self { own: SmallVec::new_const(), foreign }
     }
 
     /// An empty buffer with room for `bytes`.
@@ -61,14 +101,18 @@ impl Buffer {
     /// Makes room for `additional` more bytes.
     #[inline]
     pub fn reserve(&mut self, additional: usize) {
-        if self.0.capacity() - self.0.len() < additional {
+        let spare = match &self.foreign {
+            None => self.own.capacity() - self.own.len(),
+            Some(foreign) => foreign.memory.bytes().len() - foreign.len,
+        };
+        if spare < additional {
             self.grow(additional);
         }
     }
 
     fn grow(&mut self, additional: usize) {
-        let mut larger = Self::with_capacity(self.0.len() + additional);
-        larger.0.extend_from_slice(&self.0);
+        let mut larger = Self::with_capacity(self.len() + additional);
+        larger.own.extend_from_slice(self);
         *self = larger;
     }
 
@@ -76,25 +120,33 @@ impl Buffer {
     #[inline]
     pub fn extend_from_slice(&mut self, bytes: &[u8]) {
         self.reserve(bytes.len());
-        self.0.extend_from_slice(bytes);
+        match &mut self.foreign {
+            None => self.own.extend_from_slice(bytes),
+            Some(foreign) => foreign.set_len(foreign.len + bytes.len()).copy_from_slice(bytes),
+        }
     }
 
     /// Cuts the buffer to `len` bytes, or fills it up to that with `value`.
     pub fn resize(&mut self, len: usize, value: u8) {
-        self.reserve(len.saturating_sub(self.0.len()));
-        if self.0.spilled() {
+        self.reserve(len.saturating_sub(self.len()));
+        if let Some(foreign) = &mut self.foreign {
+            foreign.set_len(len).fill(value);
+        } else if self.own.spilled() {
             // A vector fills with one `memset`, and a small vector byte by byte.
-            let mut bytes = mem::take(&mut self.0).into_vec();
+            let mut bytes = mem::take(&mut self.own).into_vec();
             bytes.resize(len, value);
-            self.0 = bytes.into();
+            self.own = bytes.into();
         } else {
-            self.0.resize(len, value);
+            self.own.resize(len, value);
         }
     }
 
     /// Keeps the first `len` bytes.
     pub fn truncate(&mut self, len: usize) {
-        self.0.truncate(len);
+        match &mut self.foreign {
+            None => self.own.truncate(len),
+            Some(foreign) => foreign.len = foreign.len.min(len),
+        }
     }
 }
 
@@ -146,10 +198,24 @@ fn give_back(class: usize, bytes: Vec<u8>) {
 impl Drop for Buffer {
     #[inline]
     fn drop(&mut self) {
-        if let Some(class) = class_of(self.0.capacity()) {
-            self.0.clear();
-            give_back(class, mem::take(&mut self.0).into_vec());
+        if let Some(class) = class_of(self.own.capacity()) {
+            self.own.clear();
+            give_back(class, mem::take(&mut self.own).into_vec());
         }
+    }
+}
+
+impl PartialEq for Buffer {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl Eq for Buffer {}
+
+impl Hash for Buffer {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (**self).hash(hasher);
     }
 }
 
@@ -169,7 +235,7 @@ impl From<&[u8]> for Buffer {
 
 impl From<Vec<u8>> for Buffer {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(bytes.into())
+        Self { own: bytes.into(), foreign: None }
     }
 }
 
@@ -178,20 +244,23 @@ impl Deref for Buffer {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        self.foreign.as_ref().map_or(&self.own, |foreign| foreign.content())
     }
 }
 
 impl DerefMut for Buffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.0
+        match &mut self.foreign {
+            None => &mut self.own,
+            Some(foreign) => &mut foreign.memory.bytes_mut()[..foreign.len],
+        }
     }
 }
 
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        self
     }
 }
 

@@ -13,7 +13,7 @@ mod timers;
 mod window;
 
 pub(crate) use backlog::Backlog;
-pub use buffer::Buffer;
+pub use buffer::{Buffer, BufferMemory};
 pub use choice::UnknownChoice;
 pub(crate) use gauge::{Dated, Gauge};
 pub(crate) use ring::{prefetch_front, rewind};
