@@ -30,13 +30,15 @@ type Callback = extern "C" fn(Data, Ending, Bytes);
 /// A [`Sink`] for one call.
 struct Then<Finish>(Finish);
 
-impl<Finish: Fn(Ending, &[u8]) + Send + Sync> Sink for Then<Finish> {
+impl<Finish: Fn(Ending, Buffer) + Send + Sync> Sink for Then<Finish> {
     fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
         match outcome {
-            Outcome::Response(Ok(response)) => self.0(Ending::Ok, &response),
-            Outcome::Response(Err(error)) => self.0(Ending::Error, error.message.as_bytes()),
-            Outcome::Busy(_) => self.0(Ending::Busy, &[]),
-            Outcome::Timeout => self.0(Ending::Timeout, &[]),
+            Outcome::Response(Ok(response)) => self.0(Ending::Ok, response),
+            Outcome::Response(Err(error)) => {
+                self.0(Ending::Error, error.message.into_bytes().into())
+            }
+            Outcome::Busy(_) => self.0(Ending::Busy, Buffer::new()),
+            Outcome::Timeout => self.0(Ending::Timeout, Buffer::new()),
         }
     }
 }
@@ -102,7 +104,7 @@ unsafe extern "C" fn oncue_call_start(
 ) {
     // SAFETY: both are valid until the call starts.
     let (client, shard) = unsafe { ((*client).inner.clone(), (*shard).clone()) };
-    let sink = Then(move |ending, bytes: &[u8]| callback(data, ending, Bytes::of(bytes)));
+    let sink = Then(move |ending, bytes: Buffer| callback(data, ending, Bytes::of(&bytes)));
     client.start(&shard, *method, request.copy(), Arc::new(sink), 0);
 }
 
@@ -115,10 +117,10 @@ extern "C" fn oncue_call(
     answer: &mut std::mem::MaybeUninit<Bytes>,
 ) -> Ending {
     let (sender, receiver) = mpsc::sync_channel(1);
-    let sink =
-        Then(move |ending, bytes: &[u8]| _ = sender.send((ending, Box::<[u8]>::from(bytes))));
+    let sink = Then(move |ending, bytes| _ = sender.send((ending, bytes)));
     client.inner.start(shard, *method, request.copy(), Arc::new(sink), 0);
     let (ending, bytes) = receiver.recv().expect("every call ends");
+    let bytes = Vec::<u8>::from(bytes).into_boxed_slice();
     answer.write(Bytes { size: bytes.len(), data: Box::into_raw(bytes).cast() });
     ending
 }

@@ -126,33 +126,23 @@ pub struct Config {
 impl Config {
     /// The shipped defaults, on two floating cores.
     pub fn new(listen: SocketAddr) -> Self {
-        let Settings {
-            grants,
-            prefix,
-            mtu,
-            link_gbit,
-            port_buffer_bytes,
-            core_wait_max,
-            versions,
-            ..
-        } = Settings::default();
-        let (cores, lending) = (Cores::Floating(2), Lending::default());
+        let settings = Settings::default();
         Self {
             listen,
             secret: Secret::of_this_process(),
             aliases: Vec::new(),
-            cores,
+            cores: Cores::Floating(2),
             keep_callers_awake: true,
             datapath: Datapath::default(),
             interface: None,
-            lending,
-            grants,
-            prefix,
-            mtu,
-            link_gbit,
-            port_buffer_bytes,
-            core_wait_max,
-            wire_versions: versions,
+            lending: Lending::default(),
+            grants: settings.grants,
+            prefix: settings.prefix,
+            mtu: settings.mtu,
+            link_gbit: settings.link_gbit,
+            port_buffer_bytes: settings.port_buffer_bytes,
+            core_wait_max: settings.core_wait_max,
+            wire_versions: settings.versions,
         }
     }
 

@@ -239,6 +239,15 @@ impl From<Vec<u8>> for Buffer {
     }
 }
 
+impl From<Buffer> for Vec<u8> {
+    fn from(mut buffer: Buffer) -> Self {
+        match buffer.foreign {
+            None => mem::take(&mut buffer.own).into_vec(),
+            Some(_) => buffer.to_vec(),
+        }
+    }
+}
+
 impl Deref for Buffer {
     type Target = [u8];
 
