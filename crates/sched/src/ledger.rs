@@ -28,26 +28,16 @@ impl<T: Default> Row<T> {
     }
 }
 
-/// One number for each stage of commitment. A request goes from one to the next, so they share a
-/// cache line.
-type Stages = [AtomicI64; COMMITMENTS.len()];
-
-/// One service's work on one lane.
-#[derive(Default)]
-struct Holding {
-    held_ns: Stages,
-    /// What the published sums take it to be.
-    shown_ns: Stages,
-}
-
 struct LaneBook {
-    holdings: Box<[CachePadded<Holding>]>,
+    held_ns: [Row<AtomicI64>; COMMITMENTS.len()],
+    /// What the published sums take this lane to hold.
+    shown_ns: [Row<AtomicI64>; COMMITMENTS.len()],
     used_ns: Row<AtomicU64>,
 }
 
 /// For each service: the work at each stage of commitment, and the core time used.
 pub(crate) struct Ledger {
-    published_ns: Box<[CachePadded<Stages>]>,
+    published_ns: [Row<AtomicI64>; COMMITMENTS.len()],
     /// The part of the committed work that is in the hands of missing cores. No other waits for it.
     stuck_ns: Row<AtomicI64>,
     /// The part of the time used in which the core was most likely stalled.
@@ -55,21 +45,18 @@ pub(crate) struct Ledger {
     lanes: Box<[LaneBook]>,
 }
 
-fn padded<T: Default>(len: usize) -> Box<[CachePadded<T>]> {
-    (0..len).map(|_| CachePadded::default()).collect()
-}
-
 impl Ledger {
     pub(crate) fn new(services: usize, lanes: usize) -> Self {
-        let book = |_| LaneBook { holdings: padded(services), used_ns: Row::new(services) };
+        let rows = || COMMITMENTS.map(|_| Row::new(services));
+        let book = |_| LaneBook { held_ns: rows(), shown_ns: rows(), used_ns: Row::new(services) };
         let lanes = (0..lanes).map(book).collect();
         let (stuck_ns, stalled_ns) = (Row::new(services), Row::new(services));
-        Self { published_ns: padded(services), stuck_ns, stalled_ns, lanes }
+        Self { published_ns: rows(), stuck_ns, stalled_ns, lanes }
     }
 
     pub(crate) fn add(&self, lane: usize, service: usize, commitment: Commitment, change_ns: i64) {
-        let (holding, stage) = (&self.book(lane).holdings[service], commitment as usize);
-        let (held, shown) = (&holding.held_ns[stage], &holding.shown_ns[stage]);
+        let (book, row) = (self.book(lane), commitment as usize);
+        let (held, shown) = (book.held_ns[row].at(service), book.shown_ns[row].at(service));
         held.fetch_add(change_ns, SeqCst);
         // Another core can be doing the same, so look again after publishing.
         loop {
@@ -78,8 +65,9 @@ impl Ledger {
             if (held_ns - shown_ns).abs() < UNPUBLISHED_NS_MAX && !has_emptied {
                 return;
             }
-            let change_ns = held_ns - shown.swap(held_ns, SeqCst);
-            self.published_ns[service][stage].fetch_add(change_ns, Relaxed);
+            self.published_ns[row]
+                .at(service)
+                .fetch_add(held_ns - shown.swap(held_ns, SeqCst), Relaxed);
         }
     }
 
@@ -88,7 +76,7 @@ impl Ledger {
             Commitment::Committed => self.stuck_ns.at(service).load(Relaxed),
             _ => 0,
         };
-        (self.published_ns[service][commitment as usize].load(Relaxed) - stuck_ns).max(0) as f32
+        (self.published_ns[commitment as usize].at(service).load(Relaxed) - stuck_ns).max(0) as f32
     }
 
     /// Writes only a change, so that every core keeps these in its cache.

@@ -14,7 +14,6 @@ pub struct Scan {
     now: Time,
     /// Whether the core has work of its own, and leaves the others' to idle cores for longer.
     may_leave_it: bool,
-    queued_for: Duration,
     /// The lane that was looked at last, and how many are still to come.
     lane: usize,
     remaining: usize,
@@ -90,25 +89,18 @@ impl Planner {
         lanes: &impl Lanes,
     ) -> Option<Scan> {
         let was_away = std::mem::take(&mut self.was_away);
-        let mut queued_for = Duration::ZERO;
         if was_away {
             // Without this, a request would be at the mercy of whatever its own core has started.
             // Beside a handler that is more than brief, a look at every queue costs little.
             let eldest = (0..self.lanes).map(|lane| (lanes.shared_at(lane), lane)).min();
             self.helping = eldest.filter(|&(shared_at, _)| shared_at <= now).map(|it| it.1);
-            queued_for = eldest
-                .map_or(queued_for, |it| now - it.0)
-                .min(Duration::from_micros(oncue_sync::knob!("K_TAKE", 0)));
-            if self.has_backlog(lanes) {
-                queued_for = queued_for.max(Duration::from_micros(oncue_sync::knob!("K_BUSY", 0)));
-            }
         }
         let is_busy = had_work || lanes.shared_at(self.home) != Time::NEVER;
         let may_leave_it = is_busy && !was_away && !scheduler.is_short_of_cores();
         let every = if may_leave_it { TAKE_OVER_AFTER } else { IDLE_SCAN_EVERY };
         (now - self.scanned_at >= every).then(|| {
             self.scanned_at = now;
-            Scan { now, may_leave_it, queued_for, lane: self.stood_in_at, remaining: self.lanes }
+            Scan { now, may_leave_it, lane: self.stood_in_at, remaining: self.lanes }
         })
     }
 
@@ -122,7 +114,7 @@ impl Planner {
             if scan.lane == self.home {
                 continue;
             }
-            let is_left = lanes.take_over(scan.lane, scan.now, left_for.max(scan.queued_for));
+            let is_left = lanes.take_over(scan.lane, scan.now, left_for);
             let may_help = (is_left || !scan.may_leave_it) && self.helping.is_none();
             if may_help && lanes.shared_at(scan.lane) <= scan.now {
                 self.helping = Some(scan.lane);
@@ -156,17 +148,8 @@ impl Planner {
         lanes: &mut L,
         may_run: impl Fn(&usize) -> bool,
     ) -> Option<Work<L::Task>> {
-        let is_behind = |&lane: &usize| {
-            lanes.shared_at(lane) + Duration::from_micros(oncue_sync::knob!("K_HELP", 0))
-                < lanes.shared_at(self.home)
-        };
+        let is_behind = |&lane: &usize| lanes.shared_at(lane) < lanes.shared_at(self.home);
         self.helping = self.helping.filter(is_behind);
-        let is_empty = |queue| lanes.shared_at(queue) == Time::NEVER;
-        if !self.has_backlog(lanes)
-            && (self.lanes..self.lanes + scheduler.shares.len()).all(is_empty)
-        {
-            return None;
-        }
         let order = || self.picker.order().filter(&may_run);
         let is_due = |lanes: &L, service| {
             scheduler.long_queue_due_at(service, lanes.shared_at(self.lanes + service)) <= now

@@ -185,9 +185,6 @@ impl<T> Queue<T> {
     fn remove(&mut self, service: usize, position: usize) -> Option<Work<T>> {
         let entry = self.by_service[service].remove(position)?;
         self.len -= 1;
-        if self.by_service[service].is_empty() {
-            self.by_service[service].clear();
-        }
         Some(entry.work)
     }
 }

@@ -39,8 +39,7 @@ impl Scheduler {
     #[inline]
     pub(crate) fn is_long(&self, claim: &Claim) -> bool {
         let is_long = Duration::from_nanos(2 * claim.cost_ns) > self.wait_max
-            || oncue_sync::knob!("K_SLOW", 1) == 1
-                && self.costs[claim.target.method].has_turned_slow();
+            || self.costs[claim.target.method].has_turned_slow();
         is_long && self.lending == Lending::Lent
     }
 

@@ -25,14 +25,3 @@ pub use {
     shuttle::sync::{MutexGuard, atomic},
     shuttle::{thread, thread_local},
 };
-
-/// A number from the environment, for a trial.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

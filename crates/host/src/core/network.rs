@@ -246,7 +246,7 @@ impl Core<'_> {
                 take(self, outputs);
             }
             if is_sending {
-                self.send(now, if oncue_sync::knob!("K_OWN", 1) == 1 { self.home } else { lane });
+                self.send(now, lane);
             }
             inputs.iter_mut().for_each(M::prepare);
             if inputs.is_empty() && station.due_at() > now {

@@ -50,10 +50,6 @@ impl Half for Server {
         if self.has_news() { Time::ZERO } else { self.due_at() }
     }
 
-    fn prefetch(&self) {
-        Server::prefetch(self);
-    }
-
     fn has_reads_to_run(&self) -> bool {
         self.has_brief_reads()
     }

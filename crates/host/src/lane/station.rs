@@ -48,9 +48,6 @@ pub(crate) trait Half: Machine {
         Time::ZERO
     }
 
-    /// Starts to fetch its state, which another thread had last.
-    fn prefetch(&self) {}
-
     /// Whether it has work for a core that no step gives out.
     fn has_reads_to_run(&self) -> bool {
         false
@@ -77,8 +74,6 @@ struct Due {
     has_reads: AtomicBool,
     /// How often a core has given up waiting for the lock since it was last taken.
     vain_waits: AtomicUsize,
-    /// The thread that took it then.
-    holder: std::sync::atomic::AtomicUsize,
 }
 
 impl<M: Half> Station<M> {
@@ -89,7 +84,6 @@ impl<M: Half> Station<M> {
             is_kicked,
             has_reads,
             vain_waits: AtomicUsize::new(0),
-            holder: 0.into(),
         };
         Self {
             machine: Mutex::new(machine),
@@ -132,12 +126,7 @@ impl<M: Half> Station<M> {
         if now_waits != waits {
             self.due.vain_waits.store(now_waits, Relaxed);
         }
-        let (machine, thread) = (machine?, crate::dialer::thread_stripe());
-        if self.due.holder.load(Relaxed) != thread && oncue_sync::knob!("K_PRE", 1) == 1 {
-            self.due.holder.store(thread, Relaxed);
-            machine.prefetch();
-        }
-        Some(machine)
+        machine
     }
 
     /// Says whether a stalled core has the lock. It waits for as long as it takes to tell.

@@ -67,7 +67,7 @@ pub use self::tally::{Histogram, Tally};
 use self::watch::LastPage;
 pub use self::workers::{Answer, Claim, Commitment, Job, Ready, RequestHandle, Target, Workers};
 use crate::credit::{Class, SendQueue, Unbooked};
-use crate::support::{Backlog, Timers, prefetch_front, rewind};
+use crate::support::{Backlog, Timers};
 use crate::tuning::TEND_EVERY;
 use crate::wire::Reason;
 use crate::{Arrival, Counters, Downlink, Machine, Settings, Status, Time, Transmit};
@@ -80,7 +80,7 @@ pub struct Server {
     lane: usize,
     workers: Arc<dyn Workers>,
     link: Arc<Downlink>,
-    random: Box<StdRng>,
+    random: StdRng,
     sessions: Sessions,
     requests: Slab<Request>,
     timers: Timers,
@@ -123,7 +123,7 @@ impl Server {
             lane,
             workers,
             link,
-            random: Box::new(StdRng::from_seed(seed)),
+            random: StdRng::from_seed(seed),
             sessions: Sessions::new(settings.marks),
             requests: Slab::new(),
             timers: Timers::default(),
@@ -152,15 +152,7 @@ impl Server {
 
     /// The next work that has been admitted.
     pub fn poll_job(&mut self) -> Option<Job> {
-        self.jobs.pop_front().inspect(|_| rewind(&mut self.jobs))
-    }
-
-    /// Starts to fetch what any call changes, for a core that takes this over from another.
-    pub fn prefetch(&self) {
-        oncue_sync::prefetch_to_change(self);
-        prefetch_front(&self.jobs);
-        self.reads.prefetch();
-        self.replies.prefetch();
+        self.jobs.pop_front()
     }
 
     /// Whether any job, abandoned job or note waits to be polled.

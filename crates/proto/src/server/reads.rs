@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::request::{Arriving, Request, Stage};
 use super::{Answer, Commitment, Drain, Job, Ready, RequestHandle, Server, Target};
 use crate::message::{Bar, Inbound};
-use crate::support::{prefetch_front, rewind, scale};
+use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, RUN_TIME_MAX};
 use crate::wire::{Announce, Frame, Kind};
 use crate::{Buffer, Status, Time};
@@ -84,10 +84,6 @@ impl Reads {
     pub(super) fn is_empty(&self) -> bool {
         self.open.is_empty()
     }
-
-    pub(super) fn prefetch(&self) {
-        prefetch_front(&self.brief);
-    }
 }
 
 impl Server {
@@ -115,7 +111,6 @@ impl Server {
             (time, *brief_cost) = (time.saturating_sub(cost), *brief_cost - cost);
             reads.push(read);
         }
-        rewind(brief);
     }
 
     /// Takes back a request that its core has not started. It is queued, or waits at its sender.
@@ -167,8 +162,7 @@ impl Server {
             &self.requests[key];
         let target = request.target();
         let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
-        let may_join = (self.is_batched(&announce)
-            || oncue_sync::knob!("K_NOREC", 1) == 1 && announce.size <= self.link.window_bytes())
+        let may_join = self.is_batched(&announce)
             && self.needs_no_record(&read)
             && request.room_bytes == announce.size as usize
             && request.followers.waiting() == 0;

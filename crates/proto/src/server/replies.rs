@@ -14,7 +14,7 @@ use super::Server;
 use super::reads::Read;
 use super::transmit::Reporter;
 use crate::credit::Event;
-use crate::support::{prefetch_front, rewind, scale};
+use crate::support::scale;
 use crate::tuning::{ADMISSION_SHARE, REFUSAL_MARGIN_PARTS, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Packer, Reason};
 use crate::{Buffer, Status, Time};
@@ -95,10 +95,6 @@ impl Replies {
         self.leaving.is_empty() && self.batches.is_empty()
     }
 
-    pub(super) fn prefetch(&self) {
-        prefetch_front(&self.leaving);
-    }
-
     pub(super) fn due_at(&self) -> Time {
         let first = if self.leaving.is_empty() { Time::NEVER } else { Time::ZERO };
         self.batches.iter().map(|batch| batch.send_by).fold(first, Time::min)
@@ -162,7 +158,6 @@ impl Replies {
             if reply.sent_bytes == size {
                 self.leaving_bytes -= size;
                 self.leaving.pop_front();
-                rewind(&mut self.leaving);
             }
         }
     }
