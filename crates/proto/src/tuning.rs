@@ -11,9 +11,9 @@ use std::time::Duration;
 /// The queue that grants aim for. It has to hide a late grant, or else a core would idle.
 pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 
-/// A request that came unasked is admitted if `time in the socket + predicted wait / share` is
-/// within this share of the limit. The rest is for the batch that it was read in, and for the
-/// prediction's error. A host of under four cores trusts its prediction less.
+/// A request that came unasked is admitted if its time in the socket, and its predicted wait with
+/// one core fewer, are within this share of the limit. The rest is for the batch that it was read
+/// in, and for the prediction's error.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
 /// The queue that the rest of a batch is recalled to fill. At 0.75 a leaf makes a tenth fewer

@@ -76,6 +76,10 @@ pub const BUSY_TAKE_OVER_AFTER: Duration = TAKE_OVER_AFTER.saturating_mul(2);
 /// in half the time.
 pub const SHARE_QUEUE_AFTER: Duration = half(TAKE_OVER_AFTER);
 
+/// A core runs its own queue's work before another's that is older by less than this. The answer to
+/// another's would move that lane's state here and back. See `journal/full-cores.md`.
+pub const OWN_QUEUE_LEAD: Duration = TAKE_OVER_AFTER.saturating_add(SHARE_QUEUE_AFTER);
+
 /// The longest visit to one lane, so that a core that is behind is not mistaken for a stalled one.
 pub const VISIT_MAX: Duration = half(TAKE_OVER_AFTER);
 

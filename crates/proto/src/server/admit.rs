@@ -229,7 +229,7 @@ impl Server {
     /// The share of the predicted pace that admission counts on. A burst takes a core for its own
     /// datagrams before any review can notice, and on a small host that is half of them.
     fn trusted_share(&self) -> f32 {
-        ADMISSION_SHARE.min(1.0 - 1.0 / self.link.lanes().max(2) as f32)
+        1.0 - 1.0 / self.link.lanes().max(2) as f32
     }
 
     /// The longest queue that a request which came unasked, and was read at once, may join.

@@ -155,14 +155,14 @@ impl Server {
         true
     }
 
-    /// Has a read of a batch, whose last bytes came `at` that time, trade its record for a place in
-    /// a run. Returns whether it could.
-    pub(super) fn rejoin_batch(&mut self, (now, at): (Time, Time), key: usize) -> bool {
+    /// Has a read whose last bytes came `at` that time trade its record for a place in a run.
+    /// Returns whether it could. A large one keeps it, since its bytes must stay in its account.
+    pub(super) fn give_up_record(&mut self, (now, at): (Time, Time), key: usize) -> bool {
         let request @ &Request { session, announce, announced_at, was_granted, wait, bar, .. } =
             &self.requests[key];
         let target = request.target();
         let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
-        let may_join = self.is_batched(&announce)
+        let may_join = announce.size <= self.link.window_bytes()
             && self.needs_no_record(&read)
             && request.room_bytes == announce.size as usize
             && request.followers.waiting() == 0;

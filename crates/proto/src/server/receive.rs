@@ -118,7 +118,7 @@ impl Server {
                 }
                 let is_whole = arriving.inbound.is_whole();
                 self.note_progress(now, key, bytes.len() as u32);
-                if is_whole && !self.rejoin_batch((now, arrival.at), key) {
+                if is_whole && !self.give_up_record((now, arrival.at), key) {
                     self.admit(now, arrival.at, key);
                 }
             }

@@ -43,6 +43,18 @@ fn a_brief_read_never_has_a_record_and_a_write_does() {
 }
 
 #[test]
+fn a_read_that_needed_a_grant_leaves_no_record_and_a_write_does() {
+    let mut world = world();
+    let records_left = [READ, WRITE].map(|method| {
+        let call = world.call(0, method, (10_000, 400));
+        world.run_for(micros(300));
+        assert!(world.is_answered(call));
+        records(&world)
+    });
+    assert_eq!(records_left, [0, 1]);
+}
+
+#[test]
 fn the_answers_to_a_batch_share_datagrams() {
     let mut world = world();
     let before = world.sent[1].0;
