@@ -51,6 +51,28 @@ We guessed that the checksum and wake-up preemption were the cost. Neither was, 
   handed over at a crash, and would have to move the queue to each new version.
 - *Workers that poll on cores of their own.* No switch at all, but then cores cannot be lent between two requests.
 
+## Lone calls through each interface
+
+    cargo bench -p oncue-c
+
+These are medians in µs, on loopback with floating cores. The attached service is in C. They are of one run on a busy 32-vCPU Intel guest, so differences of a quarter mean little.
+The last column is of a second run, with large requests copied as they were before [the bays](bugs/a-large-request-starts-late-in-an-attached-service.md).
+
+| request, response | from Rust, linked | from C, linked | from Rust, attached | the same, with copies |
+|---|---|---|---|---|
+| 64 B, 64 B | 50 | 65 | 72 | 66 |
+| 16 KiB, 16 KiB | 141 | 170 | 187 | 182 |
+| 200 KiB, 64 B | 671 | 652 | 894 | 777 |
+| 300 KiB, 64 B | 981 | 1,025 | 1,128 | 1,056 |
+| 1 MiB, 64 B | 3,669 | 3,794 | **3,153** | 4,741 |
+| 4 MiB, 64 B | 13,906 | 11,742 | **10,527** | 18,842 |
+| 64 B, 1 MiB | 2,540 | 3,562 | 4,244 | 4,280 |
+| 64 B, 4 MiB | 9,495 | 13,569 | 22,427 | 19,898 |
+
+`oncue_call` copied each response, on the core that ended the call. We take that for the C caller's gap in the last two rows, and it now hands over the buffer itself.
+
+**An attached service's large response still takes twice as long as a linked one's.** It is copied four times and hashed twice. A bay will not do for it, since the host cannot send from memory that a service can still change.
+
 ## What a fault costs the neighbours
 
 `cargo bench -p oncue-faults --bench isolation`, one run: two cores, and 10,000 calls a second to each of three services. The victim is
@@ -80,7 +102,7 @@ not restarted. No neighbour's call, of 25,000 each time, failed or took over 2 m
 ```
 
 The queue stays in the host, so grants, shares and the 1 ms limit work as for a linked service, a new version inherits the queue, and
-nothing that a service writes can upset it. The worker looks at the clock once more before it calls the handler, and allows 8 ns for each byte that was copied. The code is in
+nothing that a service writes can upset it. The worker looks at the clock once more before it calls the handler, and [large requests are not copied](bugs/a-large-request-starts-late-in-an-attached-service.md). The code is in
 [`crates/attach`](../crates/attach/src/lib.rs).
 
 A core is taken back from any handler after 600 µs. That handler gets further turns of 200 µs within its service's share, and one in

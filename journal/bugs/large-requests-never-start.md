@@ -13,4 +13,4 @@ past the deadline.
 **Test.** `the_largest_requests_are_served_with_the_default_wait_for_a_core`.
 
 **Cost.** If its process stalls just then, a request of 64 KiB can start 0.5 ms later than before, and one of 4 MiB 34 ms. Large ones
-[start late without a stall too](a-large-request-starts-late-in-an-attached-service.md).
+[started late without a stall too](a-large-request-starts-late-in-an-attached-service.md), and the fix for that has removed the allowance.
