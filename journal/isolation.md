@@ -69,7 +69,7 @@ The last column is of a second run, with large requests copied as they were befo
 | 64 B, 1 MiB | 2,540 | 3,562 | 4,244 | 4,280 |
 | 64 B, 4 MiB | 9,495 | 13,569 | 22,427 | 19,898 |
 
-`oncue_call` copied each response, on the core that ended the call. We take that for the C caller's gap in the last two rows, and it now hands over the buffer itself.
+`oncue_call` copied each response, on the core that ended the call. We take that for the C caller's gap in the last two rows, and it now hands over the buffer itself. A later run had 2,587 and 9,312 µs there, against 2,087 and 7,523 from Rust.
 
 **An attached service's large response still takes twice as long as a linked one's.** It is copied four times and hashed twice. A bay will not do for it, since the host cannot send from memory that a service can still change.
 

@@ -8,6 +8,7 @@ use oncue_proto::{Claim, Job, Ready, RequestHandle, Time};
 use crate::tuning::{HALF_WAIT, MERGE_WINDOW, SHARE_QUEUE_AFTER, URGENT_WAIT_SHARE};
 
 /// What a core can be given to run. `T` is whatever the host needs to carry on with a handler.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each request an allocation")]
 pub enum Work<T> {
     /// One request that has yet to start, or a run of them.
     Start {

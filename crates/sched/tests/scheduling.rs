@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, MethodId, Target, Time, Workers};
 use oncue_sched::{
-    Course, Lending, MethodSpec, Picker, Presence, Queue, Reviewer, Scheduler, ServiceSpec, Work,
+    Course, Lanes, Lending, MethodSpec, Picker, Planner, Presence, Queue, Reviewer, Scheduler,
+    ServiceSpec, Work,
 };
 
 const COST: Duration = Duration::from_micros(100);
@@ -307,4 +308,55 @@ fn a_method_runs_at_once_only_while_it_is_known_to_be_brief() {
     assert!(!runs_at_once_after(1, 5000, plain));
     assert!(runs_at_once_after(1000, 10, plain));
     assert!(!runs_at_once_after(300, 97, plain));
+}
+
+/// Two lanes, and the long queues of two services. Each task is the number of its lane.
+struct TwoLanes([Queue<usize>; 4]);
+
+impl Lanes for TwoLanes {
+    type Task = usize;
+
+    fn count(&self) -> usize {
+        2
+    }
+
+    fn shared_at(&self, queue: usize) -> Time {
+        self.0[queue].shared_at()
+    }
+
+    fn with_queue<T>(
+        &mut self,
+        queue: usize,
+        action: impl FnOnce(&mut Queue<usize>) -> Option<T>,
+    ) -> Option<T> {
+        action(&mut self.0[queue])
+    }
+
+    /// Both were left at time zero.
+    fn take_over(&mut self, _: usize, now: Time, left_for: Duration) -> bool {
+        now - Time::ZERO > left_for
+    }
+}
+
+#[test]
+fn after_a_handler_a_core_with_a_queue_turns_to_another_lane_only_if_that_is_far_behind() {
+    let (scheduler, [big, _]) = scheduler(Lending::Lent);
+    let at = |micros| Time::ZERO + Duration::from_micros(micros);
+    let (claim, presence) =
+        (|| scheduler.claim(0, big, Commitment::Committed), Presence::default());
+    let lanes_chosen_at = |micros| {
+        let mut planner = Planner::new(&scheduler, 0, 2);
+        let (mut lanes, now) = (TwoLanes([(); 4].map(|()| Queue::new(2, WAIT_MAX))), at(micros));
+        for (task, since) in [(0, now), (1, Time::ZERO)] {
+            lanes.0[task].push(since, Work::Resume { task, claim: claim() });
+        }
+        planner.end_turn(now, claim(), &scheduler, &presence);
+        let mut scan = planner.begin_scan(now, false, &scheduler, &lanes).unwrap();
+        let read = planner.next_left_lane(&mut scan, &mut lanes).unwrap_or(0);
+        match planner.pick(now, &scheduler, &mut lanes, |_| true) {
+            Some(Work::Resume { task, .. }) => (read, task),
+            _ => panic!("there is work"),
+        }
+    };
+    assert_eq!([120, 180, 220].map(lanes_chosen_at), [(0, 0), (0, 1), (1, 1)]);
 }

@@ -30,6 +30,7 @@ impl LazyRequests {
 }
 
 /// Runs `make`, or says how the call ends instead of starting.
+#[expect(clippy::result_large_err, reason = "an ending is passed on as it is")]
 pub fn make_request(call: &mut Call, make: MakeRequest) -> Result<(), Ending> {
     // A host that has fallen behind must not load its cores further.
     let make_in_time = || (os::now() < call.deadline).then(|| make(call));

@@ -82,6 +82,7 @@ impl Link {
             return dialer.start_page((calls, unmade), sink, tickets);
         }
         for (mut call, token) in calls.drain(..) {
+            #[expect(clippy::result_large_err, reason = "an ending is passed on as it is")]
             match unmade.remove(&token).map_or(Ok(()), |make| make_request(&mut call, make)) {
                 Ok(()) => tickets.push(self.start(call, (Arc::clone(sink), token), None)),
                 Err(ending) => finish_at_once(Arc::clone(sink), vec![(token, ending.into())]),
