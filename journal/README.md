@@ -36,6 +36,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
 - [runs](runs.md): a page of many calls to a few leaves, against gRPC that is batched by hand.
 - [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
+- [full-cores](full-cores.md): why `hot-cpu` misses, and moving lanes less when no core is idle.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.
