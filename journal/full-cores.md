@@ -12,14 +12,14 @@ We expected to find calls that waited beside idle cores. There were no idle core
 | `67ca83f` | 91.9, 92.6, 93.2 | 6.6, 5.4, 5.7 | 66 + 29 |
 | `f289b03e` | 94.1, 93.9, 95.8 | 5.1, 5.4, 3.8 | 68 + 30 |
 
-The workload's handlers need 73% of the cores, so on this guest it is a slight overload, and nine misses in ten are calls that a cutoff sheds. Each microsecond of transport a call is another 1% of the cores.
+The workload's handlers need 73% of the cores, so on this guest it is a slight overload, and nine misses in ten are refusals, mostly by a cutoff. Each microsecond of transport a call is another 1% of the cores.
 In the simulator the calls are in time at 23 µs, which is 93% of the cores. On the guest a call cost 28 to 38 µs, as the machine was in a fast or a slow phase.
 
 ## Why a call costs more here than on `steady`
 
 - A third of the calls need a grant, so there are 1.33 sends a call, and not 1.11.
 - **Lanes keep moving.** Half of the ranking handlers take over 100 µs, and then another core takes their lane over. That was 22 to 34 times in 100 calls, against 3 on `steady`.
-  After each handler a core also took the eldest request of the whole host, which was nearly always another lane's, and moved that lane again to answer it. Eight of the guest's cores share a cache, and a miss beyond those is slow.
+  After each handler a core also took the eldest request of the whole host, and moved that one's lane again to answer it. Eight of the guest's cores share a cache, and a miss beyond those is slow.
 - **Granted requests shut out small ones.** Grants fill a queue to 500 µs and a flight, and a request that came whole could join one of only 562. So the two services with small requests were deferred for their neighbours' sake, and each deferral costs two or three more sends.
 
 ## Options
@@ -57,7 +57,20 @@ On the guest, three runs in turn. The machine was slower in the first round. Eve
 
 A, C and D. A needs no new constant, and does what B does. D only takes a cap away: admission counts on one core fewer than the host has, which it did already on hosts of up to four.
 
+A later run, of `43da0db6`, met a slower machine. The first cell had 2.3% of steal, and the first of the third row 1.2%.
+
+| real | within 2 ms, % | µs of transport a call |
+|---|---|---|
+| none | 90.5, 95.3, 96.1 | 36.0, 31.6, 30.7 |
+| **A, C and D** | 94.9, 95.9, 97.1 | 30.8, 30.5, 29.4 |
+| and B | 94.9, 94.8, 97.6 | 33.2, 31.3, 28.5 |
+| A at 350 µs, C at 300, and D | 95.6, 92.2, 97.0 | 31.0, 31.8, 29.8 |
+| A, C and D, at nine tenths of the rate | 99.29, 99.88, 99.85 | |
+
+So the three gain about 1 µs and one point. `peak` on the cluster of 8 at 1,600 kept 99.56, 99.71 and 99.81% with them, and 99.56, 99.78 and 99.85 without.
+To hold, this guest needs calls that are 7 µs cheaper still. A slice also has no other replica for a read to move to, as a fleet has.
+
 ## Wrong guesses
 
 - **That long turns were the cause.** One ranking run in a hundred takes over 500 µs, and confines its method for a moment. Taking that rule out changed nothing.
-- **That the first version scheduled better.** It had the same takeovers. Its calls were 5 µs cheaper, it admitted up to 800 µs, and it refused what we defer.
+- **That the first version scheduled better.** It took lanes over after the same times. Its calls were about 7 µs cheaper, it admitted up to 800 µs, and it refused what we defer.

@@ -68,11 +68,57 @@ Next to nothing. In one profile of a slice, on a machine that was busy with othe
 None of the 24 largest functions above the qdisc was for an IP identifier or a control message. The largest were the guest's cgroup hook and `skb_set_owner_w`, which any UDP socket pays. Our own code was flat too: the largest
 step that is not polling or copying was finding the session, with 1.1% of all samples. A poll now sets up only the headers that the last read used, which was not timed. We did not reorder the session's fields, since all its lines are already fetched at once.
 
+## Beside bare UDP, on 16 cores
+
+One profile of each at 1,200 pages a second, on a quiet AMD Zen 3 guest, in µs a call. `43da0db6` has the script. Our cores were 72% busy, and bare UDP's 42%.
+
+| | bare UDP | oncue | |
+|---|---|---|---|
+| send: the socket, with the guest's cgroup hook | 1.3 | 2.5 | We think that the hook's table has a row for each peer. We have 2,000, and bare UDP 13. |
+| send: the route, the packet and IP | 2.5 | 2.5 | |
+| send: the shaper | 3.1 | 4.8 | Waiting for its lock is 1.2 and 2.5 of those. |
+| send: the switch, and the far end's receiving | 3.2 | 4.2 | |
+| **all of the kernel's send** | **10.1** | **14.0** | 1.4 is the grants. |
+| receiving, the loop, and for us the protocol and encryption | 3.2 | 9.6 | |
+| handlers | 5.4 | 8.4 | Ours look a key up, copy its value, save writes and check requests. |
+| **all** | **18.7** | **32.0** | 1.3 times bare UDP is 24.3. |
+
+So the sends, bare UDP's own receiving and our handlers come to 25.6 µs. **On this guest, sockets would miss the aim even if the protocol and the encryption cost nothing.**
+
+A profile with whole stacks divides our own part. It is of seven cores of an Intel guest at 1,500, where the transport took 14.7 µs a call and the handlers 8.3.
+
+| transport | µs | handlers | µs |
+|---|---|---|---|
+| the kernel's send | 5.9 | the workload's work | 5.0 |
+| sealing and opening | 1.1 | the look-up | 0.8 |
+| finding the session | 0.4 | the response, and the count of hot keys | 0.4 |
+| ranking calls: their records, pieces and admission | 0.7 | the benchmark's hash, and its record of waits | 0.3 |
+| the rest of taking a datagram in | 0.9 | writes | 0.2 |
+| answers, grants and packing | 1.2 | | |
+| queues and accounts | 0.4 | | |
+| the store's notes and pulses | 0.3 | | |
+
+The rest is the kernel's receiving, the loop, and the profiler itself. No function of ours but the look-up, the session's search, the cipher and copying takes over 0.2 µs.
+
+## Steps against cache misses
+
+We guessed that misses between cores are what makes the AMD guest dearer. `1daf36af` has all of these.
+
+| step | result | kept |
+|---|---|---|
+| A granted read of up to 64 KiB gives up its record once it is whole, as a batch's reads did. Its answer is not kept, so no later datagram has a cold record to free. | The protocol's samples, over those of the kernel's send, were 0.63, 0.52 and 0.56, against 0.59, 0.61 and 0.63 before all the steps, and 0.61 twice with only this one off. That is about 0.3 µs, on a busy Intel guest. | yes |
+| A core sends on its own socket, whichever lane it answers for. A core that takes a lane's lock after another prefetches the lane's state. | `hot-cpu` cost 34.3, 27.2 and 28.8 µs a call with both, and 31.7, 28.0 and 28.2 without. | no |
+| A service's sums of work share one cache line. An empty queue begins again at the start of its memory. A core with no work skips the search for some. | Not timed by themselves. | no |
+| all together | `steady` at 1,200 cost 21.7, 20.9 and 22.1 µs on the AMD guest, against 20.3, 21.2 and 21.8. | |
+
+So the guess bought nothing that a run can see. With the first step a lost answer costs its request's bytes and its run again, and the session then keeps its answers for 50 ms.
+
+A profile of `narrow`'s leaves was as flat. Outside handlers, copying was the largest part, then the allocator, and then waiting for the lane's lock. Nothing was changed for them.
+
 ## Not built
 
 - **Prefetching the keys of a whole read of the socket.** In a fleet a read brings one or two calls, for different caches, so there is nothing to overlap. In a small cluster's batch it might save 0.4 µs a call, which is 13 µs of a page's 700.
 - **A table of hints from a key's hash to its leaf and item.** It would make five misses two, for about 0.9 µs. It costs 8 bytes a key, and a second structure for every write to keep.
 - **`sendmmsg`.** A system call's entry is 0.5 µs of a send's 6.5, and [io_uring showed no gain](datapath.md). It would also hold answers back.
 - **A connected socket for each caller**, to keep its route. The route is 0.25 µs, and there are 2,000 callers.
-- **Keeping no record of a ranking call's answer either.** It would save 0.2 µs, and a lost answer would cost 11 KB and 50 µs again.
 - **A faster hand-over to attached services.** Two thirds of it is [two context switches](isolation.md).

@@ -87,7 +87,9 @@ fn a_service_in_go_collects_its_garbage_and_gives_back_a_hung_handlers_core() {
     build.args(["build", "-o", "shout", "main.go", "faults.go"]).current_dir(folder);
     build.env("GOCACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/go")).env("GOPROXY", "off");
     build.env("CGO_CFLAGS", format!("-I{CRATE}/include"));
-    build.env("CGO_LDFLAGS", format!("-L{0} -Wl,-rpath,{0}", libraries().display()));
+    // The old kind of path goes before cargo's `LD_LIBRARY_PATH`, which may lead to a stale copy.
+    let flags = format!("-L{0} -Wl,--disable-new-dtags,-rpath,{0}", libraries().display());
+    build.env("CGO_LDFLAGS", flags);
     assert!(build.status().unwrap().success());
 
     let (socket, patience) = (folder.join("attach.sock"), Duration::from_secs(30));
