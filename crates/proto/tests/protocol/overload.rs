@@ -335,25 +335,37 @@ fn an_overload_sheds_background_pages_first_and_critical_ones_last() {
     assert!(background < 0.01 && normal > 0.3 && critical == 1.0, "{normal} and {critical}");
 }
 
-/// Pages of 2 ms come at random, twice as fast as the core can serve them. A tenth are critical.
-#[test]
-fn critical_pages_are_not_lost_in_the_line_of_an_overload() {
-    let (mut world, mut critical) = (world(), Vec::new());
+/// Pages of 2 ms come at random, twice as fast as the core can serve them. Of every twenty, so many
+/// are of each class. Returns the share of each class's pages that are whole.
+fn whole_by_class(background: usize, normal: usize) -> [f64; 3] {
+    let (mut world, mut pages) = (world(), [(); 3].map(|()| Vec::new()));
     world.make_runs();
     for page in 0..4000 {
         let gap = -(1.0 - world.random.random::<f64>()).ln();
         world.run_for(micros(1000).mul_f64(gap));
-        let class = if page % 10 == 0 { PageClass::Critical } else { PageClass::Normal };
+        let class = match world.random.random_range(0..20) {
+            draw if draw < background => PageClass::Background,
+            draw if draw < background + normal => PageClass::Normal,
+            _ => PageClass::Critical,
+        };
         let priority = class.priority(world.random.random());
-        for _ in 0..20 {
-            let of_page = |call| Call { priority, siblings: 19, ..call };
-            let call = world.call_with(page % 3, READ, (50, 8), of_page);
-            critical.extend((page > 500 && class == PageClass::Critical).then_some(call));
-        }
+        let of_page = |call| Call { priority, siblings: 19, ..call };
+        let calls = [(); 20].map(|()| world.call_with(page % 3, READ, (50, 8), of_page));
+        pages[class as usize].extend((page > 500).then_some(calls));
     }
     world.assert_drains();
-    let lost = critical.iter().filter(|&&call| !world.is_answered(call)).count();
-    assert_eq!(lost, 0, "of {}", critical.len());
+    pages.map(|pages| {
+        let whole = pages.iter().filter(|calls| calls.iter().all(|&it| world.is_answered(it)));
+        whole.count() as f64 / pages.len() as f64
+    })
+}
+
+#[test]
+fn the_line_of_an_overload_has_room_for_the_pages_of_higher_classes() {
+    let shares @ [[background, normal, critical], [.., critical_alone]] =
+        [whole_by_class(13, 6), whole_by_class(5, 13)];
+    assert!(background > 0.1 && normal > 0.95, "{shares:.3?}");
+    assert!(critical == 1.0 && critical_alone == 1.0, "{shares:.3?}");
 }
 
 #[test]
