@@ -100,7 +100,9 @@ Pages lost of 900, on oncue; on tonic. Both ran at once, [as before](levels.md#a
 | a quota of two | 45; 45 | 38; 37 | 78; 70 |
 | half a CPU, and all on two CPUs | 140; 170 | 232; 213 | 216; 205 |
 
-On quiet CPUs, sixteen callers that wait for their pages got 496 and 503 whole ones a second where four got 505 and 504. That was before these changes.
+On quiet CPUs, sixteen callers that wait for their pages got 496 and 503 whole ones a second where four got 505 and 504. With these changes they got 496 and 507, against 494 and 502.
+
+Two quiet runs of `01f10e0a`, not in turn with the older commit, were within its range on `hot-cpu`, `swamped` and `contended`. The neighbours of `incast` kept 98.4 and 99.1, against 99.2 to 99.4 at `f7a83ed5`.
 
 ## The counts
 

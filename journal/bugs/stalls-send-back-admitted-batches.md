@@ -2,7 +2,7 @@
 
 This is open.
 
-**How it shows.** On `narrow` with four real servers, 4 to 6 calls in 10,000 are admitted and then found too late, where the SLO allows 1. They are sent again, and none fails.
+**How it shows.** On `narrow` with four real servers, 1 to 6 calls in 10,000 are admitted and then found too late, where the SLO allows 1. They are sent again, and none fails.
 
     oncue bench workloads/narrow.toml --on cluster --servers 4 --slo-us 10000
 
@@ -18,6 +18,6 @@ This is open.
 | 500 and 500 | 21, 10, 35 | 2,863, 2,767, 2,783 |
 | 400 and 375 | 1, 0, 5 | 2,767, 2,687, 2,719 |
 
-The last holds, but its sends cost saturated leaves a quarter to a third more CPU. Four open pages gave 483 and 497 a second against 505, and sixteen gave 453 and 472 against 500. `e8e2f9f9` has it only for short bursts.
+The last holds, but its sends cost saturated leaves a quarter to a third more CPU. Four open pages gave 483 and 497 a second against 505, and sixteen gave 453 and 472 against 500. `e8e2f9f9` has it only for short bursts, and was not timed.
 
 **Test.** `a_batch_leaves_half_of_the_limit_for_a_stall`.
