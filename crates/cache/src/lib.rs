@@ -73,3 +73,5 @@ pub use server::{MapHook, ReadHook, ScrubStats, Server, ServerConfig, exit_on_pa
 fn now() -> oncue_store::Time {
     oncue_store::Time::from_nanos(oncue::now().as_nanos())
 }
+
+mod tr;

@@ -148,6 +148,7 @@ impl ShardWriters {
 
 impl ShardWriter {
     pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
+        self.tr("c0", 0);
         self.handle(0, Input::Write(write, deadline, retry, done));
     }
 
@@ -390,6 +391,7 @@ impl ShardWriter {
     }
 
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
+self.tr("c1", 0);
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
@@ -415,6 +417,7 @@ impl ShardWriter {
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
+self.tr("c2", matches!(&input, Input::Answer(Answer::Done(..), _)) as u64);
         let Sending { number, gate, rank, sent_at, size_time, .. } = sending;
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {
@@ -515,3 +518,4 @@ mod tests {
         assert!(matches!(enter(), Some(Verdict::Go { .. })), "the place was kept");
     }
 }
+impl ShardWriter { fn tr(&self, k: &'static str, y: u64) { crate::tr::ev(k, self.routes.header(self.shard, Default::default(), 0, 0).shard_id.get(), self.owner.as_ref().map_or(0, |it| it.client as u64), y); } }

@@ -182,7 +182,9 @@ impl Engine {
     }
 
     fn handle(&mut self, input: Input, now: Time) {
+        if let Input::Envelopes(p) = &input { for (l, _) in p.iter() { crate::tr::ev("fr", self.shared.slot(l.slot).id, 0, l.arrived_at.as_nanos() as u64); } }
         match input {
+            Input::Envelopes(parcel) if crate::knob!("CHORE", 1) == 0 => self.replicas.handle_envelopes(&parcel, now),
             Input::Envelopes(parcel) => {
                 let put_off = |label, envelope: &[u8]| self.shared.pass_chunk(label, envelope);
                 self.replicas.handle_brief_envelopes(&parcel, now, put_off)
@@ -208,6 +210,7 @@ impl Engine {
                 let check = if may_flush { Ok } else { WriteRequest::refuse_flushes };
                 match self.read_request(&payload).and_then(check) {
                     Ok(request) => {
+crate::tr::ev("s1", header.shard_id.get(), request.client as u64, arrived_at.as_nanos() as u64);
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
                             if !replica.turns_away(

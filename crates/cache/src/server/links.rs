@@ -78,6 +78,7 @@ impl Carrier for Way<'_> {
     }
 
     fn call(&mut self, message: &[u8], token: u64) {
+        crate::tr::ev("call", 0, 0, 0);
         self.client.start(self.route, REPLICATE, message.into(), self.call_ends.clone(), token);
     }
 }

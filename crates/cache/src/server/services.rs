@@ -246,6 +246,7 @@ fn read_slot(
         if slot.was_never_here() {
             return Err(not_here());
         }
+        crate::tr::ev("b", 0, 0, 0);
         return Ok(get.send_elsewhere(
             &whereabouts(shared, slot, request.known),
             ranks(slot),
@@ -292,6 +293,7 @@ fn ask_engine(
     let (waiter, answer) = answers::wait();
     let header = Addressed::read_from_prefix(&payload).map(|(header, _)| header).map_err(malformed);
     let submitted = header.and_then(|header| {
+        crate::tr::ev("h0", header.shard_id.get(), 0, 0);
         let slot = find_slot(shared, asker, &header)?;
         match input(slot, header, payload, waiter) {
             Ok(input) => shared.submit(input).map(|()| (slot, header.known, None)),
@@ -312,6 +314,7 @@ fn ask_engine(
             let text = "only a workload in the cache's `admin` may flush it or restore it; change the policy";
             return Err(Failure::Denied(text.into()));
         }
+        crate::tr::ev("h1", shared.slot(slot).id, 0, 0);
         let mut response = encode(&answer);
         if matches!(answer, Answer::Refused(Refusal::NotLeader(_))) {
             response.extend(whereabouts(&shared, &shared.slot(slot), known));

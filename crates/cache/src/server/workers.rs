@@ -50,7 +50,7 @@ impl Worker {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
         let mut spinner = Spinner::default();
-        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
+        let mut poll = || (crate::knob!("SPIN", 1) > 0 && host.may_spin_here()).then(|| spinner.spin(|| queue.try_recv().ok()))?;
         while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
@@ -60,6 +60,8 @@ impl Worker {
                 saves.extend(more);
             }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
+            let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
+ tr("l0");
             let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
             if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
                 || !self.insist(|| self.disk.log.write(by_id.clone()))
@@ -67,6 +69,7 @@ impl Worker {
             {
                 return;
             }
+tr("l1");
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
             self.shared.order_all(saves.iter().map(saved));
             self.disk.fill_ahead();

@@ -213,9 +213,11 @@ impl Log {
         if let Some(identity) = written.raised_identity.clone() {
             batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
         }
+        let t0 = oncue::now().as_nanos();
         exit_on_panic("a flush of the log", || self.engine.load().write(&mut batch, true))
             .map_err(convert)?;
         (written.count, written.digest, written.raised_identity) = (count, digest, None);
+        crate::tr::ev("y", 0, t0, 0);
         written.hashes.extend(hashes);
         self.tail.note_flush(tally);
         self.ledger.lock().note_flush(&self.engine.load());
