@@ -28,7 +28,31 @@ Three servers with 30 shards, each kept to its own CPUs of one 32-vCPU guest, sh
 | etcd on 8 | | 45, 47, 51 | 219, 197, 194 |
 
 So three engines save 1.65 times as much as one on the same CPUs, and three times as much as etcd. **The targets of five times, and of growth in step with the cores, are missed.**
-We did not find out whether the writers' four threads were the limit at 140,000. A write's cost follows the size of its batches, and spare cores make those smaller: one engine is slower on eight CPUs than on two.
+A write's cost follows the size of its batches, and spare cores make those smaller: one engine is slower on eight CPUs than on two.
+
+**Those 512 writers were the limit.** `trial/scale.py` in `a4030483` ran more, in eight processes, twice on a quiet guest. A writer whose write is refused or times out rests for 5 ms.
+
+| CPUs a server | writers | thousands saved a second | attempts that failed | CPU for one write, µs |
+|---|---|---|---|---|
+| 2 | 2,048 | 96, 86 | 46%, 51% | |
+| 4 | 2,048 | 174, 164 | 15%, 17% | |
+| 8 | 2,048 | 217, 216 | 4.6%, 5.5% | 89 |
+| 8 | 1,024 | 182, 172 | 0.1%, 0.4% | 109 |
+| etcd on 8 | 2,048 | 43, 42 | none | 214 |
+
+That is five times etcd under the same load, with a median of 8 ms against 48, but etcd refuses nothing. With almost no refusals it is 3.7 times etcd's best.
+Doubling the CPUs gains 1.9 times and then 1.3. An earlier guest gave 241 and 253 thousand on 8. No change to the server made these figures.
+
+## Chunks of snapshots
+
+While an empty server was filled, its leaders had turns of 5 to 9 ms. By reading, up to 32 acknowledgements of chunks can come together, and one turn then made a new chunk for each, on whichever thread brought them.
+Each is now a chore of the engine's own thread, as taking a chunk in already was. That keeps the work off the polling cores.
+One run each of `faults` shows no clear gain: the longest gap in writes went from 56 to 39 ms and their p99.9 from 19.6 to 16.1, but the share within 10 ms from 99.47 to 99.21%.
+
+## An idle server
+
+With 120 replicas, asking for each snapshot's size twenty times a second was a sixth of an idle server's CPU. The sizes are now kept, and on a busy machine that thread went from 2.55% of a core to 0.73.
+A status that has not changed is no longer published again, which showed no gain. The whole server went from 14.2 to 13.8% in that one pair of runs; on a less busy machine it had taken 7.6. The rest is each replica's heartbeat, so the aim of 5% is missed at that size.
 
 ## What it cost
 

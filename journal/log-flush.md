@@ -71,23 +71,30 @@ The last row flushes another, clean file after a plain direct write. That emptie
 Lingering costs up to a CPU, so it has the conditions of [keeping callers awake](awake-callers.md), and floating hosts go without. On crowded CPUs a thread that yields loses whole time slices, so it rests after each such loss.
 **The rig flatters it.** There the idle logs' threads also keep the CPUs awake on which the busy ones, and the interrupts, wake up. A server with a machine to itself saves only the first wake-up of each batch.
 
+On a slice, two runs in turn of `a4030483` settle nothing. In the second, 0.3% of the time was stolen on the lingering side, and `peak` missed the SLO. The log's thread there shares its CPUs with the two other replicas, so a longer tail is not ruled out.
+
+| a write's median and p99 at 1,400 pages a second, µs | asleep | lingering |
+|---|---|---|
+| `peak` | 1,343 / 2,847; 1,367 / 2,735 | 1,159 / 2,335; 1,343 / 4,639 |
+| `writes` | 2,207 / 5,663; 2,255 / 6,015 | 2,127 / 5,375; 2,399 / 8,447 |
+
 ## One write, hop by hop
 
-Medians and 90th percentiles in µs, by `trial/tr.py`, one run each. The cluster's is from the quiet guest, with lingering and the spinning `fdatasync`. The lone writer's servers float, as before, on a machine that also ran compilers.
+Medians and 90th percentiles in µs, by `trial/tr.py`, one run each. Both are from quiet guests. The cluster's has lingering and the spinning `fdatasync`. The lone writer's, with medians alone, is of floating servers as they ship (`a4030483`).
 
 | stage | `peak` at 1,600 | a lone writer |
 |---|---|---|
-| the writer and its gate | 7 / 11 | 8 / 15 |
-| the request reaches the leader's kernel | 45 / 225 | 28 / 55 |
-| its handler starts | 62 / 270 | 31 / 62 |
-| the leader makes the appends | 30 / 46 | 29 / 45 |
-| one reaches the quicker follower, whose engine takes it | 32 + 44 | 16 + 20 |
-| that follower's log thread has it | 42 / 255 | 26 / 53 |
-| it writes and flushes | 390 / 596 | 134 / 228 |
-| the acknowledgement reaches the leader, whose engine takes it | 34 + 21 | 15 + 24 |
-| a second disk has it, and it is applied | 40 / 235 | 34 / 63 |
-| the handler resumes | 33 / 178 | 32 / 64 |
-| the answer reaches the writer | 30 / 107 | 47 / 86 |
-| all | 1,142 / 1,869 | 487 / 761 |
+| the writer and its gate | 7 / 11 | 4 |
+| the request reaches the leader's kernel | 45 / 225 | 19 |
+| its handler starts | 62 / 270 | 62 |
+| the leader makes the appends | 30 / 46 | 22 |
+| one reaches the quicker follower, whose engine takes it | 32 + 44 | 23 + 56 |
+| that follower's log thread has it | 42 / 255 | 41 |
+| it writes and flushes | 390 / 596 | 269 |
+| the acknowledgement reaches the leader, whose engine takes it | 34 + 21 | 20 + 61 |
+| a second disk has it, and it is applied | 40 / 235 | 29 |
+| the handler resumes | 33 / 178 | 81 |
+| the answer reaches the writer | 30 / 107 | 71 |
+| all | 1,142 / 1,869 | 807 |
 
-Besides the flush there are twelve steps, and none has a tenth of the time. **So a lone write stays at about 2.7 times the floor.** With every kind of spinning on, it took 670 and 610 µs on the quiet guest, against 780, for 2.2 times the CPU.
+The flush is a third of a lone write. The six steps that wake a sleeping thread take 40 to 80 µs each, and nearly half of it together. None was removed. **So a lone write stays at about 2.7 times the floor.** With every kind of spinning on, it took 670 and 610 µs on the quiet guest, against 780, for 2.2 times the CPU.
