@@ -14,16 +14,20 @@ pub(crate) struct Routes {
     /// By server. Like the shards', each is made when it is first used.
     servers: Vec<Option<Arc<Route>>>,
     shards: Vec<Option<Arc<Replicas>>>,
-    next_lane: usize,
+    first_lane: usize,
+    lanes: usize,
+    made: usize,
 }
 
 impl Routes {
     pub(crate) fn new(world: &World, link: Arc<Downlink>, random: &mut impl Rng) -> Self {
         Self {
+            lanes: link.lanes(),
             origin: Arc::new(Origin::new(&world.settings, None, link)),
             servers: vec![None; world.placement.servers],
             shards: vec![None; world.plan.size.servers],
-            next_lane: random.random::<u8>().into(),
+            first_lane: usize::from(random.random::<u8>()) + 1,
+            made: 0,
         }
     }
 
@@ -54,8 +58,9 @@ impl Routes {
     ) -> Arc<Replicas> {
         let routes = servers.into_iter().map(|server| {
             Arc::clone(self.servers[server].get_or_insert_with(|| {
-                self.next_lane += 1;
-                Arc::new(Route::new(address_of_host(server), self.next_lane, random.random()))
+                let lane = self.first_lane + Route::deal_lane(self.made, self.lanes);
+                self.made += 1;
+                Arc::new(Route::new(address_of_host(server), lane, random.random()))
             }))
         });
         Arc::new(Replicas::new(Arc::clone(&self.origin), routes))

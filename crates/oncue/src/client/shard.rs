@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::Pool;
 use super::link::Link;
+use super::page::HeadStart;
 use crate::{Error, Part};
 
 /// The hosts that can answer for one shard. A call picks among them by their load and health.
@@ -62,6 +63,7 @@ impl fmt::Debug for Shard {
 #[repr(align(64))]
 pub(super) struct Identity {
     pub(super) link: Link,
+    pub(super) head_start: HeadStart,
     origin: Arc<Origin>,
     /// Locked only to make a shard, never to make a call.
     routes: Mutex<Routes>,
@@ -69,14 +71,15 @@ pub(super) struct Identity {
 
 struct Routes {
     by_address: HashMap<SocketAddr, Weak<Route>>,
-    /// Lanes are dealt in turn, so that even a few servers keep all cores equally busy.
-    next_lane: usize,
+    /// Lanes are dealt in turn from this, so that even a few servers keep all cores equally busy.
+    first_lane: usize,
+    made: usize,
 }
 
 impl Identity {
     pub(super) fn new(link: Link, source: Option<IpAddr>, first_lane: usize) -> Self {
-        let routes = Mutex::new(Routes { by_address: HashMap::new(), next_lane: first_lane });
-        Self { origin: Arc::new(link.origin(source)), link, routes }
+        let routes = Mutex::new(Routes { by_address: HashMap::new(), first_lane, made: 0 });
+        Self { origin: Arc::new(link.origin(source)), link, routes, head_start: <_>::default() }
     }
 
     pub(super) fn shard(&self, addresses: &[SocketAddr]) -> Result<Shard, Error> {
@@ -115,8 +118,9 @@ impl Routes {
             self.by_address.retain(|_, route| route.strong_count() > 0);
         }
         let mtu = link.route_mtu(address).unwrap_or(usize::MAX);
-        let route = Arc::new(Route::new(address, self.next_lane, rand::random()).with_mtu(mtu));
-        self.next_lane += 1;
+        let lane = self.first_lane + Route::deal_lane(self.made, link.cores());
+        let route = Arc::new(Route::new(address, lane, rand::random()).with_mtu(mtu));
+        self.made += 1;
         self.by_address.insert(address, Arc::downgrade(&route));
         route
     }

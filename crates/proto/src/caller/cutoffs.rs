@@ -54,7 +54,8 @@ impl Call {
         self.cutoffs(now).filter(|(it, _)| self.priority < it.calls).map(|(_, why)| why)
     }
 
-    fn may_meet_a_cutoff(&self, now: Time) -> bool {
+    /// Whether its origin has lately heard of any overload.
+    pub fn may_meet_a_cutoff(&self, now: Time) -> bool {
         now.as_nanos() < self.replicas.origin.cutoffs_until_ns.load(Relaxed)
     }
 

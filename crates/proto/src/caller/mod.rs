@@ -112,6 +112,12 @@ impl Call {
         (bytes > crate::MESSAGE_BYTES_MAX).then_some(bytes)
     }
 
+    /// Whether its request is likely to wait for a grant.
+    #[inline]
+    pub fn is_large(&self) -> bool {
+        self.payload.len() > cover::SMALL_BYTES_MAX
+    }
+
     /// The lane that should make it, modulo however many the host has.
     #[inline]
     pub fn lane(&self) -> usize {

@@ -76,7 +76,18 @@ impl Route {
         }
     }
 
-    /// The same, with the MTU that the kernel has for it. Sessions start from that.
+    /// The lane for an origin's route with this `number`, on a host of so many `lanes`.
+    ///
+    /// Each lane has its turn, but those in a row are far apart. A page's many calls to one server
+    /// also use the lanes after its own, which would otherwise be the next server's.
+    pub fn deal_lane(number: usize, lanes: usize) -> usize {
+        let bits = lanes.next_power_of_two().ilog2();
+        let reversed = (0..1 << bits).map(|it: usize| it.reverse_bits().rotate_left(bits));
+        let turn = number % lanes.max(1);
+        number - turn + reversed.filter(|&lane| lane < lanes).nth(turn).unwrap_or(0)
+    }
+
+    /// Gives it the MTU that the kernel has for it. Sessions start from that.
     #[must_use]
     pub fn with_mtu(self, mtu: usize) -> Self {
         Self { datagram_bytes: datagram_bytes(mtu, self.address).into(), ..self }
@@ -90,6 +101,13 @@ impl Route {
     /// Whether it has left a call overdue, and has said nothing since.
     pub fn is_silent(&self) -> bool {
         self.ping_at_ns.load(Relaxed) != 0
+    }
+
+    /// A number from 0 to 1 that differs between servers and origins, and changes every 8 ms.
+    pub(super) fn lot(&self, now: Time) -> f32 {
+        let name = (self.lane as u64) << 8 | u64::from(self.server_lane);
+        let mix = |it: u64| (it ^ it >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mix(mix(name ^ mix(now.as_nanos() >> 23))) >> 48) as u16 as f32 / 65_536.0
     }
 
     pub(super) fn has_answered(&self) -> bool {

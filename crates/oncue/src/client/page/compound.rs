@@ -128,6 +128,10 @@ impl Round {
         reviewer.map_or(0, |place| place as u64 + 1) << 32 | u64::from(number)
     }
 
+    pub(super) fn is_reviewed(token: u64) -> bool {
+        token >> 32 != 0
+    }
+
     fn number(token: u64) -> usize {
         token as u32 as usize
     }

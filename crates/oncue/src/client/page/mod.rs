@@ -2,6 +2,7 @@
 
 mod compound;
 mod handle;
+mod head_start;
 mod record;
 mod unsent;
 mod waiting;
@@ -9,12 +10,13 @@ mod waiting;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use oncue_host::Ticket;
+use oncue_host::{Ticket, Unmade};
 use oncue_proto::{Call, Ending, PageCutoffs};
 
 use self::compound::Round;
 pub use self::compound::{Drafter, Resolver, Reviewer, Step};
 pub use self::handle::{Decode, Handle, Timed};
+pub(super) use self::head_start::HeadStart;
 pub(super) use self::record::Record;
 use self::unsent::Unsent;
 pub use self::waiting::FanOut;
@@ -33,9 +35,8 @@ use crate::{Buffer, Method, Outcome, Refusal, Sink, Time, trailer};
 /// that it touches few servers, its largest requests leave first, and its task is woken once. All
 /// rounds have the same rank, so an overload costs a few pages whole instead of a part of each.
 ///
-/// Nothing leaves while a round is being made. Requests of several kilobytes take longest, since
-/// they wait for a grant. So add those first, with [`call_lazily`](Self::call_lazily), and
-/// [send](Self::send) them before making the rest.
+/// Nothing leaves while a round is being made. So add requests of several kilobytes with
+/// [`call_lazily`](Self::call_lazily), and before the others.
 ///
 /// Dropping it gives up the calls that have not ended. A write may still run, once.
 ///
@@ -185,11 +186,42 @@ impl Page {
 
     fn start_round(&mut self, now: Time) {
         let mut unsent = std::mem::take(&mut self.unsent);
+        if self.client.identity.head_start.is_given(now, unsent.len()) {
+            let large = &mut unsent.split_off_large(now);
+            if !large.is_empty() {
+                let round = self.open_round(now, large, Vec::new());
+                self.hand_over(now, (large, &mut unsent.unmade), &round);
+            }
+        }
         let reviewers = unsent.complete_drafts(&self.client);
         let Unsent { calls, unmade, steps, .. } = &mut unsent;
-        // Each call has a deadline of its own, and a step, which a reviewer may start, has none.
-        let last = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
-        self.ends_by = if steps.is_empty() && reviewers.is_empty() { last } else { Time::NEVER };
+        // A step, which a reviewer may start, has no deadline.
+        if !(steps.is_empty() && reviewers.is_empty()) {
+            self.ends_by = Time::NEVER;
+        }
+        let round = self.open_round(now, calls, reviewers);
+        if let Some(why) = self.cutoffs.refuse(now, calls) {
+            let link = &self.client.identity.link;
+            link.note_shed(calls.len());
+            link.count_unsent(calls.iter().map(|(call, _)| call.method), Ending::Busy(why));
+            round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
+            let refuse =
+                |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
+            return steps.drain(..).for_each(refuse);
+        }
+        // These are writes and other work of several trips, which would otherwise end last.
+        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
+        self.hand_over(now, (calls, unmade), &round);
+    }
+
+    /// Makes the sink of `calls`, and ends those that are past their deadlines.
+    fn open_round(
+        &mut self,
+        now: Time,
+        calls: &mut Vec<(Call, u64)>,
+        reviewers: Vec<Arc<dyn Reviewer>>,
+    ) -> Arc<dyn Sink> {
+        self.ends_by = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
         let round: Arc<dyn Sink> = Arc::new(Round::new(Arc::clone(&self.record), reviewers));
         let round = if let Some(span) = &self.span { span.watch(calls, round) } else { round };
         // A caller that has fallen behind must not load its host's cores further.
@@ -200,19 +232,18 @@ impl Page {
         if !late.is_empty() {
             round.finish_many(&mut late);
         }
-        if let Some(why) = self.cutoffs.refuse(now, calls) {
-            self.client.identity.link.note_shed(calls.len());
-            link.count_unsent(calls.iter().map(|(call, _)| call.method), Ending::Busy(why));
-            round.finish_many(&mut calls.iter().map(|it| (it.1, Outcome::Busy(why))).collect());
-            let refuse =
-                |(_, number)| Resolver::new(&self.record, number).resolve(Outcome::Busy(why));
-            return steps.drain(..).for_each(refuse);
-        }
-        // These are writes and other work of several trips, which would otherwise end last.
-        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
+        round
+    }
+
+    fn hand_over(
+        &mut self,
+        now: Time,
+        (calls, unmade): (&mut Vec<(Call, u64)>, &mut Unmade),
+        round: &Arc<dyn Sink>,
+    ) {
         if !calls.is_empty() {
             oncue_proto::plan_page(now, calls, &mut rand::rng());
-            self.client.identity.link.start_page((calls, unmade), &round, &mut self.tickets);
+            self.client.identity.link.start_page((calls, unmade), round, &mut self.tickets);
         }
     }
 

@@ -73,6 +73,21 @@ impl Unsent {
         place_of(&mut self.reviewers, reviewer, |it| it)
     }
 
+    /// Takes out the large requests, if they are few. In an overload it takes none, since the round
+    /// may have to be refused whole.
+    pub(super) fn split_off_large(&mut self, now: Time) -> Vec<(Call, u64)> {
+        let is_large = |(call, token): &(Call, u64)| {
+            !Round::is_reviewed(*token) && (call.is_large() || self.unmade.contains_key(token))
+        };
+        let count = self.calls.iter().filter(|it| is_large(it)).count();
+        if count == 0 || 2 * count > self.len() || self.calls[0].0.may_meet_a_cutoff(now) {
+            return Vec::new();
+        }
+        let mut large = Vec::with_capacity(count);
+        large.extend(self.calls.extract_if(.., |it| is_large(it)));
+        large
+    }
+
     /// Turns each draft into a call or a step, and gives up the round's reviewers.
     pub(super) fn complete_drafts(&mut self, client: &Client) -> Vec<Arc<dyn Reviewer>> {
         let Self { calls, steps, drafts, drafters, reviewers, deadline, .. } = self;
