@@ -88,6 +88,24 @@ async fn a_lazy_request_that_fails_costs_only_its_own_call() {
     assert_makes_lazy_requests(&pair.client, &pair.shard).await;
 }
 
+/// A step is taken before the rest of its round is handed over.
+#[tokio::test]
+async fn the_few_large_requests_of_a_long_round_leave_before_the_rest() {
+    let (Pair { client, shard, .. }, _) = &pair();
+    let (mut page, made) = (client.page(), Arc::new(AtomicUsize::new(0)));
+    let (theirs, large) = (Arc::clone(&made), page.call(shard, ECHO, pattern(9000)));
+    let lazy = page.call_lazily(shard, ECHO, move || pattern(5000 + theirs.fetch_add(1, SeqCst)));
+    let small = Vec::from_iter((0..200).map(|it| page.call(shard, DOUBLE, it)));
+    let wait = move |_| wait_until("a core has made the request", || made.load(SeqCst) == 1);
+    page.call_with(Box::new(wait), Ok);
+    page.all().await;
+    assert_eq!(page.take(large).outcome.into_result(), Ok(pattern(9000)));
+    assert_eq!(page.take(lazy).outcome.into_result(), Ok(pattern(5000)));
+    for (number, double) in (0..).zip(small) {
+        assert_eq!(page.take(double).outcome.into_result(), Ok(2 * number));
+    }
+}
+
 #[tokio::test]
 async fn a_lane_goes_on_while_a_request_is_being_made_and_its_page_can_be_given_up() {
     let (pair, _permits) = pair();
