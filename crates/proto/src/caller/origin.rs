@@ -114,9 +114,11 @@ impl Origin {
 
     /// Whether a call must wait for that room. A request that is as large as its response is paced
     /// enough by the outgoing link. It has a grant to wait for too, so it must not wait behind the
-    /// small calls of earlier pages.
+    /// small calls of earlier pages. Only a response's first packet counts, since the rest has room
+    /// [set aside](Estimate::reserve) or waits for a grant.
     pub(super) fn is_paced(&self, call: &Call) -> bool {
         let (_, bytes) = self.estimate(call.method).first_grant(&self.settings);
+        let bytes = bytes.min(self.settings.packet_prefix_bytes());
         bytes as usize > self.settings.tiny_bytes().max(call.payload.len())
     }
 
