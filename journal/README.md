@@ -52,9 +52,11 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
 - [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
+- [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
 - [write-rate](write-rate.md): writes in rounds, what an overload refuses, and where a write's time goes.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
+- [flood-timeouts](flood-timeouts.md): where a flood's writes waited before they timed out, and what a gate does to a stall.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
 - [memory](memory.md): why a server takes more than its quota, and what bounds that.
 - [beside-memcached](beside-memcached.md): volatile caches, the binary protocol, TLS and backups, timed.

@@ -51,6 +51,12 @@ impl Messenger {
         self.dialer.lanes()
     }
 
+    /// Whether this thread should wait for work awake: the host is polling on other CPUs, and
+    /// [may keep more awake](crate::Config::keep_callers_awake).
+    pub fn may_spin_here(&self) -> bool {
+        self.dialer.awake.cpu_to_keep(os::now()).is_some()
+    }
+
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.
     pub fn listen(&self, listener: Listener) {
         self.dialer.notes.listener.store(Some(Arc::new(listener)));

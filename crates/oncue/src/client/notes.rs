@@ -20,6 +20,11 @@ impl Client {
 }
 
 impl Messenger {
+    /// See [`oncue_host::Messenger::may_spin_here`].
+    pub fn may_spin_here(&self) -> bool {
+        self.0.may_spin_here()
+    }
+
     /// See [`oncue_host::Messenger::lanes`].
     pub fn lanes(&self) -> usize {
         self.0.lanes()
