@@ -26,6 +26,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [awake-callers](awake-callers.md): starting a page without waking a CPU.
 - [cheap-pages](cheap-pages.md): one page's timeline, and overlapping its cache misses.
 - [whole-pages](whole-pages.md): all of a builder's cores for a burst of pages, and what still makes calls late.
+- [crowded-pages](crowded-pages.md): a trace of the late calls, the builder's profile, and fewer sends when pages coincide.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
 ## A host
@@ -35,6 +36,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [batches](batches.md): one record for the calls that leave together, and for those that wait together.
 - [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
 - [runs](runs.md): a page of many calls to a few leaves, against gRPC that is batched by hand.
+- [single-calls](single-calls.md): calls that start together as one page, and pages of large messages.
 - [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.

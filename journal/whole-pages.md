@@ -85,7 +85,7 @@ On one quiet core that played 154 builders, a single call cost 13.9 µs. By a pr
 On 13 cores the same call costs about 22, so the excess is in what cores share, and halving the library would gain a fourteenth.
 Three counts in `Arc`s that calls change shared their lines with fields that every core reads, and no longer do. That was not timed by itself, and **a slice's generator still fills near 2,000 pages a second.**
 
-A burst of single calls to one leaf costs its caller three times what a `Page` does. They name no siblings, so each is deferred by itself, and beyond a session's credit each waits with a record and a timer. That is not mended.
+A burst of single calls to one leaf costs its caller three times what a `Page` does. They name no siblings, so each is deferred by itself, and beyond a session's credit each waits with a record and a timer. That was [mended later](single-calls.md).
 
 ## A spinner took whole ticks
 
