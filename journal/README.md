@@ -86,6 +86,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
 - [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.
+- [a-thousand-servers](a-thousand-servers.md): starts, power cuts and repairs of 1,000 real processes, at full speed.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [names](names.md): finding services, hundreds of replicas, and when to believe that a host is gone.
 - [mistakes](mistakes.md): a wrong secret, a long deadline and a debug build, and how each says what it is.
@@ -104,6 +105,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [racks](racks.md): a rack that dies at peak, and uplinks that are oversubscribed.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.
+- [sixty-four-machines](sixty-four-machines.md): why goodput fell from 4 servers to 64, beside bare UDP, and a power cut under load.
 - [fuzzing](fuzzing.md): getting past tags and checksums, and what was found there.
 - [verdicts](verdicts.md): every promise, and what the last audit found of it.
 - [promise-tests](promise-tests.md): the tests of each promise, and what they leave out.
