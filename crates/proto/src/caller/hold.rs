@@ -8,18 +8,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrayvec::ArrayVec;
-
 use super::Caller;
 use crate::Time;
 use crate::tuning::RECONSIDER_AFTER;
 
 /// Calls book in lumps of up to this part of what grants may run ahead of the link.
 const LUMP_PARTS: u32 = 4;
-
-/// This part of a lump may leave early, in the sends of its calls that need not wait. That is only
-/// while all such parts that are booked ahead fit in the port.
-const RIDING_PARTS: u32 = 4;
 
 /// The calls that have made no attempt yet, by their keys.
 #[derive(Default)]
@@ -110,26 +104,16 @@ impl<T> Caller<T> {
         };
         // One that need not wait still saves a send if it does.
         let is_soon = leaves_at <= now + self.settings.queue_target();
-        let riding_bytes = self.settings.bytes_in(leaves_at - now) / RIDING_PARTS;
-        let may_ride = riding_bytes <= 2 * self.settings.granted_burst_bytes();
-        let mut spare_bytes = if may_ride { bytes / RIDING_PARTS } else { 0 };
-        let mut announced_to = ArrayVec::<_, 8>::new();
         for &key in &keys[..count] {
             let open = &mut self.calls[key];
             open.booking.ends_at = ends_at;
             let call = &open.call;
             let is_plain = !call.is_write && call.payload.len() <= self.settings.tiny_bytes();
-            let route = Arc::as_ptr(&call.replicas.routes[call.first_replica]);
-            if leaves_at <= now {
-            } else if !(is_soon && is_plain || call.replicas.origin.is_paced(call)) {
-                _ = announced_to.try_push(route);
-            } else if open.booking.bytes <= spare_bytes && announced_to.contains(&route) {
-                spare_bytes -= open.booking.bytes;
-            } else {
+            if leaves_at > now && (is_soon && is_plain || call.replicas.origin.is_paced(call)) {
                 self.hold_until(leaves_at, key);
-                continue;
+            } else {
+                self.open_first_attempt(now, key);
             }
-            self.open_first_attempt(now, key);
         }
         (count, true)
     }

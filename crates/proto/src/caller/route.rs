@@ -103,13 +103,6 @@ impl Route {
         self.ping_at_ns.load(Relaxed) != 0
     }
 
-    /// A number from 0 to 1 that differs between servers and origins, and changes every 8 ms.
-    pub(super) fn lot(&self, now: Time) -> f32 {
-        let name = (self.lane as u64) << 8 | u64::from(self.server_lane);
-        let mix = |it: u64| (it ^ it >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (mix(mix(name ^ mix(now.as_nanos() >> 23))) >> 48) as u16 as f32 / 65_536.0
-    }
-
     pub(super) fn has_answered(&self) -> bool {
         self.lanes.load(Relaxed) != u8::MAX
     }

@@ -31,23 +31,6 @@ fn calls_are_held_until_the_port_has_room_for_their_responses() {
 }
 
 #[test]
-fn a_few_held_reads_leave_with_an_announcement_unless_the_link_is_booked_far_ahead() {
-    let riders = |calls_ahead| {
-        let mut world = warm_world(1, 1000);
-        (0..calls_ahead).for_each(|_| _ = world.call(0, READ, (8, 1000)));
-        world.run_for(micros(1));
-        world.call(0, OTHER_READ, (9000, 8));
-        let reads = [(); 16].map(|()| world.call(0, READ, (8, 1000)));
-        world.run_for(micros(100));
-        let riders = reads.iter().filter(|&&read| !world.records[read].runs.is_empty()).count();
-        world.assert_drains();
-        assert!(reads.iter().all(|&read| world.is_answered(read)));
-        riders
-    };
-    assert_eq!([0, 600, 1500].map(riders), [16, 4, 0]);
-}
-
-#[test]
 fn calls_to_a_dead_server_do_not_hold_the_others_for_long() {
     let mut world = warm_world(1, 4000);
     world.is_down = true;

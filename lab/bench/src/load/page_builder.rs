@@ -62,9 +62,11 @@ impl Caller {
             return ledger.close_page(view.origin.page(), endings.collect(), start_ns);
         }
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
-        let ask = |call| self.ask(&mut page, call, view.intended_ns);
-        let asked = Vec::from_iter(view.calls.iter().map(ask));
-        page.send();
+        let mut asked = Vec::with_capacity(view.calls.len());
+        for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
+            asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
+            page.send();
+        }
         ledger.offer_all(view.offers(), Some(clock.now_ns()));
         drop(unoffered);
         page.all().await;

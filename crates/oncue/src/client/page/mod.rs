@@ -2,7 +2,6 @@
 
 mod compound;
 mod handle;
-mod head_start;
 mod record;
 mod unsent;
 mod waiting;
@@ -16,7 +15,6 @@ use oncue_proto::{Call, Ending, PageCutoffs};
 use self::compound::Round;
 pub use self::compound::{Drafter, Resolver, Reviewer, Step};
 pub use self::handle::{Decode, Handle, Timed};
-pub(super) use self::head_start::HeadStart;
 pub(super) use self::record::Record;
 use self::unsent::Unsent;
 pub use self::waiting::FanOut;
@@ -35,8 +33,9 @@ use crate::{Buffer, Method, Outcome, Refusal, Sink, Time, trailer};
 /// that it touches few servers, its largest requests leave first, and its task is woken once. All
 /// rounds have the same rank, so an overload costs a few pages whole instead of a part of each.
 ///
-/// Nothing leaves while a round is being made. So add requests of several kilobytes with
-/// [`call_lazily`](Self::call_lazily), and before the others.
+/// Nothing leaves while a round is being made. Requests of several kilobytes take longest, since
+/// they wait for a grant. So add those first, with [`call_lazily`](Self::call_lazily), and
+/// [send](Self::send) them before making the rest.
 ///
 /// Dropping it gives up the calls that have not ended. A write may still run, once.
 ///
@@ -186,12 +185,10 @@ impl Page {
 
     fn start_round(&mut self, now: Time) {
         let mut unsent = std::mem::take(&mut self.unsent);
-        if self.client.identity.head_start.is_given(now, unsent.len()) {
-            let large = &mut unsent.split_off_large(now);
-            if !large.is_empty() {
-                let round = self.open_round(now, large, Vec::new());
-                self.hand_over(now, (large, &mut unsent.unmade), &round);
-            }
+        let large = &mut unsent.split_off_large(now);
+        if !large.is_empty() {
+            let round = self.open_round(now, large, Vec::new());
+            self.hand_over(now, (large, &mut unsent.unmade), &round);
         }
         let reviewers = unsent.complete_drafts(&self.client);
         let Unsent { calls, unmade, steps, .. } = &mut unsent;

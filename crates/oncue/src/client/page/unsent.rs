@@ -14,6 +14,10 @@ use crate::{Buffer, Client, Outcome, Time};
 /// A thread keeps room for at most this many calls between its rounds.
 const SPARE_CALLS_MAX: usize = 4096;
 
+/// A shorter round is planned in less time than a second hand-over takes. See
+/// `journal/crowded-pages.md`.
+const LONG_ROUND_CALLS: usize = 96;
+
 thread_local! {
     // A round's lists are as large as the first-level cache. These are still in the second.
     static SPARE_CALLS: Cell<Vec<(Call, u64)>> = const { Cell::new(Vec::new()) };
@@ -73,14 +77,18 @@ impl Unsent {
         place_of(&mut self.reviewers, reviewer, |it| it)
     }
 
-    /// Takes out the large requests, if they are few. In an overload it takes none, since the round
-    /// may have to be refused whole.
+    /// Takes out the few large requests of a long round, whose grants can come while the rest is
+    /// planned. In an overload it takes none, since the round may have to be refused whole.
     pub(super) fn split_off_large(&mut self, now: Time) -> Vec<(Call, u64)> {
+        let is_calm = |(call, _): &(Call, u64)| !call.may_meet_a_cutoff(now);
+        if self.len() < LONG_ROUND_CALLS || !self.calls.first().is_some_and(is_calm) {
+            return Vec::new();
+        }
         let is_large = |(call, token): &(Call, u64)| {
             !Round::is_reviewed(*token) && (call.is_large() || self.unmade.contains_key(token))
         };
         let count = self.calls.iter().filter(|it| is_large(it)).count();
-        if count == 0 || 2 * count > self.len() || self.calls[0].0.may_meet_a_cutoff(now) {
+        if count == 0 || 4 * count > self.len() {
             return Vec::new();
         }
         let mut large = Vec::with_capacity(count);

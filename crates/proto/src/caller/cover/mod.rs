@@ -9,9 +9,6 @@
 //! - A server is given at most `log2(servers within the page's reach) / 2` calls in this way, and
 //!   none if the page has a call for each of them, since it then touches most of them anyway.
 //!
-//! Of servers that cover as much, pages that are made at about the same time choose alike. If they
-//! then wait for their lanes, they share more sends.
-//!
 //! A call with no such replica goes to the one with the least `(calls so far + a draw) / weight`,
 //! which deals each service's calls out in proportion to the weights. On a small cluster that is
 //! all of them.
@@ -114,7 +111,6 @@ struct Candidate {
     server: u32,
     class: Class,
     weight: f32,
-    lot: f32,
 }
 
 /// The servers within reach, and each call's replicas in order.
@@ -137,14 +133,14 @@ fn find_candidates<T>(
             servers.len() as u32 - 1
         });
         servers[server as usize].calls_in_reach += 1;
-        candidates.push(Candidate { server, class: Class::Willing, weight: 1.0, lot: 0.0 });
+        candidates.push(Candidate { server, class: Class::Willing, weight: 1.0 });
     }
     // Loads are on lines that the lanes write, so all are asked for before any is read.
     let (mut unjudged, mut loaded) = (candidates.iter_mut(), Vec::with_capacity(count));
     for (call, _) in calls {
         let (routes, service) = (&call.replicas.routes, call.method.service);
         for (route, candidate) in routes.iter().zip(&mut unjudged).filter(|_| routes.len() > 1) {
-            (candidate.class, candidate.lot) = (route.class(now, call.rank()), route.lot(now));
+            candidate.class = route.class(now, call.rank());
             if route.prefetch_load(now, service) {
                 loaded.push((&**route, service, &mut candidate.weight));
             }
@@ -178,9 +174,9 @@ fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max:
         let is_eligible = (server.calls < calls_max) & (server.draw * weight_max < weight(it));
         let reach = u64::from(server.calls_in_reach.min(0xffff));
         let covering = 1 << 17 | u64::from(server.calls > 0) << 16 | reach;
-        let so_far = f32::from(server.calls_of_service[service]) + server.draw;
-        let (covering, load) = select_unpredictable(is_eligible, (covering, it.lot), (0, so_far));
-        let load = load / it.weight;
+        let so_far = server.calls_of_service[service];
+        let (covering, so_far) = select_unpredictable(is_eligible, (covering, 0), (0, so_far));
+        let load = (f32::from(so_far) + server.draw) / it.weight;
         u64::from(Some(it.class) == best_class) << 50 | covering << 32 | u64::from(!load.to_bits())
     };
     let scores = replicas.iter().zip(0..).map(|(it, place)| score(it) << 8 | place);

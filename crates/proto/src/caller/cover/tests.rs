@@ -21,7 +21,7 @@ impl Fleet {
     fn new(servers: u16) -> Self {
         let settings = Settings::default();
         let origin = Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 1)));
-        let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), usize::from(port), 0));
+        let route = |port| Arc::new(Route::new(([10, 0, 0, 1], port).into(), 0, 0));
         let routes = (0..servers).map(route).collect();
         Self { origin: Arc::new(origin), routes, random: StdRng::seed_from_u64(1) }
     }
@@ -82,24 +82,6 @@ fn a_page_touches_few_servers_of_a_fleet_and_gives_none_many_calls() {
     let touched = mean(&pages, |counts| counts.iter().filter(|&&calls| calls > 0).count());
     assert!(touched < 180.0, "{touched}, where a draw for each call touches 259");
     assert!(pages.iter().flatten().all(|&calls| calls <= 5));
-}
-
-#[test]
-fn pages_that_are_made_together_share_more_servers_than_chance_would_have() {
-    let pages = Fleet::new(1000).pages(270, 0);
-    let common =
-        |pair: &[Vec<usize>]| (0..1000).filter(|&it| pair[0][it] * pair[1][it] > 0).count();
-    let shared = pages.windows(2).map(common).sum::<usize>() / PAGES;
-    assert!(shared >= 40, "{shared}, where chance gives 27");
-}
-
-#[test]
-fn no_server_keeps_the_best_lot_for_long() {
-    let (fleet, mut wins) = (Fleet::new(3), [0; 3]);
-    for now in (0..3000).map(|step| NOW + std::time::Duration::from_millis(10) * step) {
-        wins[(0..3).min_by_key(|&it| fleet.routes[it].lot(now).to_bits()).unwrap()] += 1;
-    }
-    assert!(wins.iter().all(|it| (900..1100).contains(it)), "{wins:?}");
 }
 
 #[test]
