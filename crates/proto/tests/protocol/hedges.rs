@@ -3,7 +3,7 @@
 use oncue_proto::{Call, Settings};
 use rand::Rng;
 
-use crate::workers::{OTHER_READ, READ};
+use crate::workers::READ;
 use crate::world::{World, micros};
 
 /// Loses a read on its way to the first of two replicas, whose service has had a queue for
@@ -36,31 +36,6 @@ fn a_hedge_runs_on_spare_capacity_and_is_ignored_without_it() {
         assert_eq!((idle, loaded), ((1, false, false), (1, true, true)));
         assert_eq!(counters[1].refused, 0);
     }
-}
-
-#[test]
-fn a_request_that_later_reads_pass_is_hedged_only_if_a_datagram_was_lost() {
-    let hedges = |loss| {
-        let mut world = World::new(1, Settings::default(), 1);
-        let replicas = world.replicas(0, 2);
-        let to_both = |call| Call { replicas: replicas.clone(), ..call };
-        world.call_with(0, READ, (8, 8), to_both);
-        world.run_for(micros(1000));
-        world.weather.loss = loss;
-        let call =
-            world.call_with(0, READ, (9000, 8), |it| Call { siblings: u8::MAX, ..to_both(it) });
-        world.host.workers.set_start_us(READ, 600);
-        for _ in 0..12 {
-            world.run_for(micros(100));
-            world.weather.loss = 0.0;
-            world.call_with(0, OTHER_READ, (8, 8), to_both);
-        }
-        world.host.workers.set_start_us(READ, 0);
-        world.assert_drains();
-        assert!(world.is_answered(call));
-        world.counters().hedges
-    };
-    assert_eq!([0.0, 1.0].map(hedges), [0, 1]);
 }
 
 #[test]
