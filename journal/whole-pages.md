@@ -77,7 +77,7 @@ A model of the link alone, with `peak`'s sizes and a burst of 128 KiB, gives a p
 | ranking calls, on an ideal link | 0.010 | 0.044 | 0.17 | 0.60 |
 
 So the link leaves 900 µs for all else, although 40 Gbit/s gained 0.7 points. Our guess is that it gained them from the shaper: a `tbf` that has a queue is run by one core, which then also does the far end's receiving.
-Bare UDP, with almost no fixed delay, keeps only 98 to 99.5% here. We had no quiet machine on which to trace that.
+Bare UDP, with almost no fixed delay, keeps only 98 to 99.5% here. [A later trace](crowded-pages.md) found little time in the shaper.
 
 ## Single calls
 
