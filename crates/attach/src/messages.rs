@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::seat::Garbled;
 
 /// Goes up with any change to these messages or to a seat. The first two of each kind never change.
-pub(crate) const VERSION: u32 = 7;
+pub(crate) const VERSION: u32 = 8;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
@@ -58,7 +58,7 @@ pub(crate) enum ToService<'a> {
     Refused {
         reason: &'a str,
     },
-    /// The memory's file follows, and then a socket for each core's recalls.
+    /// The seats' file follows, then a socket for each core's recalls, and then the bays' file.
     Welcome(Welcome),
     /// Requests go to this process from now on.
     Attached,
@@ -101,6 +101,8 @@ pub(crate) struct Incoming<'a> {
     #[serde(borrow)]
     pub(crate) caller: Option<(&'a str, Option<Access>)>,
     pub(crate) method: u32,
+    /// The offset and the length of its payload, if that is in a bay and not in `content`.
+    pub(crate) bay: Option<(usize, usize)>,
     #[serde(borrow)]
     pub(crate) content: Content<'a>,
 }

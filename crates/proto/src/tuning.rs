@@ -11,9 +11,9 @@ use std::time::Duration;
 /// The queue that grants aim for. It has to hide a late grant, or else a core would idle.
 pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
 
-/// A request that came unasked is admitted if `time in the socket + predicted wait / share` is
-/// within this share of the limit. The rest is for the batch that it was read in, and for the
-/// prediction's error. A host of under four cores trusts its prediction less.
+/// A request that came unasked is admitted if its time in the socket, and its predicted wait with
+/// one core fewer, are within this share of the limit. The rest is for the batch that it was read
+/// in, and for the prediction's error.
 pub(crate) const ADMISSION_SHARE: f32 = 0.75;
 
 /// The queue that the rest of a batch is recalled to fill. At 0.75 a leaf makes a tenth fewer
@@ -48,9 +48,9 @@ pub(crate) const SAMPLE_EVERY: Duration = Duration::from_millis(1);
 /// within a deadline has cost no call its answer.
 pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 
-/// An overload begins when the share of the capacity that has lately been lost is over the first of
-/// these, and the second times the share of the time without a queue.
-pub(crate) const ONSET_LOSS: (f32, f32) = (0.01, 2.0);
+/// An overload begins when a queue has lost this much work since it last went away. A stall or one
+/// burst loses less, and so do callers that wait for their answers.
+pub(crate) const ONSET_LOSS: Duration = Duration::from_millis(10);
 
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
@@ -58,9 +58,6 @@ pub(crate) const FULL: f32 = 0.9;
 /// A wait of this long sheds as much as a level of 1 does. Deferred brief calls cost more than
 /// prompt ones, so their queue feeds itself unless it is met at once.
 pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(1);
-
-/// It is at least the time of this many pages, since a few that come together are no excess.
-pub(crate) const QUEUE_PAGES: f32 = 32.0;
 
 /// Up to this level nothing is shed, since chance alone raises it so far.
 pub(crate) const LEVEL_SLACK: f32 = 0.3;
@@ -72,17 +69,25 @@ pub(crate) const LEVEL_MAX: f32 = 6.0;
 /// callers take to hear of it.
 pub(crate) const CUTOFF_LAG: Duration = Duration::from_millis(10);
 
-/// It is at least the time of this many pages, so that no one of them moves a cutoff far.
-pub(crate) const LAG_PAGES: f32 = 8.0;
+/// That and [`QUEUE_UNIT`] are at least the time of this many pages, since a few that come together
+/// are no excess.
+pub(crate) const UNIT_PAGES: f32 = 8.0;
 
 /// Callers that try again at once keep any cutoff up. So one that takes under a ninth of the pages
 /// is lifted after a while, until a deadline is in danger again.
-pub(crate) const RETEST_LEVEL: f32 = 2.5;
+pub(crate) const RETEST_CUTOFF: u8 = 220;
 pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
 /// How long a caller believes a server's load or cutoff. It is a few times the gap between two
 /// calls from one caller to one server of a large fleet.
 pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
+
+/// The network is full once the first of these shares of datagrams is lost in its queues. Each
+/// further one of the second sheds as much as a level of 1 does.
+pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.0125, 0.02);
+
+/// How far back that loss counts: many pages, since those that come together lose far more.
+pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_millis(100);
 
 // Choosing a replica.
 

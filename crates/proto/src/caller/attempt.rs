@@ -117,15 +117,6 @@ impl Attempt {
         self.was_announced && self.request.is_all_sent() && !self.bar.is_down()
     }
 
-    /// A probe's bytes may save a grant, but after them a silence could mean that it ran. So they
-    /// go only if the server would take them, and there is still time for it to answer. Of a
-    /// deferred request it takes only the whole.
-    fn should_probe_with(&self, now: Time, call: &Call, bytes: u32) -> bool {
-        let is_early = now < call.deadline - call.margin();
-        let is_whole = bytes as usize == call.payload.len();
-        !self.bar.is_down() || is_whole && is_early && self.delayed_until <= Some(now)
-    }
-
     /// Two cores that read one socket reorder its datagrams, and a piece that was dropped for that
     /// would be missed only after a timeout. No more is kept than the server may send unasked.
     pub(super) fn keep_early_piece(&mut self, offset: u32, piece: &[u8]) {
@@ -373,7 +364,8 @@ impl<T> Caller<T> {
             None => {
                 (attempt.owes_announce, attempt.may_be_repaired) = (true, true);
                 let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
-                if attempt.should_probe_with(now, &self.calls[attempt.call].call, bytes) {
+                // A request that is known to be deferred waits for its grant.
+                if !attempt.bar.is_down() {
                     attempt.request.resend(0..bytes);
                     attempt.owes_unbar = true;
                 }

@@ -12,7 +12,7 @@ mod timers;
 mod window;
 
 pub(crate) use backlog::Backlog;
-pub use buffer::Buffer;
+pub use buffer::{Buffer, BufferMemory};
 pub use choice::UnknownChoice;
 pub(crate) use gauge::{Dated, Gauge};
 pub(crate) use rota::Rota;

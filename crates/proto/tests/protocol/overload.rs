@@ -573,7 +573,8 @@ fn a_page_is_not_held_to_the_cutoff_of_a_service_that_it_does_not_call() {
 #[test]
 fn a_caller_hears_that_an_overload_ended_while_it_was_not_calling() {
     let mut world = world();
-    offer(&mut world, 130, 75);
+    // Its queue has gone by then, so no late answer brings the news.
+    offer(&mut world, 200, 300);
     let is_cut_off = |world: &World, client| {
         Call { priority: 0, ..world.plain_call(client, WRITE) }.is_cut_off(world.now).is_some()
     };
@@ -587,6 +588,18 @@ fn a_caller_hears_that_an_overload_ended_while_it_was_not_calling() {
     assert_eq!([0, 1].map(|client| is_cut_off(&world, client)), [true, false]);
     call_for(&mut world, 0, 1);
     assert!(!is_cut_off(&world, 0));
+}
+
+#[test]
+fn loss_and_delay_on_the_path_to_one_server_shed_no_page() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    (world.weather.loss, world.one_way) = (0.1, micros(500));
+    for _ in 0..10_000 {
+        call_of_any_page(&mut world, 0, READ);
+        world.run_for(micros(50));
+    }
+    assert!(world.counters().probes > 500 && world.counters().shed == 0, "{:?}", world.counters());
 }
 
 #[test]
