@@ -34,13 +34,17 @@ A page takes 6,100 µs of the builder's cores, and makes 225 sends. A send takes
 
 | | µs a page |
 |---|---|
-| the kernel's sends, by that mean | about 3,100 |
-| **spinning on the kernel's locks,** by a profile | **1,454** |
+| the kernel's sends | 3,214 |
+| · **spinning on the lock of the interface's one queue** | **1,122**, and 1,454 on all locks in another run |
+| · the switch, and the far end's receiving | 656 |
 | copying | 258 |
 | sealing and opening | 159 |
 | the largest of our own steps: taking a datagram in, a lane's step, its lock, packing, and opening an attempt | 132, 85, 69, 60 and 52 |
 
-The rest is flat, or cannot be told from polling. LOCKS
+The rest is flat, or cannot be told from polling. So the guess about the shaper was half right: little waits in its queue, but its lock takes a fifth of the builder's time. Bare UDP sends through the same queue. A card with a queue for each core has no such lock, which we could not try.
+
+With shorter queues on both links the shaper ran out of tokens 57 times in a run, not 577. The spinning fell to 677 µs and the sends to 2,768, in one profile of each. **That is the best lead that is left.**
+It is not shipped, since [its timings](#what-else-gained-too-little) disagree, and the shorter outgoing queue was never timed by itself.
 
 ## Designs for fewer sends
 
@@ -57,7 +61,9 @@ Sends cost both ends, and only a backlog makes calls late. So `96347f2f` has thr
 | all three | 99.34, 97.65, 99.20 | 790, 2,989, 1,401 |
 | always one round, riding and lots | 99.33, 98.56, 98.82 | 1,240, 2,350, 2,761 |
 
-By a model of the queue we had expected half the misses. **Nothing was gained, and one round doubled ranking's misses or worse, so all three are removed.**
+By a model of the queue we had expected half the misses. On the executor nothing was gained, and one round about doubled ranking's misses.
+With tasks on tokio, which leaves 12 lanes, all three did gain, on a quieter guest: 99.63, 99.79 and 99.47%, against 99.35, 99.60 and 99.35. Over the six pairs that is a fifth fewer late calls.
+**All three are removed,** since the SLO holds each service to 99.9%, and they make the worst one worse. It was a close choice.
 
 **One round does not mend `peak-thirds` either.** A bisection at 3,000 had pointed to it: `dd756640`, with one round and eight sends packed in a step, kept 99.30, 99.51 and 99.50%, with builders 64 to 67% busy.
 
@@ -71,13 +77,13 @@ By a model of the queue we had expected half the misses. **Nothing was gained, a
 | `40d59b41`, after it | 98.19, 99.61, 99.50 |
 | `f289b03e`, with 69 to 74% | 98.87, 99.63, 97.26 |
 
-On a slower guest two rounds kept 96.5, 94.7 and 88.8%, and one 96.7, 90.6 and 91.4, with builders about 4 points less busy. On another, two kept 98.7, 91.6 and 97.9%, and one 91.0, 89.5 and 93.0. The servers were 88% busy on the first.
+On a slower guest two rounds kept 96.5, 94.7 and 88.8%, and one 96.7, 90.6 and 91.4, with builders about 4 points less busy. On another, two kept 98.7, 91.6 and 97.9%, and one 91.0, 89.5 and 93.0. On a quiet one, with the even lanes below, one kept 98.78, 99.44 and 95.29% against 98.65, 98.95 and 97.94. The servers were 88% busy on the first.
 Packed sends were not tried again, since they break the promise on what a stalled core holds.
 
 ## What is shipped
 
-- **A long round hands over its few large requests first,** before it completes and plans the rest. A program that makes one round gets most of what two would give it. HEAD
-- **Lanes are dealt far apart.** On a small cluster each server has two lanes, its own and the next. Eight servers gave six lanes 3, 4, 3, 2, 2 and 2 sessions, and now give them 3, 3, 3, 3, 2 and 2. Of 16 lanes they had used 9. LANES
+- **A long round hands over its few large requests first,** before it completes and plans the rest. A program that makes one round then has them leave about 30 µs later than two rounds would, and not 200.
+- **Lanes are dealt far apart.** On a small cluster each server has two lanes, its own and the next. Eight servers gave six lanes 3, 4, 3, 2, 2 and 2 sessions, and now give them 3, 3, 3, 3, 2 and 2. Of 16 lanes they had used 9.
 
 ## What else gained too little
 
@@ -99,6 +105,6 @@ Half of the cluster's late ranking calls had made a second attempt, so we suspec
 | and is never sent on | 704, 484, 906 | 224 |
 | and is granted 200 µs sooner, and hedged 600 µs later | 647, 261, 417 | |
 | only granted sooner | | 203 |
-| only not hedged while its server is heard and nothing is lost | INLINE | 223 |
+| only not hedged while its server is heard and nothing is lost | 1,194, 38, 842, against 736, 180, 1,029 | 223 |
 
-So that suspicion was wrong: a second attempt is a sign of the queue, and not its cause. A hedge at 1.3 ms would no longer get a call past a stalled core in time.
+So that suspicion was wrong: a second attempt is a sign of the queue, and not its cause. One run of the last row held the whole SLO, with 99.97%, but its seed kept 99.94% without that rule too. A hedge at 1.3 ms would no longer get a call past a stalled core in time.
