@@ -1,4 +1,4 @@
-//! Whole pages, built as a user builds them: each is a tokio task with an [`oncue::Page`].
+//! Whole pages, built as a user builds them: each is a task with an [`oncue::Page`].
 
 use std::sync::{Arc, OnceLock};
 
