@@ -126,7 +126,7 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
   `a_service_that_calls_and_never_listens_is_cut_off`.
 
 **An attached service's queue feeds the grants and the 1 ms limit as a linked one's does.**
-- `an_attached_service_is_granted_and_refused_by_its_queue`, `the_largest_requests_are_served_*`.
+- `an_attached_service_is_granted_and_refused_by_its_queue`, `an_attached_handler_starts_in_time_*`, `the_largest_requests_are_served_*`.
 
 **Only a permitted user can attach under a name, and it is given no other service's messages.**
 - `another_user_cannot_take_a_name`†, `a_name_is_only_for_its_users`, `services_share_no_memory_and_nonsense_on_the_socket_harms_nobody`†.
