@@ -94,7 +94,7 @@ missing bytes did not count as progress, and a lost announcement took two probes
 ## The construction in full
 
 The cipher is **AEGIS-256** ([RFC 10032](https://www.rfc-editor.org/rfc/rfc10032.html)) with a 128-bit tag, from libaegis.
-The code is `crates/proto/src/wire/seal.rs`, and the protocol has the header.
+The code is `crates/proto/src/wire/seal.rs`, and `header.rs` has the header.
 
 | input | is |
 |---|---|

@@ -1,4 +1,4 @@
-//! A peer that has the secret and follows no rule. It is written from `docs/protocol.md`.
+//! A peer that has the secret and follows no rule.
 
 use oncue_proto::{Arrival, Machine};
 
