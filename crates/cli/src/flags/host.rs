@@ -45,8 +45,8 @@ pub(crate) struct HostFlags {
     /// The rate of this host's link [default: 10].
     #[arg(long, value_name = "GBIT")]
     link_gbit: Option<f64>,
-    /// A request that has waited this long for a core is refused. Callers need their servers'
-    /// value, or they take an ordinary wait for overload [default: 1].
+    /// A request that has waited this long for a core is refused. Callers need not have their
+    /// servers' value [default: 1].
     #[arg(long, value_name = "MS", value_parser = milliseconds())]
     core_wait_max_ms: Option<u64>,
 }
