@@ -77,7 +77,7 @@ A model of the link alone, with `peak`'s sizes and a burst of 128 KiB, gives a p
 | ranking calls, on an ideal link | 0.010 | 0.044 | 0.17 | 0.60 |
 
 So the link leaves 900 µs for all else, although 40 Gbit/s gained 0.7 points. Our guess is that it gained them from the shaper: a `tbf` that has a queue is run by one core, which then also does the far end's receiving.
-Bare UDP, with almost no fixed delay, keeps only 98 to 99.5% here. We had no quiet machine on which to trace that.
+Bare UDP, with almost no fixed delay, keeps only 98 to 99.5% here. [A later trace](crowded-pages.md) found little time in the shaper.
 
 ## Single calls
 
@@ -85,7 +85,7 @@ On one quiet core that played 154 builders, a single call cost 13.9 µs. By a pr
 On 13 cores the same call costs about 22, so the excess is in what cores share, and halving the library would gain a fourteenth.
 Three counts in `Arc`s that calls change shared their lines with fields that every core reads, and no longer do. That was not timed by itself, and **a slice's generator still fills near 2,000 pages a second.**
 
-A burst of single calls to one leaf costs its caller three times what a `Page` does. They name no siblings, so each is deferred by itself, and beyond a session's credit each waits with a record and a timer. That is not mended.
+A burst of single calls to one leaf costs its caller three times what a `Page` does. They name no siblings, so each is deferred by itself, and beyond a session's credit each waits with a record and a timer. That was [mended later](single-calls.md).
 
 ## A spinner took whole ticks
 

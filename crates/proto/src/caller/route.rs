@@ -76,7 +76,18 @@ impl Route {
         }
     }
 
-    /// The same, with the MTU that the kernel has for it. Sessions start from that.
+    /// The lane for an origin's route with this `number`, on a host of so many `lanes`.
+    ///
+    /// Each lane has its turn, but those in a row are far apart. A page's many calls to one server
+    /// also use the lanes after its own, which would otherwise be the next server's.
+    pub fn deal_lane(number: usize, lanes: usize) -> usize {
+        let bits = lanes.next_power_of_two().ilog2();
+        let reversed = (0..1 << bits).map(|it: usize| it.reverse_bits().rotate_left(bits));
+        let turn = number % lanes.max(1);
+        number - turn + reversed.filter(|&lane| lane < lanes).nth(turn).unwrap_or(0)
+    }
+
+    /// Gives it the MTU that the kernel has for it. Sessions start from that.
     #[must_use]
     pub fn with_mtu(self, mtu: usize) -> Self {
         Self { datagram_bytes: datagram_bytes(mtu, self.address).into(), ..self }

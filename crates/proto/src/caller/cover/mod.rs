@@ -39,7 +39,7 @@ const METHODS_MAX: usize = 32;
 const SERVERS_EXPECTED_MAX: usize = 1024;
 
 /// A request that is longer than about this may have to wait for a grant.
-const SMALL_BYTES_MAX: usize = 512;
+pub(super) const SMALL_BYTES_MAX: usize = 512;
 
 /// Chooses each call's first replica, and puts the calls in the order in which they should start.
 ///
