@@ -110,7 +110,7 @@ Lines and named constants, counted [as before](one-controller.md#the-design). **
 
 | | `67ca83f` | before | now |
 |---|---|---|---|
-| cutoffs | 653, 20 | 633, 17 | 649, 16 |
+| cutoffs | 653, 20 | 633, 17 | 658, 16 |
 | a full network | | | 77, 3 of its own |
 | admission and grants, with `server/watch.rs` | 876, 18 | 1,051, 18 | 1,014, 17 |
 | credit | 93, 2 | 93, 2 | 93, 2 |

@@ -16,6 +16,8 @@ These are the percent of whole pages on one simulated core, at twice its capacit
 | shorter lines | 21 | 90.5 | 100 |
 | and the slack | 17 | 97.6 | 100 |
 
+On the real servers, sharing a busy machine, 99.3 to 100% of critical pages are now whole. In the second mix 92 and 93% of normal ones are, and 8 and 9% of background ones.
+
 We first let critical pages pass the line, in `4e209cb4`, and then only in an overload, in `85930cd5`. Both made holes in the pages that were passed, and failed older tests.
 
 **Test.** `the_line_of_an_overload_has_room_for_the_pages_of_higher_classes`.
