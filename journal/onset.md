@@ -100,7 +100,9 @@ Pages lost of 900, on oncue; on tonic. Both ran at once, [as before](levels.md#a
 | a quota of two | 45; 45 | 38; 37 | 78; 70 |
 | half a CPU, and all on two CPUs | 140; 170 | 232; 213 | 216; 205 |
 
-On quiet CPUs, sixteen callers that wait for their pages got 496 and 503 whole ones a second where four got 505 and 504. That was before these changes.
+On quiet CPUs, sixteen callers that wait for their pages got 496 and 503 whole ones a second where four got 505 and 504. With these changes they got 496 and 507, against 494 and 502.
+
+Two quiet runs of `01f10e0a`, not in turn with the older commit, were within its range on `hot-cpu`, `swamped` and `contended`. The neighbours of `incast` kept 98.4 and 99.1, against 99.2 to 99.4 at `f7a83ed5`.
 
 ## The counts
 
@@ -108,7 +110,7 @@ Lines and named constants, counted [as before](one-controller.md#the-design). **
 
 | | `67ca83f` | before | now |
 |---|---|---|---|
-| cutoffs | 653, 20 | 633, 17 | 649, 16 |
+| cutoffs | 653, 20 | 633, 17 | 658, 16 |
 | a full network | | | 77, 3 of its own |
 | admission and grants, with `server/watch.rs` | 876, 18 | 1,051, 18 | 1,014, 17 |
 | credit | 93, 2 | 93, 2 | 93, 2 |
