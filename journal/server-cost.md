@@ -121,4 +121,5 @@ A profile of `narrow`'s leaves was as flat. Outside handlers, copying was the la
 - **A table of hints from a key's hash to its leaf and item.** It would make five misses two, for about 0.9 µs. It costs 8 bytes a key, and a second structure for every write to keep.
 - **`sendmmsg`.** A system call's entry is 0.5 µs of a send's 6.5, and [io_uring showed no gain](datapath.md). It would also hold answers back.
 - **A connected socket for each caller**, to keep its route. The route is 0.25 µs, and there are 2,000 callers.
+- **Fat link-time optimisation, with one unit of code.** It might suit so flat a profile, but was not timed. We gave the build up after 11 minutes on a busy machine, where the usual one took 3 to 5.
 - **A faster hand-over to attached services.** Two thirds of it is [two context switches](isolation.md).
