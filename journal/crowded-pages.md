@@ -85,6 +85,9 @@ Packed sends were not tried again, since they break the promise on what a stalle
 - **A long round hands over its few large requests first,** before it completes and plans the rest. A program that makes one round then has them leave about 30 µs later than two rounds would, and not 200.
 - **Lanes are dealt far apart.** On a small cluster each server has two lanes, its own and the next. Eight servers gave six lanes 3, 4, 3, 2, 2 and 2 sessions, and now give them 3, 3, 3, 3, 2 and 2. Of 16 lanes they had used 9.
 
+Neither is timed by itself, since that run met up to 17% steal. The 30 and 200 µs follow from the task's stages above.
+Together with the three designs that were removed, they took the cluster of 8 from 99.50, 99.36 and 99.73% to 99.80, 99.32 and 99.81.
+
 ## What else gained too little
 
 | on one builder | without, % within 2 ms | with |
