@@ -60,6 +60,11 @@ impl Sealer {
 
     /// Seals what a machine has packed, and sends it.
     pub fn send(&mut self, on: &SealedSocket, transmit: &mut Transmit) -> io::Result<()> {
-        self.keys.load().send(transmit, |sealed| os::send(&on.socket, sealed))
+        self.keys.load().send(transmit, |sealed| {
+            let before = if oncue_sync::trace::is_on() { os::now().as_nanos() } else { 0 };
+            let result = os::send(&on.socket, sealed);
+            oncue_sync::trace!(2, oncue_sync::trace::tag(sealed.bytes()), before, before, os::now().as_nanos(), 0);
+            result
+        })
     }
 }

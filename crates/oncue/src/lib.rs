@@ -37,6 +37,8 @@ mod spans;
 mod trace;
 mod trailer;
 
+#[doc(hidden)]
+pub use oncue_sync as trial;
 pub use attachment::Attachment;
 #[doc(hidden)]
 pub use client::Messenger;

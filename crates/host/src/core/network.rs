@@ -84,7 +84,7 @@ impl Core<'_> {
             let (read_at, count, addressed_lanes) = self.read(lane);
             had_work |= count > 0;
             for lane in lanes_in(addressed_lanes | 1 << lane) {
-                had_work |= self.drive(read_at, lane, Visit::caller_sends(count));
+                had_work |= self.drive(read_at, lane, match oncue_sync::knob!("SENDS") { 0 => Visit::caller_sends(count), n => Visit::caller_sends(count).min(n as usize) });
             }
             match visit.after_read(count, || shared.lane_due_at(lane), os::now) {
                 AfterRead::Stay => {}
@@ -263,7 +263,10 @@ impl Core<'_> {
         let Transmit { remote: to, datagram_bytes, is_mtu_lowered, .. } = self.transmit;
         let sent = self.cipher.keys().send(&mut self.transmit, |sealed| {
             self.restore.exit_if_restored();
-            self.port.send(now, lane, sealed)
+            let before = if oncue_sync::trace::is_on() { os::now() } else { now };
+            let result = self.port.send(now, lane, sealed);
+            oncue_sync::trace!(2, oncue_sync::trace::tag(sealed.bytes()), now.as_nanos(), before.as_nanos(), os::now().as_nanos(), oncue_sync::trace::name(to));
+            result
         });
         if let Err(error) = sent {
             self.note_send_error(now, to, &error);

@@ -89,6 +89,9 @@ impl Inbox {
         batch.read_at = now;
         batch.received.clear();
         batch.received.extend((0..count).map(|slot| self.received(slot, now, wall)));
+        for it in &batch.received {
+            oncue_sync::trace!(3, oncue_sync::trace::tag(&batch.bytes[it.range.clone()]), it.arrival.at.as_nanos(), now.as_nanos());
+        }
         true
     }
 

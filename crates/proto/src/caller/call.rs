@@ -48,6 +48,7 @@ pub(super) struct OpenCall<T> {
     /// The time on this host's link that is kept for its response.
     pub(super) booking: Booking,
     retry_at: Time,
+    pub(super) marks: [u64; 5],
 }
 
 impl Call {
@@ -123,12 +124,14 @@ impl<T> Caller<T> {
             is_vouched_for: false,
             booking: Booking::default(),
             retry_at: Time::NEVER,
+            marks: [now.as_nanos(), 0, 0, 0, 0],
         });
         self.hold.fresh.push(key);
     }
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
+        self.calls[key].marks[1] = now.as_nanos();
         let OpenCall { call, following, .. } = &self.calls[key];
         let route = &call.replicas.routes[call.first_replica];
         if *following == Following::Left && now >= call.deadline - call.margin() {
@@ -178,6 +181,9 @@ impl<T> Caller<T> {
     fn end_unopened(&mut self, key: usize, ending: Ending) {
         self.timers.cancel(key);
         let open = self.calls.remove(key);
+        if let Ending::Response(_, body) = &ending {
+            oncue_sync::trace!(1, open.call.started_at.as_nanos(), open.marks[0], open.marks[1], open.marks[2], open.marks[3], self.heard.0.as_nanos(), self.heard.1.as_nanos(), open.call.payload.len(), body.len(), open.marks[4], open.attempts_made);
+        }
         let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
         open.call.count(self.lane, Event::Served, (!is_lost).into());
         self.endings.push_back((open.token, ending));

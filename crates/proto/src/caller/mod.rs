@@ -187,6 +187,7 @@ pub struct Caller<T> {
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
     counters: Counters,
+    heard: (Time, Time),
 }
 
 impl<T> Caller<T> {
@@ -213,6 +214,7 @@ impl<T> Caller<T> {
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,
+            heard: Default::default(),
             counters: Counters::default(),
         }
     }
@@ -256,6 +258,7 @@ impl<T> Caller<T> {
 impl<T> Machine for Caller<T> {
     fn handle_datagram(&mut self, now: Time, arrival: Arrival, datagram: &[u8]) {
         self.backlog.note_read(now, arrival);
+        self.heard = (arrival.at, now);
         if self.receive(now, datagram).is_none() {
             self.counters.ignored += 1;
         }

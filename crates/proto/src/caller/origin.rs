@@ -106,7 +106,7 @@ impl Origin {
     /// responses that are larger than the mean. A booking rests on that mean, so none is made far
     /// ahead.
     pub(super) fn book_responses(&self, now: Time, bytes: u32) -> Option<(Time, Time)> {
-        let burst_bytes = self.settings.granted_burst_bytes();
+        let burst_bytes = self.settings.granted_burst_bytes() - 1024 * oncue_sync::knob!("LESS") as u32;
         let ahead_max = burst_bytes + self.settings.bytes_in(BOOKED_AHEAD_MAX);
         let ends_at = self.book_within(now, bytes, ahead_max)?;
         Some((ends_at - self.settings.transfer_time(bytes + burst_bytes), ends_at))
@@ -183,7 +183,7 @@ impl Estimate {
     /// How long an attempt may make no progress, beyond the round trip, before its caller probes or
     /// hedges. However slow the method is, a call with `time_left` has time to ask again.
     pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {
-        self.quiet.seconds().min(time_left / 3).max(RETRANSMISSION_MARGIN)
+        self.quiet.seconds().min(time_left / 3).max(RETRANSMISSION_MARGIN + Duration::from_micros(oncue_sync::knob!("MARGIN")))
     }
 
     /// The wait at which another replica is the better bet. That one's wait is unknown, and is

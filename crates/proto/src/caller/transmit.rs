@@ -136,7 +136,11 @@ impl<T> Caller<T> {
         }
         pack_cancels(&mut session.cancels, floor, &mut packer);
         let note_sent = |open: &mut OpenCall<T>| {
+            if !open.was_sent || open.call.payload.len() > 1000 {
+                (open.marks[3], open.marks[4]) = (now.as_nanos(), oncue_sync::trace::name(path.0));
+            }
             if !std::mem::replace(&mut open.was_sent, true) {
+                open.marks[2] = now.as_nanos();
                 open.call.note_own_wait(now, own_wait);
             }
         };

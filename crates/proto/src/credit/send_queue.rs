@@ -112,7 +112,7 @@ impl SendQueue {
         let packets = LARGE_PACKETS.min(bytes as f32 / settings.mtu as f32);
         let is_alone =
             service.is_some() && self.waiters.iter().all(|waiter| waiter.service != service);
-        let leads = 1.0 + 2.0 / packets.sqrt() + if is_alone { 1.5 } else { 0.0 };
+        let leads = 1.0 + 2.0 / packets.sqrt() + if is_alone { 1.5 } else if service.is_none() { -(oncue_sync::knob!("LOW") as f32) } else { 0.0 };
         let waiter = Waiter {
             key,
             service,

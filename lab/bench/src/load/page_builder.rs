@@ -61,9 +61,11 @@ impl Caller {
             let endings = view.offers().map(|offer| (offer, Ending::TimedOut, start_ns));
             return ledger.close_page(view.origin.page(), endings.collect(), start_ns);
         }
+        oncue::trial::trace!(4, clock.time_of(view.intended_ns).as_nanos());
+        oncue::trial::trace!(5, 0, clock.time_of(start_ns).as_nanos());
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
         let mut asked = Vec::with_capacity(view.calls.len());
-        for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large()) {
+        for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large() || oncue::trial::knob!("ONE") > 0) {
             asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
             page.send();
         }

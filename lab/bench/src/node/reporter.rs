@@ -46,6 +46,7 @@ impl Reporter<'_> {
         let (end, mut totals) = reading();
         self.clock.sleep_until(self.plan.end_ns() + grace_ns);
         let tally = self.generator.map(Generator::finish).transpose()?;
+        oncue::trial::trace::dump(first.0.as_nanos());
         // The promises also cover the calls that started last.
         let after = (self.stats)();
         totals.core_wait_max_ns = after.core_wait_max_ns;

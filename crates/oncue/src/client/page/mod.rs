@@ -184,7 +184,9 @@ impl Page {
 
     fn start_round(&mut self, now: Time) {
         let mut unsent = std::mem::take(&mut self.unsent);
+        oncue_sync::trace!(5, 1, now.as_nanos());
         let reviewers = unsent.complete_drafts(&self.client);
+        oncue_sync::trace!(5, 2, crate::now().as_nanos());
         let Unsent { calls, unmade, steps, .. } = &mut unsent;
         // Each call has a deadline of its own, and a step, which a reviewer may start, has none.
         let last = calls.iter().map(|(call, _)| call.deadline).fold(self.ends_by, Time::max);
@@ -210,8 +212,11 @@ impl Page {
         // These are writes and other work of several trips, which would otherwise end last.
         steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
         if !calls.is_empty() {
+        oncue_sync::trace!(5, 3, crate::now().as_nanos());
             oncue_proto::plan_page(now, calls, &mut rand::rng());
+        oncue_sync::trace!(5, 4, crate::now().as_nanos());
             self.client.identity.link.start_page((calls, unmade), &round, &mut self.tickets);
+        oncue_sync::trace!(5, 5, crate::now().as_nanos());
         }
     }
 
