@@ -123,6 +123,7 @@ impl<T> Caller<T> {
         let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
+        session.burst.limit_to(session.next_attempt - floor);
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
         let (bytes, is_searching) = (session.mtu.bytes(), session.mtu.is_searching());
@@ -141,6 +142,7 @@ impl<T> Caller<T> {
             }
             if !std::mem::replace(&mut open.was_sent, true) {
                 open.marks[2] = now.as_nanos();
+                session.burst.introduce(&mut open.call);
                 open.call.note_own_wait(now, own_wait);
             }
         };
@@ -167,7 +169,7 @@ impl<T> Caller<T> {
                 continue;
             }
             if !attempt.was_announced {
-                attempt.note_first_send(now, &open.call);
+                attempt.note_first_send(now, &open.call, &self.settings);
             }
             note_sent(open);
             let resends = &mut self.counters.resends;
