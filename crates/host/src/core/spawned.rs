@@ -26,6 +26,9 @@ impl Core<'_> {
         if is_busy && now - self.saw_task_at < IDLE_SCAN_EVERY {
             return false;
         }
+        if now - self.saw_task_at < Duration::from_micros(oncue_sync::knob!("HOME_US") * self.index.min(4) as u64) {
+            return false;
+        }
         let Some(task) = ready.pop_in_turn() else { return false };
         self.flush(None);
         self.saw_task_at = Time::NEVER;

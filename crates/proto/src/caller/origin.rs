@@ -117,6 +117,7 @@ impl Origin {
     /// small calls of earlier pages.
     pub(super) fn is_paced(&self, call: &Call) -> bool {
         let (_, bytes) = self.estimate(call.method).first_grant(&self.settings);
+        let bytes = if oncue_sync::knob!("PACE") > 0 { bytes.min(self.settings.packet_prefix_bytes()) } else { bytes };
         bytes as usize > self.settings.tiny_bytes().max(call.payload.len())
     }
 
@@ -169,7 +170,7 @@ impl Estimate {
     /// Sets room aside in the port for a response, if the method has any left. Pacing the calls is
     /// not enough, since slow handlers can send all their responses at once.
     pub(super) fn reserve(&self, bytes: u32, settings: &Settings) -> bool {
-        let room = settings.unscheduled_bytes_max() - settings.granted_burst_bytes();
+        let room = 1024 * oncue_sync::knob!("ROOM") as u32 + settings.unscheduled_bytes_max() - settings.granted_burst_bytes();
         let add = |held: u32| Some(held + bytes).filter(|&it| it <= room);
         self.reserved_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
     }

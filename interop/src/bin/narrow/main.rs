@@ -121,7 +121,13 @@ async fn measure(arguments: &Arguments, secret_file: &Path, leaves: &mut [Listen
             let shards = addresses.iter().map(|&address| client.shard(&[address]));
             let shards = &*shards.collect::<Result<Vec<_>, _>>()?.leak();
             builder::measure(arguments, leaves, move || shape.natively(client, shards, is_page))
-                .await
+                .await?;
+            if std::env::var("STATS").is_ok() {
+                let mut stats = host.stats();
+                stats.calls.clear();
+                println!("{stats:?}");
+            }
+            Ok(())
         }
     }
 }

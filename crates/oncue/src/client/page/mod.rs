@@ -211,7 +211,9 @@ impl Page {
             return steps.drain(..).for_each(refuse);
         }
         // These are writes and other work of several trips, which would otherwise end last.
+        if oncue_sync::knob!("STEPS") == 0 {
         steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
+        }
         if !calls.is_empty() {
         oncue_sync::trace!(5, 3, crate::now().as_nanos());
             oncue_proto::plan_page(now, calls, &mut rand::rng());
@@ -219,6 +221,7 @@ impl Page {
             self.client.identity.link.start_page((calls, unmade), &round, &mut self.tickets);
         oncue_sync::trace!(5, 5, crate::now().as_nanos());
         }
+        steps.drain(..).for_each(|(step, number)| step(Resolver::new(&self.record, number)));
     }
 
     /// The outcome of a call. One that has not ended is a timeout, whatever comes for it later.
