@@ -15,7 +15,7 @@ out = run.communicate()[0]
 by = collections.Counter()
 for line in subprocess.run('perf report -i /tmp/path.perf --sort sym -n --stdio; rm /tmp/path.perf', shell=True, capture_output=True, text=True).stdout.splitlines():
     if m := re.match(r'\s*\S+%\s+(\d+)\s+\[(.)\] (.*?)[\s-]*$', line):
-        words = re.findall(r'\w+', m[3].replace('{{closure}}', '').split('@')[0])
+        words = re.findall(r'\w+', m[3].replace('{{closure}}', '').split('@')[0]) or ['plt']
         by[m[2], m[3], words[-1].strip('_').replace('_', '')[:13]] += int(m[1]) * 100 / float(sys.argv[1])
 part = lambda k, n: f'[{k}{sum(v for s, v in by.items() if s[0] == k):.0f}] ' + ' '.join([f'{s[2]}{v:.0f}' for s, v in by.most_common() if s[0] == k][:n])
 text = ' '.join(re.findall(r'calls within 2 ms +(\S+)', out) + re.findall(r'(\S+) busy', out) + [part('.', 115), part('k', 70)])
