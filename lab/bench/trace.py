@@ -21,19 +21,19 @@ print('task', ' '.join(f"{['start','ask','draft','steps','plan','post'][k]}{n}={
 took = [e[4] - e[3] for e in sends.values() if e[2] > start]
 print('send', [q(took, p) for p in (.5, .9, .99, .999)], 'mean', sum(took) // len(took), 'a call', round(len(sends) / len(calls), 3))
 groups, lost = collections.defaultdict(list), 0
-for _, handed, lane, opened, first, sent, at, end, asked, got, remote, tries in calls:
+for _, handed, lane, opened, first, sent, at, end, asked, got, remote, tries, granted in calls:
     due = rounds.get(handed, 0)
     if due < start: continue
     try:
         out = by_step[sent, remote]; there = recvs[out[1]]; here = by_at[at]; back = sends[here[1]]
     except KeyError:
         lost += end - due > 2e6; continue
-    t = [due, handed, lane, opened, first, out[3], there[2], there[3], back[3], here[2], end]
+    t = [due, handed, lane, opened, first, granted or first, out[3], there[2], there[3], back[3], here[2], end]
     row = [b - a for a, b in zip(t, t[1:])] + [end - due, (tries > 1) * 1e5, (asked + got) * 1e3]
     kind = 'rank' if asked > 1000 else 'read'
     groups[kind].append(row)
     if end - due > 2e6: groups[kind + '-late'].append(row)
-print('n: task mail hold unsent grant link-out socket-there serve link-in socket-here | all hedged% bytes; late and not joined', lost)
+print('n: task mail hold unsent grant uplink link-out socket-there serve link-in socket-here | all hedged% bytes; late and not joined', lost)
 for kind, rows in sorted(groups.items()):
-    if 'late' in kind: rows = [it for it in rows if it[10] < 4e6] or rows
-    print(kind, len(groups[kind]), len(rows), 'mean', *(round(sum(c) / len(c) / 1000) for c in zip(*rows)), '| p50', *(q(c, .5) for c in list(zip(*rows))[:11]))
+    if 'late' in kind: rows = [it for it in rows if it[11] < 4e6] or rows
+    print(kind, len(groups[kind]), len(rows), 'mean', *(round(sum(c) / len(c) / 1000) for c in zip(*rows)), '| p50', *(q(c, .5) for c in list(zip(*rows))[:12]))

@@ -78,3 +78,6 @@ pub trait Machine {
     /// What has happened so far.
     fn counters(&self) -> Counters;
 }
+
+#[doc(hidden)]
+pub use oncue_sync::knob;

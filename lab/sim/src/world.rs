@@ -64,10 +64,11 @@ impl World {
             fleet.cores.max(workload.services.len() + 1) <= Downlink::LANES_MAX,
             "the simulator takes up to 64 cores and 63 services on a server; use fewer"
         );
-        let size = Size { servers, cores: fleet.cores, whole_pages: servers > 1 };
+        let size = Size { servers, cores: if oncue_proto::knob!("SMALL") > 0 { 2 } else { fleet.cores }, whole_pages: servers > 1 };
         let plan = Plan::new(workload.clone(), size);
         let builders = match (size.whole_pages, fleet.builders) {
             (false, _) => REPLICAS..REPLICAS + 1,
+            _ if oncue_proto::knob!("SMALL") > 0 => servers..servers + 2,
             (true, 0) => 0..servers,
             (true, builders) => servers..servers + (builders * servers).div_ceil(fleet.servers),
         };
@@ -76,6 +77,10 @@ impl World {
             options.hardware.one_way_ns = round_trip.as_nanos() as u64 / 2;
         } else if !size.whole_pages {
             options.hardware.one_way_ns = SLICE_ONE_WAY_NS;
+        }
+        if oncue_proto::knob!("SMALL") > 0 {
+            let it = &mut options.hardware;
+            (it.send_ns, it.receive_ns, it.segment_ns, it.step_ns, it.generate_ns, it.look_up_ns, it.stalls_per_second) = (13_000, 3_000, 1_000, 1_000, 800, 2_500, 1e-6);
         }
         let (mut incast_senders, mut losses) = (Vec::new(), Vec::new());
         for (index, event, window) in plan.events() {

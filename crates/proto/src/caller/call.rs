@@ -48,7 +48,7 @@ pub(super) struct OpenCall<T> {
     /// The time on this host's link that is kept for its response.
     pub(super) booking: Booking,
     retry_at: Time,
-    pub(super) marks: [u64; 5],
+    pub(super) marks: [u64; 6],
 }
 
 impl Call {
@@ -124,7 +124,7 @@ impl<T> Caller<T> {
             is_vouched_for: false,
             booking: Booking::default(),
             retry_at: Time::NEVER,
-            marks: [now.as_nanos(), 0, 0, 0, 0],
+            marks: [now.as_nanos(), 0, 0, 0, 0, 0],
         });
         self.hold.fresh.push(key);
     }
@@ -182,7 +182,7 @@ impl<T> Caller<T> {
         self.timers.cancel(key);
         let open = self.calls.remove(key);
         if let Ending::Response(_, body) = &ending {
-            oncue_sync::trace!(1, open.call.started_at.as_nanos(), open.marks[0], open.marks[1], open.marks[2], open.marks[3], self.heard.0.as_nanos(), self.heard.1.as_nanos(), open.call.payload.len(), body.len(), open.marks[4], open.attempts_made);
+            oncue_sync::trace!(1, open.call.started_at.as_nanos(), open.marks[0], open.marks[1], open.marks[2], open.marks[3], self.heard.0.as_nanos(), self.heard.1.as_nanos(), open.call.payload.len(), body.len(), open.marks[4], open.attempts_made, open.marks[5]);
         }
         let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
         open.call.count(self.lane, Event::Served, (!is_lost).into());
@@ -227,6 +227,12 @@ impl<T> Caller<T> {
 
     fn time_out(&mut self, now: Time, key: usize) {
         let open = &self.calls[key];
+        if oncue_sync::knob!("WHY") > 0 {
+            eprintln!("TIMEOUT lane {} {:?} len {} made {} sent {} following {} marks {:?} now {now:?} link {}", self.lane, open.call.method, open.call.payload.len(), open.attempts_made, open.was_sent, open.following != Following::Never, open.marks, open.call.replicas.origin.link.granted_bytes());
+            for &it in &open.attempts { let a = &self.attempts[it];
+                eprintln!("  n {} heard {} resp {:?} line {} rounds {} progress {:?} probe_in {:?} timeout {:?} delayed {:?} grant {} sending {} wait {}", a.number, a.was_heard, a.response.as_ref().map(|it| (it.1.missing_bytes(), it.1.sent_bytes(), it.1.credit_bytes())), a.is_in_line, a.rounds, now - a.progress_at, a.probe_at - now, a.timeout, a.delayed_until.map(|it| now - it), a.first_grant_bytes, a.is_sending, a.clearance == Clearance::Waiting);
+            }
+        }
         let is_silent = |&it: &usize| self.sessions[self.attempts[it].session].route.is_silent();
         let is_with_a_server = open.attempts.iter().any(|&it| self.attempts[it].was_announced);
         let ending = if let Some(why) = open.refusal.filter(|_| !open.call.is_write) {

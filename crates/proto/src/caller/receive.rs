@@ -180,6 +180,7 @@ impl<T> Caller<T> {
             Frame::Grant { limit, .. } => {
                 let is_empty = self.calls[attempt.call].call.payload.is_empty();
                 attempt.request.grant(limit);
+                self.calls[attempt.call].marks[5] = now.as_nanos();
                 attempt.owes_announce |= is_empty;
                 attempt.owes_unbar = true;
                 // A grant that a probe has drawn out again is no sign that data is getting through.

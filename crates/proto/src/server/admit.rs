@@ -143,7 +143,7 @@ impl Server {
     fn await_grant(&mut self, now: Time, key: usize, target: Target) {
         let wait = self.predict_wait(now, key, self.place(now, key, Commitment::Announced));
         if self.settings.grants.admits_early()
-            && (wait > self.settings.core_wait_max || self.should_move(now, key, wait))
+            && (wait > self.settings.core_wait_max + Duration::from_micros(oncue_sync::knob!("LINE")) || self.should_move(now, key, wait))
         {
             return self.defer(now, key);
         }

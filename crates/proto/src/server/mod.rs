@@ -240,6 +240,7 @@ impl Machine for Server {
             match &self.requests[key].stage {
                 Stage::Aside { .. } => self.review_aside(now, key),
                 Stage::Arriving(arriving) => match arriving.place {
+                    Some((Class::Prompt, _)) if now - self.requests[key].announced_at < std::time::Duration::from_micros(oncue_sync::knob!("STAY")) && self.workers.start_in(self.requests[key].target(), Commitment::Granted) <= self.settings.core_wait_max => self.review_in(now, key, self.settings.queue_target()),
                     Some((Class::Prompt, _)) => self.defer(now, key),
                     Some((Class::Deferred, _)) => self.review(now, key),
                     Some((Class::Continuing, _)) | None => self.end_lease(now, key),

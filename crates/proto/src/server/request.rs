@@ -181,7 +181,7 @@ impl Announce {
         settings: &Settings,
         workers: &dyn Workers,
     ) -> Option<Duration> {
-        let is_invited = self.moves_after_us != u16::MAX && self.siblings != u8::MAX;
+        let is_invited = self.moves_after_us != u16::MAX && self.siblings != u8::MAX && (oncue_sync::knob!("NOMOVE") == 0 || self.siblings == 0);
         (is_invited && settings.grants.admits_early()).then(|| {
             let own_queue = u32::from(self.siblings) * workers.interval(target);
             Duration::from_micros(self.moves_after_us.into()) + own_queue

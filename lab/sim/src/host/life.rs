@@ -72,6 +72,7 @@ impl Host {
         let (cores, links) = match index {
             // It stands for thousands of hosts, each with a link of its own.
             _ if world.is_crowd(index) => (crowd_cores(world), 1000),
+            _ if oncue_proto::knob!("SMALL") > 0 => (if index < world.builders.start { 2 } else { 6 }, 1),
             _ if index < world.builders.start => (fleet.cores, 1),
             _ if index < world.builders.end => {
                 (world.burst.as_ref().map_or(fleet.cores, |burst| burst.caller_cores), 1)
