@@ -1,4 +1,4 @@
-//! Whole pages, built as a user builds them: each is a tokio task with an [`oncue::Page`].
+//! Whole pages, built as a user builds them: each is a task with an [`oncue::Page`].
 
 use std::sync::{Arc, OnceLock};
 
@@ -64,11 +64,10 @@ impl Caller {
         oncue::trial::trace!(4, clock.time_of(view.intended_ns).as_nanos());
         oncue::trial::trace!(5, 0, clock.time_of(start_ns).as_nanos());
         let mut page = self.client.with_page(view.id).with_deadline(deadline).page();
-        let mut asked = Vec::with_capacity(view.calls.len());
-        for round in view.calls.chunk_by(|one, next| one.is_large() == next.is_large() || oncue::trial::knob!("ONE") > 0) {
-            asked.extend(round.iter().map(|call| self.ask(&mut page, call, view.intended_ns)));
-            page.send();
-        }
+        let mut two = oncue::trial::knob!("TWO") > 0;
+        let ask = |call: &Call| { if !call.is_large() && std::mem::take(&mut two) { page.send(); } self.ask(&mut page, call, view.intended_ns) };
+        let asked = Vec::from_iter(view.calls.iter().map(ask));
+        page.send();
         ledger.offer_all(view.offers(), Some(clock.now_ns()));
         drop(unoffered);
         page.all().await;
