@@ -352,8 +352,12 @@ impl<T> Caller<T> {
         let is_ours =
             this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now);
         // The server is at work on other attempts, and has not come to this one.
-        let is_in_turn = (session.newest_heard < this.number || Some(now) < this.delayed_until)
-            && now < session.heard_at + this.timeout;
+        let is_next = session.newest_heard < this.number || Some(now) < this.delayed_until;
+        // Later reads pass a request that waits for its first grant. Unless a datagram has been
+        // lost it is in line there, and its server sends it on if another would do better.
+        let is_in_line = oncue_sync::knob!("INLINE") > 0 && !(this.was_heard || this.is_hedge || this.request.is_all_sent())
+            && this.number >= session.lossless_from;
+        let is_in_turn = (is_next || is_in_line) && now < session.heard_at + this.timeout;
         is_ours || is_in_turn || this.is_throttled && !session.route.is_silent()
     }
 

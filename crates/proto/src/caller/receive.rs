@@ -82,6 +82,7 @@ impl<T> Caller<T> {
         if lost > lost_before {
             // That may have been about any attempt, so none can be thought to wait for its turn.
             session.newest_heard = session.next_attempt.saturating_sub(1);
+            session.lossless_from = session.next_attempt;
         }
         session.mtu.note_lost(now, lost);
         if session.mtu.owes_probe(now) {

@@ -69,6 +69,8 @@ pub(super) struct Session {
     overdue_at: Time,
     /// The highest attempt that the server has said anything about, or may have.
     pub(super) newest_heard: u64,
+    /// No datagram is known to have been lost since this attempt was opened.
+    pub(super) lossless_from: u64,
     pub(super) credit: Credit,
     /// Those of its attempts that wait for credit.
     pub(super) throttled: Window,
@@ -260,6 +262,7 @@ impl Sessions {
                 heard_at: Time::ZERO,
                 overdue_at: Time::ZERO,
                 newest_heard: 0,
+                lossless_from: 0,
                 credit: Credit::default(),
                 throttled: Window::default(),
                 seen: Seen::default(),
