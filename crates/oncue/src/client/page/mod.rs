@@ -187,7 +187,7 @@ impl Page {
     fn start_round(&mut self, now: Time) {
         let mut unsent = std::mem::take(&mut self.unsent);
         oncue_sync::trace!(5, 1, now.as_nanos());
-        if oncue_sync::knob!("HEAD") == 0 && self.client.identity.head_start.is_given(now, unsent.len()) {
+        if oncue_sync::knob!("HEAD") == 2 || oncue_sync::knob!("HEAD") == 0 && self.client.identity.head_start.is_given(now, unsent.len()) {
             let large = &mut unsent.split_off_large(now);
             if !large.is_empty() {
                 let round = self.open_round(now, large, Vec::new());
