@@ -29,7 +29,7 @@ In the simulator the calls are in time at 23 µs, which is 93% of the cores. On 
 | simulated | × 1.05 | × 1.075 | takeovers in 100 calls, at 1.05 |
 |---|---|---|---|
 | as it was | 98.4, 95.0 | 88.9, 96.9 | 28 |
-| **A. a core with a backlog takes a lane over after 200 µs** | 97.8, 99.2 | 89.0, 96.9 | 16 |
+| A. a core with a backlog takes a lane over after 200 µs | 97.8, 99.2 | 89.0, 96.9 | 16 |
 | after 300 µs | 92.4, 99.4 | 88.8, 96.7 | 10 |
 | B. after as long as the eldest queued request has waited, up to 300 µs | 98.1, 99.4 | 89.3, 97.3 | 16 |
 | **C. its own queue goes first, unless another's is 150 µs older** | 98.0, 88.7 | 89.7, 96.7 | 28 |
@@ -55,7 +55,7 @@ On the guest, three runs in turn. The machine was slower in the first round. Eve
 
 ## What we chose
 
-A, C and D. A needs no new constant, and does what B does. D only takes a cap away: admission counts on one core fewer than the host has, which it did already on hosts of up to four.
+C and D. At first we had A too, and [took it out](#what-a-cost-the-neighbours). A needs no new constant, and does what B does. D only takes a cap away: admission counts on one core fewer than the host has, which it did already on hosts of up to four.
 
 A later run, of `43da0db6`, met a slower machine. The first cell had 2.3% of steal, and the first of the third row 1.2%.
 
@@ -69,6 +69,17 @@ A later run, of `43da0db6`, met a slower machine. The first cell had 2.3% of ste
 
 So the three gain about 1 µs and one point. `peak` on the cluster of 8 at 1,600 kept 99.56, 99.71 and 99.81% with them, and 99.56, 99.78 and 99.85 without.
 To hold, this guest needs calls that are 7 µs cheaper still. A slice also has no other replica for a read to move to, as a fleet has.
+
+## What A cost the neighbours
+
+A assumes that what a core reads would only join a queue. That is false while one service floods the host: every core has a backlog, but the neighbours' requests could pass it.
+This is the worst neighbour's share of calls in time on `contended`, simulated on 8 cores with 1.7 times the usual costs, for three seeds. `3066b754` has A.
+
+| A, C and D | without D | without C | **without A** | without A and C |
+|---|---|---|---|---|
+| 98.08, 98.40, 98.66 | 98.39, 98.27, 97.90 | 98.65, 97.97, 98.28 | 99.49, 99.01, 99.21 | 99.03, 99.07, 99.22 |
+
+So A doubled the neighbours' misses, and its own gain on `hot-cpu` had never been told from the noise. We had suspected D.
 
 ## Wrong guesses
 

@@ -16,8 +16,6 @@ pub struct Scan {
     now: Time,
     /// Whether the core has work of its own, and leaves the others' to idle cores for longer.
     may_leave_it: bool,
-    /// How long a lane must have been left.
-    left_for: Duration,
     /// The lane that was looked at last, and how many are still to come.
     lane: usize,
     remaining: usize,
@@ -104,25 +102,21 @@ impl Planner {
         let every = if may_leave_it { TAKE_OVER_AFTER } else { IDLE_SCAN_EVERY };
         (now - self.scanned_at >= every).then(|| {
             self.scanned_at = now;
-            // Requests that it read now would only join a queue, and moving a lane costs time that
-            // a full host lacks.
-            let can_wait =
-                may_leave_it || self.has_backlog(lanes) && !scheduler.is_short_of_cores();
-            let left_for = if can_wait { BUSY_TAKE_OVER_AFTER } else { TAKE_OVER_AFTER };
-            Scan { now, may_leave_it, left_for, lane: self.stood_in_at, remaining: self.lanes }
+            Scan { now, may_leave_it, lane: self.stood_in_at, remaining: self.lanes }
         })
     }
 
     /// The next lane that has been left, which the core should visit. On the way it notes a queue
     /// to help with. A scan ends at the first visit that finds work: see [`Self::note_stood_in`].
     pub fn next_left_lane(&mut self, scan: &mut Scan, lanes: &mut impl Lanes) -> Option<usize> {
+        let left_for = if scan.may_leave_it { BUSY_TAKE_OVER_AFTER } else { TAKE_OVER_AFTER };
         while scan.remaining > 0 {
             scan.remaining -= 1;
             scan.lane = if scan.lane + 1 == self.lanes { 0 } else { scan.lane + 1 };
             if scan.lane == self.home {
                 continue;
             }
-            let is_left = lanes.take_over(scan.lane, scan.now, scan.left_for);
+            let is_left = lanes.take_over(scan.lane, scan.now, left_for);
             let may_help = (is_left || !scan.may_leave_it) && self.helping.is_none();
             if may_help && lanes.shared_at(scan.lane) <= scan.now {
                 self.helping = Some(scan.lane);

@@ -339,7 +339,7 @@ impl Lanes for TwoLanes {
 }
 
 #[test]
-fn after_a_handler_a_core_with_a_queue_turns_to_another_lane_only_if_that_is_far_behind() {
+fn after_a_handler_a_core_with_a_queue_reads_a_left_lane_but_runs_its_work_only_if_far_behind() {
     let (scheduler, [big, _]) = scheduler(Lending::Lent);
     let at = |micros| Time::ZERO + Duration::from_micros(micros);
     let (claim, presence) =
@@ -358,5 +358,5 @@ fn after_a_handler_a_core_with_a_queue_turns_to_another_lane_only_if_that_is_far
             _ => panic!("there is work"),
         }
     };
-    assert_eq!([120, 180, 220].map(lanes_chosen_at), [(0, 0), (0, 1), (1, 1)]);
+    assert_eq!([80, 120, 180].map(lanes_chosen_at), [(0, 0), (1, 0), (1, 1)]);
 }
