@@ -369,6 +369,13 @@ fn the_line_of_an_overload_has_room_for_the_pages_of_higher_classes() {
 }
 
 #[test]
+#[ignore = "known bug: background-floods-cost-normal-pages"]
+fn a_flood_of_background_pages_costs_hardly_any_normal_ones() {
+    let shares @ [_, normal, _] = whole_by_class(13, 6);
+    assert!(normal >= 0.99, "{shares:.3?}");
+}
+
+#[test]
 fn the_highest_priority_is_never_shed() {
     let mut world = world();
     offer(&mut world, 1000, 500);

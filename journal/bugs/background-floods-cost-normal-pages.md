@@ -1,0 +1,15 @@
+# A flood of background pages costs some normal ones
+
+This is open.
+
+**How it shows.** Two real servers of one core can serve about 760 pages a second, each of 20 calls of 100 µs. They are offered 1,500 background, 400 normal and 100 critical ones, at random times.
+All of the last two would fit. But about 7% of the normal pages have a refused call, while some background pages are still served.
+
+**Who found it.** [The audit](../verdicts.md), in its first check of the classes on real processes.
+
+**Cause.** A cutoff takes pages at random, and each of these is a millisecond's work for a server. So those that pass it can come close together, and the queue that they make also counts against normal pages.
+
+**Fix.** In part: each class now leaves the end of the line to those above it, and normal pages are spared some of the queue's term. Before that, 15% of normal pages failed, and up to 15% of critical ones.
+In simulation 2.4% of normal pages still fail, and no critical one.
+
+**Test.** `a_flood_of_background_pages_costs_hardly_any_normal_ones`.
