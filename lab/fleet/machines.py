@@ -19,6 +19,7 @@ authentication on two of them, so keep it to a test's own network.
 import argparse
 import collections
 import contextlib
+import functools
 import json
 import os
 import socket
@@ -29,7 +30,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-from meeting import insist, meet, share
+from meeting import Meeting, insist, replace
 
 BARE_PORT, CALL_PORTS, HTTP_PORTS = 7391, 7400, 9400
 # At 64 servers, `split` makes about as many sends as oncue does, for the bytes of `bare`.
@@ -71,6 +72,15 @@ class Machine:
                     for index in range(count))
         return next(it for it in clusters if self.me in it[0] + it[1])
 
+    @functools.cached_property
+    def meet(self):
+        return Meeting(self.me, self.servers + self.options.builders).meet
+
+    def share(self, owner, path):
+        """Every cluster's machines take the file of their own `owner`."""
+        news = {owner: path.read_text()} if self.me == owner else {}
+        replace(path, self.meet(news, lambda heard: dict(collections.ChainMap(*heard)))[owner])
+
     def spawn(self, name, *words):
         with open(self.options.results / name, "ab") as output:
             return subprocess.Popen(list(map(str, words)), stdin=subprocess.DEVNULL, stdout=output,
@@ -96,21 +106,21 @@ class Machine:
             insist(lambda: direct.open(f"http://{self.ip}:{HTTP_PORTS + size}/ready"))
 
     def up(self):
-        for size in sorted(self.options.sizes, reverse=True):
-            (servers, builders), home = self.cluster(size), self.home(size)
+        for size in self.options.sizes:
+            servers, home = self.cluster(size)[0], self.home(size)
             home.mkdir(parents=True)
             if self.me == servers[0]:
                 self.run("secret", "new", home / "secret")
                 self.run("config", "map", home / "map.toml", *(
                     f"s{index}={socket.gethostbyname(name)}:{CALL_PORTS + size}@rack{self.racks[name]}"
                     for index, name in enumerate(servers)))
-            share(self.me, servers + builders, home / "secret")
-            share(self.me, servers + builders, home / "map.toml")
+            self.share(servers[0], home / "secret")
+            self.share(servers[0], home / "map.toml")
             if self.me in servers:
                 self.serve(size)
             if self.me == servers[0]:
                 self.run("cluster", "found", "--quiet", "--map", home / "map.toml")
-            share(self.me, servers + builders, home / "map.toml")
+            self.share(servers[0], home / "map.toml")
         os.sync()
         if self.me in self.servers:
             self.serve_bare()
@@ -130,10 +140,10 @@ class Machine:
             for scale in options.scales:
                 for size in options.sizes:
                     for system in options.systems:
-                        meet(self.me, self.servers + options.builders)
+                        self.meet()
                         name = f"{system}_{size}_{len(options.builders)}_{scale}_{seed}"
                         offer = self.me in options.builders and self.offer(name, system, size, scale, seed)
-                        meet(self.me, self.servers + options.builders)
+                        self.meet()
                         self.watch(name, size)
                         if offer and offer.wait():
                             print(f"{name} failed; see its log")

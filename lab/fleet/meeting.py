@@ -2,6 +2,7 @@
 
 import json
 import socket
+import sys
 import time
 
 PORT = 7390
@@ -19,27 +20,36 @@ def insist(attempt):
             time.sleep(0.1)
 
 
-def meet(me, machines, news=None):
-    """Waits until all have come, and returns the news of each, the first machine's first."""
-    if me != machines[0]:
-        with insist(lambda: socket.create_connection((machines[0], PORT))) as stream:
-            stream.settimeout(PATIENCE_SECONDS)
-            stream.sendall(f"{json.dumps(news)}\n".encode())
-            return json.load(stream.makefile())
-    streams = []
-    if machines[1:]:
-        with socket.create_server((me, PORT), backlog=len(machines)) as door:
-            door.settimeout(PATIENCE_SECONDS)
-            streams = [door.accept()[0] for _ in machines[1:]]
-    heard = [news, *(json.loads(stream.makefile().readline()) for stream in streams)]
-    for stream in streams:
-        with stream:
-            stream.sendall(json.dumps(heard).encode())
-    return heard
+class Meeting:
+    """The first machine has a connection from each other. If any ends, all the scripts do."""
+
+    def __init__(self, me, machines):
+        self.leads, streams = me == machines[0], []
+        if not self.leads:
+            streams = [insist(lambda: socket.create_connection((machines[0], PORT)))]
+        elif machines[1:]:
+            with socket.create_server((me, PORT), backlog=len(machines)) as door:
+                door.settimeout(PATIENCE_SECONDS)
+                streams = [door.accept()[0] for _ in machines[1:]]
+        self.others = [stream.makefile("rw") for stream in streams]
+
+    def meet(self, news=None, conclude=lambda heard: heard[0]):
+        """Waits for all, and returns what the first concludes from their news: by default, its own."""
+        if self.leads:
+            return self.say(conclude([news, *self.hear()]))
+        self.say(news)
+        return self.hear()[0]
+
+    def say(self, news):
+        for other in self.others:
+            print(json.dumps(news), file=other, flush=True)
+        return news
+
+    def hear(self):
+        return [json.loads(other.readline() or sys.exit("another machine has stopped")) for other in self.others]
 
 
-def share(me, machines, path):
-    """Gives every machine the first one's file."""
+def replace(path, text):
     fresh = path.with_suffix(".new")
-    fresh.write_text(meet(me, machines, me == machines[0] and path.read_text())[0])
+    fresh.write_text(text)
     fresh.rename(path)

@@ -25,8 +25,9 @@ beside "cores busy" near 100% is the machine's: go by the CPU seconds, versions 
 Allow 5 MB of disk, 27 threads and up to 100 MB of memory for each server.
 
 For more servers than a machine has the CPU for, see slow-clock.c. Or run the same command on several
-machines, with --machines and --me. They share out the racks and take each step together, and each
-has a gateway and a client. etcd then has no login, so keep that to a test's own network.
+machines, with --machines and --me. The first runs etcd, and the others share out the racks. They take
+each step together, each has a gateway and a client, and the second's report has a steward's figures.
+etcd has no login, so keep that to a test's own network.
 
 The program is $ONCUE, or target/release/oncue. It needs Linux and `etcd`.
 """
@@ -52,7 +53,7 @@ import threading
 import time
 from pathlib import Path
 
-import meeting
+from meeting import Meeting, replace
 
 ONCUE = os.path.abspath(os.environ.get("ONCUE", "target/release/oncue"))
 STEPS = "idle,change,repair-one,rolling,power,absent,repair-10,add-10,drain-10"
@@ -151,7 +152,8 @@ class Fleet:
         self.net = random.randrange(100, 250)
         self.machines = list(map(socket.gethostbyname, options.machines or [f"127.{self.net}.0.1"]))
         self.me = socket.gethostbyname(options.me or self.machines[0])
-        self.leads = self.me == self.machines[0]
+        self.leads, self.meet = self.me == self.machines[0], Meeting(self.me, self.machines).meet
+        self.hosts = self.machines[1:] or self.machines
         # All the servers that run, and this machine's processes among them.
         self.running, self.servers, self.others, self.ended_cpu = set(), {}, [], 0.0
         self.client = Client((self.me, MEMCACHED_PORT))
@@ -174,18 +176,15 @@ class Fleet:
                 with contextlib.suppress(OSError):
                     shutil.copy(self.folder / name, f"{self.options.keep}/{self.size}-{name}")
 
-    def meet(self, news=None):
-        return meeting.meet(self.me, self.machines, news)
-
     def share(self, name):
-        meeting.share(self.me, self.machines, self.folder / name)
+        replace(self.folder / name, self.meet(self.leads and (self.folder / name).read_text()))
 
     def rack(self, number):
         racks = max(5, round(self.size / self.options.rack))
         return number * racks // self.size if number < self.size else number % racks
 
     def machine(self, number):
-        return self.machines[self.rack(number) % len(self.machines)]
+        return self.hosts[self.rack(number) % len(self.hosts)]
 
     def ip(self, number):
         own = f"127.{self.net}.{number // 250 + 1}.{number % 250 + 1}"
@@ -213,8 +212,7 @@ class Fleet:
 
     def cluster(self, *words, check=True):
         passed = self.leads and self.oncue("cluster", *words, "--map", self.folder / "map.toml", check=check)
-        self.share("map.toml")
-        return self.meet(passed)[0]
+        return self.meet(passed)
 
     def start(self, numbers):
         def start_one(number):
@@ -308,7 +306,7 @@ class Fleet:
             used = self.since(before)
             self.note(f"{step}: seconds", used["time"] if has_ended else f">{used['time']:.0f}")
             self.note(f"{step}: cores busy, %", round(100 * used["busy"] / max(used["ticks"], 1)))
-            self.note(f"{step}: CPU seconds a server", used["cpu"] * len(self.machines) / self.size)
+            self.note(f"{step}: CPU seconds a server", used["cpu"] * len(self.hosts) / self.size)
             self.note(f"{step}: CPU seconds of a steward", used["steward"])
             self.note(f"{step}: versions of the map", used["version"])
             self.note(f"{step}: MB from etcd", used["sent"] / 1e6)
@@ -351,6 +349,8 @@ class Fleet:
         self.client.start()
 
     def idle(self):
+        if not self.servers:
+            return
         time.sleep(3)  # for the roll calls to end
         sample = random.sample(list(self.servers), min(len(self.servers), 15))
         scrape = lambda: [self.ask(number, "/metrics")[1] for number in sample]
@@ -373,7 +373,7 @@ class Fleet:
 
     def set_repair(self, seconds):
         self.cluster("repair", "--after-seconds", seconds)
-        version = version_of(self.folder / "map.toml")
+        version = self.meet(version_of(self.folder / "map.toml"))
         left = [self.folder / f"s{number}/map.toml" for number in self.servers]
 
         def lack():
@@ -432,6 +432,7 @@ class Fleet:
             return is_busy and f"the newcomers have {now.replicas_on(new)} replicas"
         with self.costs("add-10"):
             self.cluster("add", *map(self.entry, new), "--no-wait")
+            self.share("map.toml")
             self.start(new)
             self.wait(lack)
         self.note("add-10: replicas", self.map().replicas_on(new))
@@ -490,8 +491,9 @@ class Fleet:
 
         def lack():
             own = functools.reduce(int.__or__, self.pool.map(ready_on, self.servers), 0)
-            ready = functools.reduce(int.__or__, (int(it, 16) for it in self.meet(hex(own))))
-            left, count = (whole & ~ready).bit_count(), whole.bit_count()
+            ready = lambda heard: functools.reduce(int.__or__, (int(it, 16) for it in heard))
+            left = self.meet(hex(own), lambda heard: (whole & ~ready(heard)).bit_count())
+            count = whole.bit_count()
             return left > count / 100 and f"{left} of {count} shards do not serve"
         with self.costs("absent"):
             self.start([number for number in numbers if number not in off])
@@ -529,7 +531,7 @@ def main():
     add("--dir", help="where the data goes, such as a tmpfs (the system's temporary folder)")
     add("--keep", metavar="DIR", help="keeps each size's log and last map there")
     add("--mtu", type=int, default=1500, help="the servers' (1500)")
-    add("--machines", nargs="+", metavar="HOST", help="all that run this; the first runs etcd too")
+    add("--machines", nargs="+", metavar="HOST", help="all that run this; the first runs only etcd")
     add("--me", metavar="HOST", help="this one, as it is listed")
     options = parser.parse_args()
     if options.me not in (options.machines or [None]):

@@ -11,7 +11,9 @@ use oncue_store::{
 use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
-use crate::wire::{BEGIN_EPOCH, COMPARE, REACH, RESERVE, STATUS, call_error, undecodable};
+use crate::wire::{
+    BEGIN_EPOCH, COMPARE, REACH, RESERVE, STATUS, call_error, decompress, undecodable,
+};
 use crate::{ServerEntry, ShardMap};
 
 /// How one replica is doing.
@@ -208,7 +210,7 @@ async fn ask_status(
     server: SocketAddr,
 ) -> Outcome<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
     let outcome = call(client, server, STATUS, &[]).await;
-    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+    outcome.and_then(|response| decode(&decompress(&response)?).map_err(|_| undecodable()))
 }
 
 /// Tells a server of `cluster` how far some shards have moved on, each by

@@ -15,6 +15,7 @@ use crate::{CacheEntry, ShardMap};
 pub(crate) const STORE_SERVICE: &str = oncue::STORE_SERVICE;
 /// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
+/// Its answer is [compressed](compress).
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 /// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
@@ -100,10 +101,35 @@ pub(crate) fn join(parts: &[&[u8]]) -> Buffer {
     buffer
 }
 
+/// A steward fetches every server's status each second, and its replicas say much the same.
+pub(crate) fn compress(message: &[u8]) -> Buffer {
+    lz4_flex::block::compress_prepend_size(message).into()
+}
+
+pub(crate) fn decompress(message: &[u8]) -> Result<Vec<u8>, CallError> {
+    let sized = lz4_flex::block::uncompressed_size(message).ok();
+    let (bytes, block) = sized.filter(|it| it.0 <= MESSAGE_BYTES_MAX).ok_or_else(undecodable)?;
+    lz4_flex::block::decompress(block, bytes).map_err(|_| undecodable())
+}
+
 pub(crate) fn call_error(kind: ErrorKind, message: impl ToString) -> CallError {
     CallError { kind, message: message.to_string() }
 }
 
 pub(crate) fn undecodable() -> CallError {
     call_error(ErrorKind::Undecodable, oncue_store::Malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_compressed_message_comes_back_whole_unless_it_is_cut_or_too_large() {
+        let message = b"it is catching up".repeat(100);
+        let compressed = compress(&message);
+        assert_eq!(decompress(&compressed).unwrap(), message);
+        assert!(decompress(&compressed[..compressed.len() - 1]).is_err());
+        assert!(decompress(&compress(&vec![0; MESSAGE_BYTES_MAX + 1])).is_err());
+    }
 }

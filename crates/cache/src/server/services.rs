@@ -25,7 +25,7 @@ use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
     BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS, STORE_SERVICE,
-    ScanRequest, join,
+    ScanRequest, compress, join,
 };
 
 /// More than the end of the largest request.
@@ -110,7 +110,7 @@ pub(super) fn store_service(
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             let replicas = status::describe_all(&for_status);
             let nameplate = status::nameplate(&for_status, map_hook.as_ref().map(|hook| hook()));
-            Ok(encode(&(nameplate, replicas, capacity)).into())
+            Ok(compress(&encode(&(nameplate, replicas, capacity))))
         })
         .handle(COMPARE, move |_, request| {
             let theirs = addressed_here(&for_witness, &request)?;

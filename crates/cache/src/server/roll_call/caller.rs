@@ -67,6 +67,8 @@ struct Call {
     next_round_at: Instant,
     /// By the steward's id.
     tickets: BTreeMap<u32, Ticket>,
+    /// Says which steward is asked next.
+    turn: usize,
     has_been_relayed: bool,
     cleared: Cleared,
 }
@@ -91,6 +93,7 @@ impl Caller<'_> {
             started_at: Instant::now(),
             next_round_at: Instant::now(),
             tickets: BTreeMap::new(),
+            turn: rand::random::<u8>().into(),
             has_been_relayed: false,
             cleared: Cleared::default(),
         }
@@ -149,18 +152,21 @@ impl Caller<'_> {
     }
 
     /// Returns the pause before the next. While too many are pending for one round, it asks the
-    /// stewards about them. It calls some itself too, so that it gets by without any steward.
+    /// stewards about them, one a round, since the whole fleet may be asking. It calls some itself
+    /// too, so that it gets by without any steward.
     fn call_round(&self, call: &mut Call) -> Duration {
         let mut pending = call.roll.pending(!call.is_complete);
         let is_large = pending.len() > CALLS_MAX;
         let awaits_relay = !call.has_been_relayed && call.started_at.elapsed() < self.steward_wait;
         pending.truncate(if is_large && awaits_relay { 0 } else { CALLS_MAX });
         let direct = pending.iter().map(|it| (*it, exchange::own(self.shared), None));
-        let stewards = call.roll.stewards().iter().filter(|_| is_large).map(|steward| {
+        let stewards = call.roll.stewards();
+        call.turn = (call.turn + 1) % stewards.len().max(1);
+        let relayed = stewards.get(call.turn).filter(|_| is_large).map(|steward| {
             let ticket = call.tickets.get(&steward.id()).copied().unwrap_or_default();
             (steward, Exchange::default(), Some(ticket))
         });
-        let mut answers = self.ask_all(direct.chain(stewards));
+        let mut answers = self.ask_all(direct.chain(relayed));
         for (steward, answer) in answers.split_off(pending.len()) {
             let Some(relayed) = answer.and_then(|it| it.roll_call?.relayed) else { continue };
             let groups = call.tickets.entry(steward).or_default().redeem(relayed);
