@@ -81,3 +81,10 @@ Another 30 were founded by `67ca83f`, which also drained one. Upgraded, with one
 
 A shard with a replica on an absent server still waits for it, since its other two disks are unproved. With 1% absent that is 3% of the shards. They have no leader, so the server is not repaired by itself either.
 `oncue shard trust` still needs an answer from every active server, so the absent must be drained first.
+
+## In short
+
+A server speaks for the absent only if its saved map is *complete*: it has once heard every active server agree, and the map has not been set back since.
+So the first start after an upgrade from `67ca83f` waits for every active server, and so does a cluster of four.
+
+Former servers are misled only if every server that answers knows nothing of the moves. In a cluster of five, that is one more server. From 20 up, it is nearly four fifths of them, counting any that were drained while down.

@@ -87,3 +87,8 @@ gets further than it has been, in the log or in a snapshot. A replica whose shar
 A server that was given up is filled again once it answers, its disk has room, and whatever replicas it still has are ready.
 
 A server whose `can-stop` has passed for 30 s, and that has not stopped, fails it for up to 15 s, so that the others get a turn.
+
+At most two large replicas move to one server at a time, and 64 in all, or one for every four servers if that is more.
+A replica of under 64 MiB counts for less, down to a sixteenth.
+
+Until the shard commits it, a move rolls back if its target is drained or makes no progress for ten seconds, or if a dead replica needs repair. Afterwards it finishes, through any restarts.

@@ -345,7 +345,7 @@ class Fleet:
             self.lower_savers()
             self.cluster("found", "--quiet", "--wait-seconds", self.options.limit)
             self.wait_for("/ready", self.servers)
-        self.note("map: kB", Map(path).bytes / 1e3)
+        self.note("map: kB", self.map().bytes / 1e3)
         self.client.start()
 
     def idle(self):
