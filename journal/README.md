@@ -9,6 +9,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [control-loop](control-loop.md): calls that wait at their sender. It and the next replace much of what the later pages describe.
 - [one-controller](one-controller.md): cutoffs from measured capacity, in place of holds, limits and growth.
 - [levels](levels.md): why that controller let calls wait on real cores, and its level for each class of pages.
+- [onset](onset.md): when an overload begins, and each rule of deferral taken out alone.
 - [collapse](collapse.md): cutoffs and credit, so that more load never buys less.
 - [bursts](bursts.md): random bursts on idle hosts, held against an ideal scheduler.
 - [prefix](prefix.md): how much may be sent unasked.
@@ -36,6 +37,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
 - [runs](runs.md): a page of many calls to a few leaves, against gRPC that is batched by hand.
 - [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
+- [full-cores](full-cores.md): why `hot-cpu` misses, and moving lanes less when no core is idle.
 - [stalled-lanes](stalled-lanes.md): calls that go round a lock which a stalled core holds.
 - [datapath](datapath.md): sockets, io_uring, AF_XDP and the direct path.
 - [path-mtu](path-mtu.md): paths that carry less than the configured MTU.

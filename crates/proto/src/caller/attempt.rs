@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use super::followers::{Followers, Following};
+use super::followers::{Followers, Following, patience};
 use super::origin::Estimate;
 use super::session::Session;
 use super::{Call, Caller};
@@ -117,15 +117,6 @@ impl Attempt {
         self.was_announced && self.request.is_all_sent() && !self.bar.is_down()
     }
 
-    /// A probe's bytes may save a grant, but after them a silence could mean that it ran. So they
-    /// go only if the server would take them, and there is still time for it to answer. Of a
-    /// deferred request it takes only the whole.
-    fn should_probe_with(&self, now: Time, call: &Call, bytes: u32) -> bool {
-        let is_early = now < call.deadline - call.margin();
-        let is_whole = bytes as usize == call.payload.len();
-        !self.bar.is_down() || is_whole && is_early && self.delayed_until <= Some(now)
-    }
-
     /// Two cores that read one socket reorder its datagrams, and a piece that was dropped for that
     /// would be missed only after a timeout. No more is kept than the server may send unasked.
     pub(super) fn keep_early_piece(&mut self, offset: u32, piece: &[u8]) {
@@ -177,9 +168,9 @@ impl<T> Caller<T> {
         }
 
         let is_again = open.following != Following::Never && open.attempts_made == 0;
-        let (prefix_bytes, queue) = match open.following {
+        let (prefix_bytes, patience) = match open.following {
             Following::Recalled if is_again => {
-                (call.payload.len() as u32, self.settings.core_wait_max)
+                (call.payload.len() as u32, patience(&self.settings, time_left))
             }
             _ => (prefix_bytes(&self.settings, now, call, session), Duration::ZERO),
         };
@@ -193,7 +184,7 @@ impl<T> Caller<T> {
             bytes if bytes <= first_grant_bytes && reserve(bytes) => (first_grant_bytes, bytes),
             _ => (packet_bytes, 0),
         };
-        let timeout = path + estimate.quiet_max(time_left).max(2 * queue);
+        let timeout = path + estimate.quiet_max(time_left).max(patience);
         (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
         // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
@@ -373,7 +364,8 @@ impl<T> Caller<T> {
             None => {
                 (attempt.owes_announce, attempt.may_be_repaired) = (true, true);
                 let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
-                if attempt.should_probe_with(now, &self.calls[attempt.call].call, bytes) {
+                // A request that is known to be deferred waits for its grant.
+                if !attempt.bar.is_down() {
                     attempt.request.resend(0..bytes);
                     attempt.owes_unbar = true;
                 }

@@ -13,7 +13,7 @@ use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
 use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, RETRANSMISSION_MARGIN, TEND_EVERY};
+use crate::tuning::{ADMISSION_SHARE, TEND_EVERY};
 use crate::wire::{Announce, Frame, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -148,11 +148,6 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
-        if start_at > now + self.settings.core_wait_max {
-            // A long round trip hides this wait, but its caller would take the silence for a loss.
-            self.give_notice(now, key, start_at);
-            self.send_later(now, key);
-        }
         self.join_line(now, key, Class::Prompt, start_at);
     }
 
@@ -162,7 +157,6 @@ impl Server {
         let target = self.requests[key].target();
         let start_in = self.workers.start_in(target, self.place(now, key, Commitment::Committed));
         let wait = (now - arrived_at) + start_in;
-        self.note_queue(now, target, start_in);
         let was_granted = self.requests[key].was_granted;
         let is_late = Some(start_in) > self.queue_max(now - arrived_at, was_granted, false)
             && !self.passes_followers(now, key, wait);
@@ -218,18 +212,10 @@ impl Server {
         Some(scale(scale(limit, ADMISSION_SHARE).checked_sub(waited)?, trusted))
     }
 
-    /// Notes that a whole request has found this queue.
-    pub(super) fn note_queue(&mut self, now: Time, target: Target, start_in: Duration) {
-        if start_in > self.settings.queue_target() && self.workers.is_brief(target) {
-            let until = now + start_in.min(self.settings.core_wait_max);
-            self.answering_until = self.answering_until.max(until);
-        }
-    }
-
     /// The share of the predicted pace that admission counts on. A burst takes a core for its own
     /// datagrams before any review can notice, and on a small host that is half of them.
     fn trusted_share(&self) -> f32 {
-        ADMISSION_SHARE.min(1.0 - 1.0 / self.link.lanes().max(2) as f32)
+        1.0 - 1.0 / self.link.lanes().max(2) as f32
     }
 
     /// The longest queue that a request which came unasked, and was read at once, may join.
@@ -325,7 +311,6 @@ impl Server {
             is_sending: false,
             told_at: Time::ZERO,
             notice_of_delay: None,
-            probe_due_at: at + RETRANSMISSION_MARGIN,
             bar: Bar::default(),
             followers: <_>::default(),
             stage: Stage::Refused(Reason::Busy),

@@ -100,14 +100,13 @@ impl Server {
         match frame {
             Frame::Unbar { round, .. } => self.requests[key].bar.note_lifted(round),
             Frame::Data { .. } if self.requests[key].bar.is_down() => return None,
-            Frame::Data { offset: 0, length, .. } => {
-                self.take_again(now, arrival.at, key, length.into())
-            }
             _ => {}
         }
+        let target = self.requests[key].target;
         match (frame, &mut self.requests[key].stage) {
             (Frame::Data { offset, .. }, Stage::Arriving(arriving)) => {
-                let piece = arriving.inbound.insert(offset, bytes, &self.link);
+                let room = |size| self.workers.buffer_for(target?, size);
+                let piece = arriving.inbound.insert_with(offset, bytes, &self.link, room);
                 if piece != Piece::New {
                     // The bytes that follow a deferred announcement are dropped on purpose.
                     let is_deferred = matches!(arriving.place, Some((Class::Deferred, _)));
@@ -116,7 +115,7 @@ impl Server {
                 }
                 let is_whole = arriving.inbound.is_whole();
                 self.note_progress(now, key, bytes.len() as u32);
-                if is_whole && !self.rejoin_batch((now, arrival.at), key) {
+                if is_whole && !self.give_up_record((now, arrival.at), key) {
                     self.admit(now, arrival.at, key);
                 }
             }

@@ -1,6 +1,6 @@
 //! A page's calls to one server: they share datagrams, and those that must wait share a record.
 
-use oncue_proto::{Call, Ending, MethodId, Refusal, Server, Settings};
+use oncue_proto::{Call, Commitment, Ending, MethodId, Refusal, Server, Settings, Workers};
 use rand::Rng;
 
 use crate::faults::{assert_promises, seeds};
@@ -94,6 +94,19 @@ fn a_long_page_takes_one_send_each_way_for_three_eighths_of_the_limit() {
 }
 
 #[test]
+#[ignore = "known bug: stalls-send-back-admitted-batches"]
+fn a_batch_leaves_half_of_the_limit_for_a_stall() {
+    let mut world = world_with_runs(1);
+    let target = world.host.workers.find(READ, false).unwrap();
+    page(&mut world, 0, READ, 60);
+    for _ in 0..400 {
+        world.run_for(micros(10));
+        let admitted = world.host.workers.start_in(target, Commitment::Committed);
+        assert!(admitted <= micros(500 + COST_US), "{admitted:?} of work is admitted");
+    }
+}
+
+#[test]
 fn single_calls_that_start_together_cost_about_as_few_datagrams_as_a_page() {
     let datagrams = |rank: fn(u8) -> u8| {
         let mut world = world_with_runs(1);
@@ -110,6 +123,23 @@ fn single_calls_that_start_together_cost_about_as_few_datagrams_as_a_page() {
     };
     let (alike, unlike) = (datagrams(|_| 100), datagrams(|call| 100 + call));
     assert!(alike.iter().all(|&it| it <= 28) && unlike[1] > 100, "{alike:?}, {unlike:?}");
+}
+
+#[test]
+fn a_page_repairs_a_loss_although_its_host_lets_requests_wait_for_longer_than_its_timeout() {
+    for lost_from_us in (0..3000).step_by(250) {
+        let mut world = world_with_runs(1);
+        world.add_client_with(Settings { core_wait_max: TIMEOUT, ..Settings::default() });
+        world.call(2, READ, (8, 8));
+        world.run_for(micros(1000));
+        let calls = page(&mut world, 2, READ, 60);
+        world.run_for(micros(lost_from_us));
+        world.weather.loss = 1.0;
+        world.run_for(micros(400));
+        world.weather.loss = 0.0;
+        world.assert_drains();
+        assert!(calls.iter().all(|&call| world.is_answered(call)), "from {lost_from_us} µs");
+    }
 }
 
 #[test]
