@@ -85,6 +85,20 @@ fn a_page_touches_few_servers_of_a_fleet_and_gives_none_many_calls() {
 }
 
 #[test]
+fn a_few_servers_that_use_two_lanes_each_load_all_lanes_alike() {
+    for (lanes, servers) in (1..=32).flat_map(|lanes| (1..=40).map(move |it| (lanes, it))) {
+        for stripes in [1, 2] {
+            let mut sessions = vec![0; lanes];
+            for lane in (0..servers).map(|number| Route::deal_lane(number, lanes)) {
+                (0..stripes).for_each(|stripe| sessions[(lane + stripe) % lanes] += 1);
+            }
+            let spread = sessions.iter().max().unwrap() - sessions.iter().min().unwrap();
+            assert!(spread <= 1 + lanes % stripes, "{servers} servers: {sessions:?}");
+        }
+    }
+}
+
+#[test]
 fn a_small_cluster_shares_each_page_evenly() {
     for counts in Fleet::new(8).pages(270, 30) {
         assert!(counts.iter().all(|calls| (33..=42).contains(calls)), "{counts:?}");
