@@ -171,7 +171,7 @@ class Machine:
         interface = self.options.interface
         time.sleep(1)
         before = kernel_counters(interface)
-        pings = subprocess.check_output([self.bare, "ping", f"--seconds={0.5 * self.options.seconds}",
+        pings = subprocess.check_output([self.bare, "ping", f"--seconds={0.4 * self.options.seconds}",
                                          f"--slo-us={self.options.slo_us}", *others])
         grown = {name: value - before[name] for name, value in kernel_counters(interface).items()}
         figures = {name: value / grown["seconds"] for name, value in grown.items()}

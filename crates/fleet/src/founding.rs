@@ -15,6 +15,8 @@ use crate::steward::Survey;
 use crate::{Error, MapSource, invalid};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Every server must answer in one survey, and among hundreds some are slow.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// What shards have to form once they have been told to, however short the wait for servers is.
 const FORMING_TIME: Duration = Duration::from_secs(30);
 /// An error names this many shards or servers at most.
@@ -58,7 +60,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
     let (mut told, mut begun_again, mut failure) = (BTreeSet::new(), BTreeSet::new(), None);
     loop {
         let map = source.refresh()?;
-        let survey = Survey::take(client, &map);
+        let survey = Survey::take_within(client, &map, ANSWER_TIME);
         let replicas = AllReplicas::new(&survey);
         let (choices, mut awaited) = epochs::empty_shards(&map, &survey);
         let shards = map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |at| (it, at)));
