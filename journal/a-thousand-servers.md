@@ -41,6 +41,6 @@ The changes were not timed one by one, and the rig changed with them.
 ## What is left
 
 A steward takes 55 to 76% of a core while nothing happens, where another server takes 10%. That grows with the fleet, so at 10,000 servers its rounds would take several seconds.
-Bootstrapping still needs every server's answer in one survey. On one crowded machine 250 servers never all answered within 200 ms, so it now gives them a second.
+Bootstrapping still needs every server's answer in one survey. On one crowded machine 250 servers never all answered within 200 ms, so it now gives them a second. On a machine that other work kept full, that was still too little.
 
 Names were run again on one machine, with 6,000 instances and 2,000 callers. etcd took 0.48 cores when idle, all were back 7.2 s after its restart, and no lease expired. It took 2.4 cores while they started, and 1.3 after the restart.

@@ -2,7 +2,7 @@
 
 Everything before ran on one machine, with a round trip of tens of microseconds and cores to spare. These were virtual machines of
 two cores, joined by tunnels that run on the same cores. A round trip took 1.7 to 2.6 ms, and one in a thousand 5 to 8 ms.
-[The results](../docs/results.md#separate-machines) have the final figures.
+[The older results](older-results.md) have the final figures.
 
 No promise of the store broke in twelve runs, eleven of them with a fault. But four things were wrong that one machine had hidden.
 
@@ -61,7 +61,7 @@ design; it changes the wire, and is not done.
 ## What is still wrong
 
 Goodput at 64 servers is 89.6% of that at 4 under the heavier load. The servers refuse almost nothing, and the answers come late. I suspect the builder's
-tunnel, and did not prove it.
+tunnel, and did not prove it. [A later run](sixty-four-machines.md) measured it.
 
 Patience is capped at an eighth of the time left, or at four times the quickest response. Here a page's own burst delays its last
 answers by more. So callers spend all of their 5% of hedges, and ask again for about as many responses that were only late. The budget

@@ -71,3 +71,26 @@ So the mends bring back pages, and not goodput. These are the reasons, by the se
 ## The next question
 
 If the builders are the limit, then twice as many, each with half of the pages, should keep 95% at the same load on each server. If they do not, something else grows with the cluster.
+
+**That is still open.** The third cluster had 32 builders, and its *servers* were starved: four had over half of their cores stolen, and median pings of 14 to 49 ms. One pair of runs of `b58ed6e8` ended, with 91.0% in time at 4 and 82.9% at 64, which is 91.1%.
+Under 1% of pages were whole at 64. In the next run one of those four left the rig's own call unanswered for 2 s, three builders gave up, and the others waited for them until our time ran out. So that cluster has no bare control.
+
+The second and third clusters ran later code than the first, and were noisier too. We cannot say how much of their lower figures is the code's. Builders that lost under 15% of their time shed no call in the first, and up to 2.6% in the second.
+
+## The power of a rack
+
+A rack is 16 of the 64 servers. It lost its power, and what it had not flushed, for 9 to 12 s under the same load. `oncue bench` checks every answer, and now reads back each key that it has written.
+To see that the reading can fail, we flushed a cache during a run that only wrote: it found 1,005 wrong keys.
+
+| | calls | wrong, or lost writes | in time, by the second | ready again after |
+|---|---|---|---|---|
+| first cluster, one rack | 16.9 million | 0 | 91 to 97%, with no dip | 0.5 to 0.7 s |
+| second, two racks in turn; the first was also cut off | 21.5 million | 0 | 71 to 90% | 0.5 to 3.8 s |
+
+The slowest outcomes took 72 and 110 ms, which is past the deadline of 45. In the second run almost no page was whole once the second rack was off, nor in the seconds after its return. We did not trace that.
+`oncue verify` ran beside it, and found every list whole. But it failed, since one of the 640 shards had saved none of its few writes. Two of that shard's servers were among the most starved, and it had reached term 145.
+
+## What would help
+
+- Fewer sends. A page at 64 servers could reach all its shards on 22, and makes 109 sends.
+- Choosing replicas by their round trips. A server that is only slow reports no load, and keeps its share of the calls.

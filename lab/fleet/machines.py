@@ -38,13 +38,14 @@ CONTROLS = {"bare": [], "split": ["--batch=3"]}
 
 
 def own_seconds():
-    """The CPU time of our programs. The rest of a machine's is the network's."""
-    ticks = 0
+    """The CPU time of each of our processes. The rest of a machine's is the network's."""
+    seconds = collections.Counter()
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
-            _, name, *fields = path.read_text().split()
-            ticks += name.startswith("(oncue") and int(fields[11]) + int(fields[12])
-    return ticks / 100
+            process, name, *fields = path.read_text().split()
+            if name.startswith("(oncue"):
+                seconds[process] = (int(fields[11]) + int(fields[12])) / 100
+    return seconds
 
 
 def kernel_counters(interface):
@@ -174,6 +175,7 @@ class Machine:
         pings = subprocess.check_output([self.bare, "ping", f"--seconds={0.4 * self.options.seconds}",
                                          f"--slo-us={self.options.slo_us}", *others])
         grown = {name: value - before[name] for name, value in kernel_counters(interface).items()}
+        grown["own"] = grown["own"].total()
         figures = {name: value / grown["seconds"] for name, value in grown.items()}
         role = "builder" if self.me in self.options.builders else "server"
         figures.update(json.loads(pings), seconds=self.options.seconds)
@@ -187,7 +189,8 @@ def bare_addresses(names):
 def report(folder):
     runs = collections.defaultdict(lambda: collections.defaultdict(list))
     for kind in "pages", "builder", "server":
-        for path in folder.rglob(f"*.{kind}"):
+        # A builder that failed leaves an empty report.
+        for path in filter(os.path.getsize, folder.rglob(f"*.{kind}")):
             system, size, builders, scale, seed = path.stem.split("_")
             runs[scale, int(builders), system, int(size), seed][kind].append(json.loads(path.read_text()))
     print("Goodput is calls in time, a second and a server. Latencies are the median machine's, in ms.\n"
