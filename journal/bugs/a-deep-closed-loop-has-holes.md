@@ -1,4 +1,6 @@
-# A closed loop whose pages queued for over half of their timeout had holes
+# A closed loop whose pages queue for over half of their timeout has holes
+
+This is open on shared CPUs.
 
 **How it showed.** Twelve pages of 75 calls were kept open on two floating cores, with a timeout of 1.5 times the median page's time. 120 to 413 of 480 had holes, where under 10 were that slow.
 
@@ -8,7 +10,10 @@
 
 **Wrong guesses.** We blamed attached reads joining runs, workers that share a CPU, the mean cost in forecasts, and the margin for refusals.
 
-**Fix.** Only new requests get a forecast, an overload needs [10 ms of lost work](../onset.md), and a retest passes a queue of up to three quarters of the timeout. Now 0 to 6 pages have holes.
+**Fix.** Only new requests get a forecast, an overload needs [10 ms of lost work](../onset.md), and a retest passes a queue of up to three quarters of the timeout. Then 0 to 6 pages had holes, on 32 CPUs with a load average of 40.
+
+**What is left.** We took that for a cure. At a load of 85 the test failed ten runs of twelve. The attached service had holes in 83 to 398 pages in nine of them, and the linked one in 28 to 57 in three.
+Our guess, which is not traced, is that a stall loses the 10 ms of work, and that callers who try again at once keep that overload up until its retest.
 
 **Test.** `pages_that_queue_for_two_thirds_of_their_timeout_are_whole`, `a_request_that_is_deferred_again_is_not_refused_for_the_line_behind_it` and `such_callers_do_not_prolong_an_overload_that_a_flood_began`.
 

@@ -1,7 +1,7 @@
 //! Quotas, volatile caches, and caches that are added to a running cluster.
 
 use std::net::{SocketAddr, TcpListener};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use oncue_rig::Process;
@@ -231,4 +231,22 @@ fn a_few_warm_keys_do_not_keep_the_memory_of_each_size_that_values_have_had() {
     }
     let grown_mib = resident_mib() - before_mib;
     assert!(grown_mib < 3 * 64, "{grown_mib}");
+}
+
+/// That is what each server of a fleet with four caches holds.
+#[test]
+#[ignore = "known bug, at times: idle-replicas-take-cpu"]
+fn an_idle_server_of_120_replicas_takes_under_a_twentieth_of_a_core() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "9", "--shards", "360"]);
+    let cpu_seconds = || -> f64 {
+        let page = cluster.http(0, "/metrics");
+        let line = page.lines().rfind(|it| it.contains("process_cpu_seconds")).unwrap();
+        line.rsplit_once(' ').unwrap().1.parse().unwrap()
+    };
+    std::thread::sleep(Duration::from_secs(2));
+    let (before, began_at) = (cpu_seconds(), Instant::now());
+    std::thread::sleep(Duration::from_secs(3));
+    let share = (cpu_seconds() - before) / began_at.elapsed().as_secs_f64();
+    assert!(share < 0.05, "it took {share} of a core");
 }

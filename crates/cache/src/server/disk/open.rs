@@ -145,7 +145,7 @@ impl Disk {
         self.log.fill_ahead();
     }
 
-    /// Due every [`STAMP_INTERVAL`]. No write waits for it.
+    /// Due every [`STAMP_INTERVAL`](super::STAMP_INTERVAL). No write waits for it.
     pub(in crate::server) fn catch_up_stamp(&self) -> io::Result<()> {
         self.log.tail.stamper.catch_up()
     }
