@@ -1,5 +1,115 @@
 # The promises, and their verdicts
 
+## The last check, of `787bac6c`
+
+A model that wrote none of the code made it, with every node as its own process on one machine.
+**No saved write was lost, none ran twice or out of order, and no answer was wrong. But 11 of the gateway recorder's 24 runs failed a check of time or of overload.**
+The machine's 32 CPUs were shared with builds, searches and fuzzers, at a load of 40 to 250. So the check cannot say whether those promises hold on idle CPUs.
+The seeds were random, and no run was repeated. The recorders are not in the repository.
+
+### The record
+
+| recorder | runs | outcomes | faults | failed |
+|---|---|---|---|---|
+| The gateway's: all eleven profiles with each of the seeds 435070 and 321250 | 22 | 7,466,203 | 252 | 11 |
+| The same with pinned servers under a stream of reads: `device` and `disk`, seed 655433 | 2 | 362,411 | 18 | 0 |
+| Caches and backups, with 117 backups | 3 | 4,305,026 | 51 | 0 |
+| Pages and bursts of single calls, to linked and attached services and the store | 1 | 10 million | 41 | 0 |
+| The store's pages at and past capacity | 5 | 104 million, of which 13 million were answers | 41 | 0 |
+| Requests of up to 4 MiB to an attached service | 1 | 10,796 answers | 47 | 0 |
+
+The last two are new. In the first of them, 3, 9 or 30 clients each keep a page of 290 uneven reads, six sets and four increments open, on four servers of one thread. One read in twelve is of a hot key of 10 KB.
+In its two long runs servers are killed, paused and cut off, come back with old and empty disks, and are upgraded one by one. Each increment's answer shows whether any was lost, repeated or reordered.
+In the other, handlers keep their requests, wait with them, change them, echo them and hand them to threads, while the service is paused, killed and replaced.
+
+| check that failed | runs | how often | at worst |
+|---|---|---|---|
+| No wait is over 50 ms (P1, P12, P69) | With both seeds `flood`, `swamp`, `disk` and `chaos`, and with the second `fleet`, `storm` and `large` | 611 of 3,375,402 requests, 594 of them in `flood` | 92 ms |
+| At most 4 writes in 1,000 time out in a flood (P5, P56) | All four of `flood` and `swamp` | 9 of 24 steps | 0.7% |
+| A flood leaves 80% of the best rate (P25, P56) | Both of `flood`, and the second of `swamp` | 3 of 24 steps | 69% |
+| A flood causes no election (P56) | The first of `flood` | 1 of 24 steps | 4 terms |
+
+The recorder tolerates one more: 31,267 of 64,207 requests in long pipelines waited over 50 ms from when they were sent.
+The recorders of pages do not judge time, since they pause their own callers. But with no fault too, thousands of the store's reads took over 50 ms, and a page up to 0.3 s.
+
+### Each promise's verdict
+
+The promises' words are in the two lists below, and so are the reasons for those that are broken by a limit.
+
+| verdict | promises | evidence |
+|---|---|---|
+| held: recorder | P3, P11, P27, P39, P40, P41, P45, P49, P52, P53, P57, P58, P62, P63, P67, P74, P82, P83, P89, P92, P106, P108, P110, P113, P123, P131, P133, P135 | The gateway's recorder. Writes resumed within 75 ms of a death. P27 is by the servers' own figure. Earlier builds [failed a few of these](#the-builds-before-it). |
+| held: recorder | P13, P14, P33, P143, P158 | Pages, for outcomes and whole messages, on IPv4. Each run of a read gives different bytes, so no answer was made of two runs. Services were killed and paused, but did not scribble. |
+| held: recorder | P144 | A million reads of hot keys were answered at their callers, and none was older than its client was owed. |
+| held: recorder | P145, P150, P151, P155 | Caches and backups, where 361 appends timed out and yet ran, each in order. So did 8,909 of the pages' increments. |
+| held: recorder | P148 | Two rolling upgrades under full load, and a probe of the refusals. The next release was played by this one. |
+| held: probe | P146 | Eight leaders were killed or frozen. A client's next write was saved after 14, 16, 16, 17, 19, 20, 23 and 28 ms. The 8 ms themselves cannot be seen from outside. |
+| held: probe | P147, P149, P153, P154, P156, P157, P159 | The earlier probes, run again. P149 was tried with a file only. |
+| **broken** in the record | P1, P12, P69 | [Bug](bugs/gateways-that-share-cpus-reply-late.md). No request hung. |
+| **broken** in the record | P5, P25, P56 | [Bug](bugs/flood-on-shared-cpus-times-out.md). |
+| **broken** in the record | P160 | [Bug](bugs/background-floods-cost-normal-pages.md). It is [nearly kept](#classes). |
+| **broken** by a known bug, and not in the record | P4, P6, P42, P43, P46, P68, P72 | It takes two restored images of memory. [Bug](bugs/restored-images-pass-once-their-fork-is-forgotten.md). |
+| **broken** by a known bug, and not in the record | P70 | [Bug](bugs/gates-close-on-servers-that-wait-for-cpus.md). |
+| **broken** by a limit, and not in the record | P2, P15, P44, P50, P54, P55, P66, P73, P78, P80, P85, P88, P111, P125 | As before. Thirty servers that all rebooted were ready after 2.6 s, also with one disk empty. |
+| **broken** by a limit | P152 | Both bugs are mended: running clients were served after old folders had repeated an epoch. Beyond epoch 65,535 they were not, at `c9c620e9`, as [the manual](../docs/caches.md#what-a-volatile-cache-promises) admits. |
+| **broken** by a known bug, and not tried | P16, P17, P32, P99, P103, P119 | [The known issues](../docs/known-issues.md). For P32 it is the cost of idle replicas. |
+| not checked, and last found **broken** | P7, P18, P29, P31, P34, P47, P48, P64, P86, P91, P94, P102, P105, P109, P114, P126, P128, P130, P139, P141, P142 | Some have had fixes since, which no check has tried. P7 is in [the results](../docs/results.md). |
+| not checked, and last found to hold | P8, P9, P19, P20, P21, P22, P23, P24, P26, P28, P30, P35, P36, P37, P38, P51, P59, P60, P61, P65, P71, P75, P76, P77, P79, P81, P84, P87, P90, P93, P95, P96, P97, P98, P100, P101, P104, P107, P112, P115, P116, P117, P118, P120, P121, P122, P124, P127, P129, P132, P134, P136, P137, P138, P140 | Their evidence is from `4610934` or earlier. P76 is outdated, since the binary protocol is now served. |
+| never checked | P10 | |
+
+### Classes
+
+Two servers of one core can serve about 760 pages a second, of 20 calls each. These are the shares of background, normal and critical pages that were whole.
+
+| pages offered a second | before the mend, with real-time priority | `787bac6c`, without it |
+|---|---|---|
+| 200, 200, 100 | 100, 100, 100% | 99.4, 98.7, 99.1% |
+| 1,500, 400, 100 | 21, 85, 95% | 12, 96.5, 98.3% |
+| the same, after a server's restart | 19, 83, 92% | 13, 98.6, 99.8% |
+| 600, 1,500, 100 | 1, 43, 85% | 0, 42, 96.2% |
+| the same, after a server's pause | 1, 44, 88% | 0, 44, 98.5% |
+| 400, 800, 1,500 | 0, 1, 46% | 0, 1, 53% |
+
+The project's test had passed, since its calls come singly and at even gaps.
+
+### What else it found
+
+**Pages that are tried again at once can starve on crowded CPUs.** Through their faults, nine clients got 85,000 answers a second and thirty got 39,000, from servers that each had under half a core.
+In three short runs without faults, three, nine and thirty got 167,000, 199,000 and 235,000, but at `f5ef0da7`, on a fuller machine, 90,000, 84,000 and 31,000. With real-time priority an earlier build gave 270,000, 341,000 and 240,000.
+The load of the machine changed between runs. This was not traced, nor compared with an earlier release, and has no test of its own.
+
+These guesses were wrong:
+
+- That a response's early pieces could mix with another run's. A server never runs an attempt twice.
+- That a restore's flush, whose delay is the largest there is, would wrap or show as an expiry. It did neither, after reboots and snapshots, or in an export or a backup.
+- That compaction would disturb a scan. All 132 backups that were taken while sizes changed were whole.
+- That a bounded queue of requests for chunks would stall a catch-up. 300 shards with 360 MB were refilled in 4 s, and in 7 s with a tenth of all datagrams lost. A writer then waited for up to 314 ms.
+
+### The builds before it
+
+The gateway's recorder made 23 runs of builds on the way, at loads of up to 750. None lost or repeated anything, and 17 failed. The last series was stopped early, for the final build.
+
+| build | seed | passed | failed |
+|---|---|---|---|
+| `c9c620e9` | 975801 | | `crash`, `disk` and `chaos` had 62 waits over 50 ms. |
+| a trial merge | 830028 | `disk`, `crash` | `device` had 4. |
+| another | 740256 | `device` | In `disk` the gateways' CPUs stalled for 27% of the run. |
+| the same | 844797 | | `swamp` and `large` had 51 long waits. In `network` the CPUs stalled, and 6 calls failed during a rotation (P113). In `fleet` one read was refused during a rolling restart (P92). |
+| `f5ef0da7` | 863994 | `calm`, `fleet` | `swamp` and `flood` had 314 long waits, and up to 1.4% of timeouts. In `network` 2 calls failed during a rotation. In `crash` writes stopped for 2.2 s of a rolling restart, while the load leapt and a server took 3 s to start. [Bug](bugs/writes-stop-while-a-server-catches-up.md). |
+| the same | 412697 | `fleet`, `chaos` | `storm` and `large` had one long wait each. In `network` 2 calls failed during a rotation. |
+
+With no fault, 0.1 to 0.5% of requests failed on this machine, which is as many as in those rotations. At `f5ef0da7` eight failovers took 14 to 54 ms.
+One run of the pages failed by the checker's own fault: it took a killed attached service's documented error, that a write may have run, for a breach. It now counts such a write as in doubt.
+
+### The tests that changed since `f289b03e`
+
+All were read, and none has a looser bound. These changed in more than form:
+
+- `a_probe_that_finds_room_needs_no_grant` went with its mechanism. Its successor still wants one answer and one run.
+- `a_caller_hears_that_an_overload_ended_while_it_was_not_calling` has a heavier and longer load, and the same assertions.
+- `a_sender_that_only_stalled_is_not_put_on_probation` keeps its bound for calls of different ranks. Calls of one rank now share leases, so it wants only five of those to expire.
+- The two tests of volatile epochs were rewritten for their fixes, and ask for more.
+
 ## The check up to `8d0c16c2`
 
 A model that wrote none of the code checked the changes since `f7a83ed5`, with every node as its own process on one machine.

@@ -3,7 +3,7 @@
 This is open.
 
 **How it shows.** Two real servers of one core can serve about 760 pages a second, each of 20 calls of 100 µs. They are offered 1,500 background, 400 normal and 100 critical ones, at random times.
-All of the last two would fit. But about 7% of the normal pages have a refused call, while some background pages are still served.
+All of the last two would fit. But from 0.2 to 8% of the normal pages have a refused call, while some background pages are still served.
 
 **Who found it.** [The audit](../verdicts.md), in its first check of the classes on real processes.
 

@@ -47,5 +47,6 @@ Slices of 0.1 to 0.5 ms for the cores did not help. What mattered most was the t
 Not tried: one call for many sessions' writes.
 
 [Two causes in the client](../flood-timeouts.md) were mended later, and the audit's floods then passed on a quiet machine. At a load of 100 on 32 CPUs, up to 2.9% still timed out.
+A flood of pages that mostly read [can also get a third of the answers](../verdicts.md#what-else-it-found) that a light load does. It is not known whether the cause is the same.
 
 **Test.** `few_writes_time_out_in_a_flood_whose_callers_and_servers_share_their_cpus`, `a_flood_of_large_values_on_two_cpus_has_few_timeouts_and_no_election`.
