@@ -40,7 +40,8 @@ pub(crate) fn attach(path: &Path, started_at_ns: u64) -> Option<(UnixStream, Wel
     let ToService::Welcome(welcome) = line::read(&socket, &mut Vec::new()).ok()? else {
         panic!("it has the right to the name");
     };
-    let seats = Seats::map(&os::receive_file(&socket).ok()?, 1).ok()?;
+    let [seats, _bays] = os::receive_files(&socket).ok()?;
+    let seats = Seats::map(&seats, 1).ok()?;
     tell(&socket, &ToHost::Ready { started_at_ns })?;
     Some((socket, welcome, seats))
 }

@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
-use std::os::fd::AsFd;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::time::Instant;
@@ -40,7 +39,7 @@ fn a_process_that_dies_with_calls_and_timers_open_is_forgotten_at_once() {
             attached.is_some()
         });
         let (socket, ..) = attached.unwrap();
-        let mut recalls = UnixStream::from(os::receive_file(&socket).unwrap());
+        let [mut recalls] = os::receive_files(&socket).unwrap().map(UnixStream::from);
         for call in 0..200 {
             let (deadline_ns, payload) = (u64::MAX, &[0; 2000][..]);
             let outgoing = Outgoing {
@@ -75,9 +74,9 @@ fn a_service_cannot_send_a_file_where_its_host_never_reads() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("socket");
     let (_host, (socket, ..)) = (start_host(&path), attach(&path, 0).unwrap());
-    let recalls = UnixStream::from(os::receive_file(&socket).unwrap());
+    let [recalls] = os::receive_files(&socket).unwrap().map(UnixStream::from);
     let folder_file = std::fs::File::open(&folder).unwrap();
-    assert!(os::send_file(&recalls, folder_file.as_fd()).is_err());
+    assert!(os::send_files(&recalls, &[&folder_file]).is_err());
 }
 
 #[test]
@@ -96,7 +95,7 @@ fn a_stranger_cannot_keep_the_door_waiting() {
                 scope.spawn(|| (0..2000).for_each(|_| drop(knock())));
             }
             std::thread::sleep(PATIENCE / 10_000);
-            let _ = os::send_file(&knock(), file.as_fd());
+            let _ = os::send_files(&knock(), &[&file]);
             // The host may have no copy, and then this close is the one to wait.
             std::thread::spawn(move || drop(file));
         });
@@ -111,7 +110,7 @@ fn a_stranger_cannot_keep_the_door_waiting() {
 fn a_socket_with_a_lingering_file_in_it_is_closed_without_a_wait() {
     let (ours, theirs) = UnixStream::pair().unwrap();
     let (file, mut peer) = lingering();
-    os::send_file(&theirs, file.as_fd()).unwrap();
+    os::send_files(&theirs, &[&file]).unwrap();
     drop(file);
     let since = Instant::now();
     os::discard(ours);
@@ -131,7 +130,8 @@ fn a_service_cannot_punch_holes_in_its_seats() {
         tell(&socket, &ToHost::Hello { version: VERSION, name: "impostor", methods: "" }).unwrap();
         let mut buffer = Vec::new();
         assert!(matches!(line::read(&socket, &mut buffer), Ok(ToService::Welcome(_))));
-        let [memory, _recalls, bays] = [(); 3].map(|()| os::receive_file(&socket).unwrap());
+        let [memory, bays] = os::receive_files(&socket).unwrap();
+        let [_recalls] = os::receive_files(&socket).unwrap();
         // It may try to keep the host from adding any seal.
         let _ = fcntl(&memory, FcntlArg::F_ADD_SEALS(seals));
         tell(&socket, &ToHost::Ready { started_at_ns: 0 }).unwrap();

@@ -58,7 +58,7 @@ pub(crate) enum ToService<'a> {
     Refused {
         reason: &'a str,
     },
-    /// The seats' file follows, then a socket for each core's recalls, and then the bays' file.
+    /// The seats' and the bays' files follow together, and then a socket for each core's recalls.
     Welcome(Welcome),
     /// Requests go to this process from now on.
     Attached,

@@ -22,6 +22,13 @@ fn a_small_path_is_found_within_its_first_large_call() {
 }
 
 #[test]
+#[ignore = "known bug, at times: single-calls-fail-after-faults"]
+fn no_call_fails_after_faults_that_leave_a_small_path() {
+    let errors = [9_102_707, 9_107_374, 9_117_400].map(|seed| run_seed(seed, |_| {}).err());
+    assert!(errors.iter().all(Option::is_none), "{errors:?}");
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise() {
     let run = |seed| {
         run_seed(seed, |_| {}).unwrap_or_else(|error| {

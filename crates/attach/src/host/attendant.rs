@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
-use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
@@ -125,7 +124,9 @@ fn attend(
     let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about)?;
     *made = Some(Arc::clone(&tenancy));
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
-    files.iter().try_for_each(|file| os::send_file(socket, file.as_fd()))?;
+    let (memories, recalls) = files.split_at(2);
+    os::send_files(socket, memories)?;
+    recalls.iter().try_for_each(|file| os::send_files(socket, &[file]))?;
     let memory = files.into_iter().next().expect("the memory goes first");
     let ToHost::Ready { started_at_ns } = line::read(socket, &mut buffer)? else {
         return Err(ErrorKind::InvalidData.into());

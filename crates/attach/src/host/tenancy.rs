@@ -78,7 +78,8 @@ impl Tenancy {
         let house = Arc::clone(&lodging.house);
         let (cores, last_turn) = (house.cpus.len(), rand::random());
         let (seats, memory) = Seats::create(cores, last_turn)?;
-        let (mut desks, mut files) = (Vec::new(), vec![memory]);
+        let (bays, bays_file) = Bays::create()?;
+        let (mut desks, mut files) = (Vec::new(), vec![memory, bays_file]);
         for _ in 0..cores {
             let (recalls, workers_end) = UnixStream::pair()?;
             // Nothing reads it, and a file that was sent on it could make its closing wait.
@@ -87,8 +88,6 @@ impl Tenancy {
             desks.push(CachePadded::new(Desk { turn, is_lent, recalls, visits }));
             files.push(workers_end.into());
         }
-        let (bays, bays_file) = Bays::create()?;
-        files.push(bays_file);
         let (cpus, addresses) = (house.cpus.clone(), house.addresses.clone());
         let welcome = Welcome { cpus, last_turn, hang_limit: house.hang_limit, addresses };
         let tenancy = Self {

@@ -8,7 +8,7 @@ mod signal;
 mod sockets;
 mod threads;
 
-pub(crate) use self::files::{receive_file, send_file};
+pub(crate) use self::files::{receive_files, send_files};
 pub(crate) use self::memory::Memory;
 pub(crate) use self::parts::{Part, Parts, View};
 pub(crate) use self::signal::signal_this_thread_on_input;

@@ -54,13 +54,14 @@ impl Session {
     ) -> Result<Arc<Self>, Failure> {
         let (socket, welcome) = greet(path, service)?;
         let socket = Arc::new(socket);
-        let seats = Seats::map(&os::receive_file(&socket)?, welcome.cpus.len())?;
-        let recalls = welcome.cpus.iter().map(|_| os::receive_file(&socket));
+        let [seats, bays] = os::receive_files(&socket)?;
+        let seats = Seats::map(&seats, welcome.cpus.len())?;
+        let recalls = welcome.cpus.iter().map(|_| os::receive_files(&socket).map(|[it]| it));
         let recalls = recalls.collect::<io::Result<_>>()?;
         let session = Arc::new(Self {
             welcome,
             seats,
-            bays: BayReader::new(os::receive_file(&socket)?),
+            bays: BayReader::new(bays),
             line: Line::new(&socket)?,
             requests: Requests::new(service),
             calls: Mutex::default(),
