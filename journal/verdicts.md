@@ -87,7 +87,7 @@ These guesses were wrong:
 
 ### The builds before it
 
-The gateway's recorder made 23 runs of builds on the way, at loads of up to 750. None lost or repeated anything, and 17 failed. The last series was stopped early, for the final build.
+The gateway's recorder made 23 runs of builds on the way, at loads of up to 750. None lost or repeated anything, and 16 failed. The last series was stopped early, for the final build.
 
 | build | seed | passed | failed |
 |---|---|---|---|
@@ -109,6 +109,7 @@ All were read, and none has a looser bound. These changed in more than form:
 - `a_caller_hears_that_an_overload_ended_while_it_was_not_calling` has a heavier and longer load, and the same assertions.
 - `a_sender_that_only_stalled_is_not_put_on_probation` keeps its bound for calls of different ranks. Calls of one rank now share leases, so it wants only five of those to expire.
 - The two tests of volatile epochs were rewritten for their fixes, and ask for more.
+- The test of credentials now expects a restore to need `admin`.
 
 ## The check up to `8d0c16c2`
 
