@@ -51,3 +51,14 @@ Just before the last, `peak` with no faults at all had 87%. A page puts about 37
 
 Two costs here are the benchmark's own. Probing 32 shards every 10 ms is 3,200 writes a second, against the workload's 360.
 And one core makes a whole page before any of it is sent, which took 0.3 to 0.6 ms. Preparing the payloads ahead should save part of that; it is not built.
+
+## Details of the rigs
+
+- A tenth of the machine's cores, or on a cluster an eighth, is kept for all that does not poll. A slice's two other replicas run there, with one more core for every 14,000 writes a second, if the builders can do without it.
+- With `--tokio-pages`, and for other systems, tokio's workers get a quarter of a builder's cores and at least two. No share of `cpu` counts the spinning that keeps those awake.
+- Keys are written into the data folders as a snapshot before the servers start, with the store's own code. So a restart reads them from the disk, and an empty disk is sent all of them.
+- Shard `n` of every cache is on servers `n` to `n + 2`, and compute services are where `oncue::scatter` puts them. Unless they `may_overlap`, faults spare two of each cache's replicas, but not those of a compute service.
+- A played shard's three replicas share one copy and are never behind. A value that the run has not written is made from its key. A played server does not take the wait for its real core for load of its own.
+- With `fleet.builders = 0` the servers of a cluster build the pages. A slice, or a workload with faults, uses separate builders all the same, and says so.
+- A compute call's answer follows from a hash of its whole request, whose first 8 bytes hold its work and its answer's size. A stored value follows from its key and the ID of its write. A read has the same bytes as a user's, so its server draws `work_us` itself.
+- A capacity search runs a rate until two runs agree, each with new processes and the next seed. The miss that bounds the result is decided a second time at the end. A wrong answer ends the search, with a capacity of 0.

@@ -117,13 +117,61 @@ With its default costs the simulator held `steady` at 2,600 pages a second, on a
 We chose that over timing sends in a small program, since a real run also pays for encryption, locks and cache misses, and needs no new tool.
 
 From a run at 600, it held 1,300 and narrowly missed 1,400, with `--slo-us 15000`. The real slice held 1,400 and missed 1,500, so the prediction is 7% low.
-At 1,200 it predicted 57.8% of the cores for the transport, and two real runs used 58.3 and 59.4%. [The table](../docs/simulator.md#with-a-real-machines-costs) has the rest.
+At 1,200 it predicted 57.8% of the cores for the transport, and two real runs used 58.3 and 59.4%. [The table](#with-a-real-machines-costs) has the rest.
 
 That compares the two only where they saturate. By the SLO as written the real slice held no rate that we tried, and even the wide one failed at 1,100, 1,200 and 1,300.
 Those three runs had stalls for 0.4 to 0.7% of the time, and the one that held for 0.3%. Our guess is that a virtual machine's cores stall together, where simulated ones stall alone.
 The real runs were of a build without link-time optimisation, a few changes older than the simulated ones.
 
 Our first version simulated only 0.1 s to match the real run. Opening the sessions weighed too much in that, and its costs came out 6% low.
+
+## Against a real slice
+
+`--servers 1` simulates the slice: one server, single calls from 2,000 identities on 13 cores (more above `peak`'s load), and a wire
+of 2 µs. The aim is CPU within 10 points, and p50 and p99 within a factor of 1.5. All of these meet it.
+
+    oncue bench workloads/peak.toml --on slice --scale 0.5 --seconds 3
+    oncue bench workloads/peak.toml --on sim --servers 1 --scale 0.5 --seconds 1
+
+Each cell is CPU in use (handlers and transport), then p50 and p99 in µs.
+
+| workload | `--scale` | real | simulated |
+|---|---|---|---|
+| `peak` | 0.25 | 17%, 25, 160 | 18%, 32, 180 |
+| `peak` | 0.5 | 34%, 31, 184 | 35%, 41, 202 |
+| `peak` | 0.75 | 51%, 41, 220 | 53%, 55, 236 |
+| `hot-cpu` | 0.4 | 34%, 87, 539 | 34%, 98, 555 |
+| `hot-cpu` | 0.7 | 60%, 100, 571 | 60%, 116, 587 |
+| `hot-cpu` | 1 | 86%, 124, 707 | 86%, 138, 683 |
+
+Each figure is of one run at `f9b2bb2`: 3 s on a calm virtual machine, and 1 s simulated. The real runs use sockets,
+whose costs are the ones modelled.
+
+**The simulator has one speed, where a real host has several.** In slower phases, on earlier code, the same machine had twice the simulated
+p99 for `peak` at 0.75, or needed 69% of its cores for that and 96% for `hot-cpu` at 1, and held neither.
+So with its default costs, use it to compare policies and to find what breaks at scale. Do not
+read a capacity from it.
+
+## With a real machine's costs
+
+    oncue bench workloads/steady.toml --on slice --scale 0.3 --seconds 3 --json light.json
+    oncue bench workloads/steady.toml --on sim --servers 1 --seconds 1 --costs-from light.json --find-capacity
+
+`--costs-from` scales the transport's costs, the handlers' overhead and the rate of stalls until a simulated slice uses its cores as the real one did.
+The real run may use at most 60% of its cores, so the capacity is a prediction. On one virtual machine, in a slow phase, a run at 600 pages a second
+made a send cost 18.1 µs. Each cell is the CPU in use, and whether the SLO held with `--slo-us 15000`.
+
+| pages a second | real | with `--costs-from` |
+|---|---|---|
+| 1,100 | 70%, missed | |
+| 1,200 | 79%, missed | 80%, held |
+| 1,300 | 83%, missed | 86%, held |
+| 1,400 | 88%, **held** | 93%, missed narrowly |
+| 1,500 | 88%, missed: 12% refused | 96%, missed: 2% refused |
+
+So it predicts where the cores run out, 1,300 against 1,400, where the default costs say 2,600. **It does not predict a noisy machine's misses.** The real runs from 1,100 to 1,300
+each failed 0.1 to 2% of their calls with cores to spare. At the usual 2 ms the real slice held neither 600 nor 1,200, and the simulated one held both.
+Each figure is of one run, of 2 s real or 1 s simulated.
 
 ## Where it stands
 
@@ -133,3 +181,24 @@ Our first version simulated only 0.1 s to match the real run. Opening the sessio
 | `herd` | 99.901% | **99.73%** | 0 |
 | `incast` | 99.990% | 99.982% | 0, and no timeout |
 | `incast`, `--prefix fixed` | 99.989% | 99.983% | 478, all at servers' ports |
+
+## What fails a seed of the swarm
+
+Each seed picks 3 to 5 servers, their cores, MTU, buffers, disks, drift of up to 2%, policies, sizes, and
+events. For 1.2 s it kills, pauses and cuts off any number of servers at once, cuts the power to all of
+them, brings servers back on old or empty disks, and kills and cuts off builders. Each shard keeps two
+disks that are whole. In half of the seeds, paths also begin to drop large datagrams. Then it heals everything but those. A seed fails if
+
+- an answer is wrong, the history breaks a promise, or a saved write is missing at the end;
+- a write's handler ran twice for one call, or ran although the call ended as `Busy`;
+- a call has no outcome within 50 ms, or a handler starts more than 1 ms late;
+- 1.5 s after the healing a replica has not caught up, or any later call is not answered. Only a slowed service's calls are excused, while a handler of it that ran at the healing
+  still runs. The load then goes on until at least 0.2 s after that handler's end;
+- a dead sender still holds credit, while it is down and long after its leases;
+- after the load a host still holds credit, of its link or of its workers;
+- anything panics. Overflows and debug assertions are checked.
+
+Each seed also has a **lasting** run, of the transport and the scheduler without the store, which `--lasting` runs alone. Two to four hosts call each other with deadlines
+from 1 ms to 60 s and messages of up to 4 MiB, and handlers wait for up to a minute. Hosts die for good, restart, are cut off, grow slow, are overloaded and give calls up.
+Every request that a handler has must be charged. Four seconds after the faults, every host must serve every method within 20 ms, while calls to the dead are still open.
+Two minutes later the hosts must hold nothing, and after 72 and 143 idle minutes they must serve again.
