@@ -2,6 +2,141 @@
 
 [The results](../docs/results.md) have the current figures.
 
+## `5a81cfda`
+
+Timings are of three runs of 1 to 3 s, made in turn with what they are compared to, on 32-vCPU AMD EPYC guests where bare UDP holds 2,100 pages a second.
+The targets were set on machines where it holds 3,000. [The journal](where-calls-miss.md) says which calls miss, and has [older results](older-results.md).
+
+### Pages
+
+    sudo target/release/oncue bench workloads/peak.toml --on cluster --servers 8 --scale 0.8 --seconds 3
+
+| calls within 2 ms, % | pages a second | `f7a83ed5` | `5a81cfda` | the whole SLO |
+|---|---|---|---|---|
+| `peak`, cluster of 8 | 1,600 | 99.75, 99.68, 99.30 | 99.87, 99.76, 99.83 | **missed** |
+| the same with `--tokio-pages` | 1,600 | as above | 99.67, 99.31, 99.80 | **missed** |
+| `peak`, one builder | 1,000 | 98.96, 97.77, 98.34 | 99.54, 98.96, 98.65 | **missed**; bare UDP kept 99.47, 98.96, 98.64 |
+| the same with `--tokio-pages` | 1,000 | as above | 99.27, 98.78, 99.60 | **missed** |
+| `peak-thirds`, cluster of 8 | 3,000 | 99.62, 99.17, 99.17 | **99.65, 96.89, 96.74** | **missed** |
+| `steady`, slice | 1,200 | 99.98, 99.96, 99.85 | 99.98, 99.91, 99.98 | held in two runs |
+| `steady`, slice | 1,500 | 99.97, 99.78, 99.20 | 99.98, 99.93, 99.97 | held in two runs |
+| `hot-cpu`, slice | 500 | 95.3, 92.6, 92.7 | 93.4, 94.3, 95.7 | **missed** |
+| `peak`, slice | 2,000 | 49.1, 40.4, 39.5 | 58.1, 43.9, 69.7 | past capacity, and the generator's too |
+| `swamped`, slice | 2,000 | 29.4, 31.6, 25.4 | 40.0, 37.3, 38.1 | far past capacity |
+
+The older commit's pages run on tokio. Part of the builder's gain is the rig's, whose played servers now answer reads as real ones do.
+The hypervisor took up to 2.4% of the older commit's time and 1.4% of the newer one's.
+
+| | `f7a83ed5` | `5a81cfda` | target |
+|---|---|---|---|
+| a server's CPU on `steady` at 1,200, over bare UDP's | 1.61, 1.71, 1.68 | 1.74, 1.66, 1.76 | 1.3: **missed** |
+| timeouts on `swamped`, % | 0.42, 0.22, 0.53 | under 0.005 | 0.1 |
+| the worst neighbour's calls in time on `contended`, % | 98.16, 97.82, 98.02 | 99.75, 99.62, 99.77 | 99.9: **missed** |
+
+**`peak-thirds` at 3,000 has regressed**, and the cause is not known. On [the direct path](../docs/datapath.md), a server's CPU is 1.41 to 1.45 times bare UDP's.
+
+On `faults`, with 8 servers at 500 pages a second, the longest gaps in writes were 52, **228** and 43 ms, in runs of 20 s. The target is 30, and the limit 200.
+
+### Against peers
+
+The peers do not encrypt, and only etcd replicates.
+
+| | oncue | peer | our commit |
+|---|---|---|---|
+| thousands of writes a second, on three servers of 8 CPUs; etcd | 132, 139, 141 | 45, 47, 51 | `94124d1f` |
+| % of the server's cores on `cache-only` at 1,200; memcached | 41, 42, 36 | 47, 47, 45 | `94124d1f` |
+| gets of 300 keys a second; twemproxy | 5,732, 5,377, 5,404 | 4,001, 4,270, 3,882 | `5a81cfda` |
+| a page to four leaves at 110 a second, median in ms; hand-batched tonic | 2.96, 3.06, 3.13 | 5.35, 5.23, 5.23 | `5a81cfda` |
+| such pages a second, with four open | **499, 506, 501** | 542, 542, 540 | `5a81cfda` |
+| ms of CPU for each of those, at both ends, without handlers | **3.7, 3.8, 4.3** | 1.9, 1.9, 1.9 | `5a81cfda` |
+
+On another such guest, plain gRPC held the SLO on `steady` in one run of three at 400 pages a second, with 63% of the cores. At 600 it kept about 80% of calls in time.
+
+### Racks, simulated
+
+    oncue bench workloads/rack-recovery.toml --on sim
+    oncue bench workloads/oversubscribed.toml --on sim --servers 200 --seconds 0.05 --scale 1.25
+
+When a rack of 40 died among 1,000 servers at peak, the worst service kept 99.95% of its reads in time, and writes stopped for 33 ms. From 80 ms after the death, 100% of pages were whole.
+
+With uplinks oversubscribed 3 to 1, the SLO holds at 1,000 pages a second, which is 93% of their rate. **At 1,200 only 11% of calls are in time**, which is [a known issue](../docs/known-issues.md).
+Each figure is of one seed, and [the journal](racks.md) has the rest.
+
+### Separate machines
+
+These were AMD EPYC virtual machines at MTU 1500. Their traffic goes through tunnels that run on their own cores, so the network is far slower than
+a data centre's, and speeds vary between machines and runs. **The figures show how oncue scales and fails, not how fast it is.**
+
+An idle round trip took 1.4 to 2.6 ms at the median, and mostly 4 to 8 ms at the 99.9th percentile. A large call takes three, so the
+limit for a call is 2 + 3 × 7.7 = 25 ms, and for a page 28. Servers have 2 cores, and the machines that offer the load have 4.
+
+With [the control loop](../docs/control.md), four servers need no setting but the deadline. At 3,000 calls a second each, three runs of `26e917e` answered 99.994, 100 and 99.999% of
+the calls, and 98.68, 99.82 and 99.84% within 25 ms. One call in 260 was hedged, 4% were probed, and up to 2% were deferred after they had been admitted.
+
+Three runs of `eeb0dad`, with ten shards a server, answered 99.999, 100 and **99.69%**. We do not know why the third refused 523 calls.
+
+The rest of this page is of an earlier commit, which needed a longer limit on the wait for a core:
+
+    oncue serve --config server.toml --benchmarks --core-wait-max-ms 10
+    oncue bench workloads/peak.toml --on cluster --cluster map.toml --builder I/N \
+        --scale 0.04 --scale-keys 0.04 --seconds 15 --slo-us 25000 --timeout-ms 45
+
+#### From 4 to 64 servers
+
+The same 64 servers ran as sixteen clusters of 4, as four of 16, and as one of 64, with one builder for every four servers. So each row has the
+same machines under the same load. Each figure is the median of three runs, made in turn, with the worst in brackets.
+Goodput is calls a second a server that got the right answer within the limit. CPU is all that of the server's process, and not the tunnel's.
+
+| calls a second a server | servers | goodput | share of those offered | against 4 | whole pages | p50, p99 in ms | CPU a call | memory a server |
+|---|---|---|---|---|---|---|---|---|
+| 3,000 | 4 | 3,039 (2,899) | 99.97% (99.94) | | 99.0% | 3.8, 11 | 34 µs | 43 MiB |
+| | 16 | 3,007 (3,002) | 99.94% (99.64) | 99% | 99.4% | 3.7, 12 | 41 µs | 44 MiB |
+| | 64 | 2,948 (2,929) | 98.91% (98.64) | **97%** | 86.7% | 5.8, 23 | 54 µs | 47 MiB |
+| 7,500 (`--scale 0.1`) | 4 | 7,397 (7,244) | 99.92% (99.90) | | 98.8% | 4.0, 15 | 27 µs | 48 MiB |
+| | 16 | 7,434 (7,407) | 99.59% (99.51) | 101% | 95.6% | 4.2, 19 | 32 µs | 52 MiB |
+| | 64 | 6,630 (6,537) | 88.41% (87.49) | **89.6%** | 42.4% | 9.4, over 45 | 41 µs | 59 MiB |
+
+The aim was 90%. It is met at the lighter load, and **just missed at the heavier**. At 64 servers the SLO holds at neither. No answer in any run was wrong.
+What is offered varies by a few percent with the seed.
+
+A page's 300 calls share fewer datagrams as they spread out: a server answers 3.4 calls a send in a cluster of 4, and 1.6 in one of 64. That fits
+the rise of 55 to 60% in CPU a call, which should level off at one call a send. The misses are late answers; servers refused 0.02% of calls at most. The likely
+place is the builder's tunnel, which gets each page as one burst of datagrams and took about 0.9 cores at the heavier load. That was not proved.
+
+#### Faults under load
+
+Four servers took 3,000 page calls a second each. A third machine added about 2,000 writes and 4,000 reads a second, which is near what such machines can do:
+
+    oncue verify --map map.toml --seconds 25 --clients 32 --timeout-ms 45 --core-wait-max-ms 10
+
+Both record what they send and get back, and hold it against [the store's promises](../docs/promises.md#the-store). **In every run every promise was kept, and no answer was wrong.**
+Every page call ended within 47 ms. Each row is one run, with its fault for 8 s unless it says otherwise. A power cut drops what was not flushed.
+
+| fault | longest that a shard failed writes | writes failed | reads failed | page calls within 25 ms |
+|---|---|---|---|---|
+| none | 54 ms | 0.05% | 0.05% | 98.6% |
+| the power of one server | 147 ms | 0.17% | 0.06% | 97.6% |
+| the power of all, for about 4 s | 4.7 s | 3.0% | 2.9% | 73.7% |
+| the same, and one comes back empty | 4.8 s | 3.1% | 3.0% | 74.2% |
+| one is cut off from the other servers | 132 ms | 0.07% | 0.05% | 97.0% |
+| one is cut off from everyone | 130 ms | 0.13% | 0.06% | 94.8% |
+| one can send, and hears nothing | 129 ms | 0.15% | 0.03% | 96.7% |
+| one disk does 20 operations a second | 67 ms | 0.10% | 0.04% | 97.5% |
+| two disks do, so two shards cannot save | 8.0 s | 11.4% | 0.17% | 98.8% |
+| the clocks of two servers and two clients jump by an hour, and back | 55 ms | 0.07% | 0.04% | 97.1% |
+| each server is restarted in turn | 77 ms | 0.17% | 0.09% | 97.5% |
+| a machine is destroyed, and an empty one starts 39 s later (a run of 100 s) | 150 ms | 0.06% | 0.03% | 98.9% |
+
+The empty machine was ready in under a second, with its small share of the keys. `verify`'s clients wait for each answer, so they make fewer calls in an outage,
+and their shares understate it. The pages do not wait.
+
+Two further runs had `verify` alone, and kept every promise too.
+
+- **Eight restarts by SIGTERM**, under 8 clients, failed no call. Six of the run's 189,000 calls failed, all nine seconds before the first restart.
+- **Nine servers with etcd**, of 4 cores, lost a machine for good, with `repair --after-seconds 10`. Its shards were whole again after 12 s, unasked. Writes stopped for 141 ms, and 0.013% of 850,000 calls failed.
+
+A first round of the table's faults also kept these promises, but found [four defects](separate-machines.md). These figures are from after they were fixed.
+
 ## `a4efefe0`
 
 Commits `5593d6e` and `a4efefe0` ran in turn, with the defaults, for 2 to 4 s a run, on a 32-vCPU AMD EPYC guest where bare UDP held 2,100 pages a second.
