@@ -6,6 +6,7 @@ A model that wrote none of the code made it, with every node as its own process 
 **No saved write was lost, none ran twice or out of order, and no answer was wrong. But 11 of the gateway recorder's 24 runs failed a check of time or of overload.**
 The machine's 32 CPUs were shared with builds, searches and fuzzers, at a load of 40 to 250. So the check cannot say whether those promises hold on idle CPUs.
 The seeds were random, and no run was repeated. The recorders are not in the repository.
+One change came after it, to how a service is handed its files as it attaches. The recorders of pages and of large requests ran once more on that, at `8293e753`, and found no breach in 63 faults.
 
 ### The record
 
