@@ -72,6 +72,9 @@ A datagram that is only overtaken, as on any real card, takes its gap back. With
 
 Just past the uplinks' rate the gain is largest: at 1.2 in place of 2, the sixth row has 72; 0 against 26; 12. Pacing gained four points at one setting and lost ten at the next, so it is not shipped.
 
+**One seed flattered the last row.** A change to the scheduler altered that seed's course, and its test failed. At `787bac6c`, eight seeds keep 33 to 42% in time and 21 to 31% of pages whole, and 0.005 to 0.13% time out.
+Shedding half as much again for each loss leaves under 0.02% of timeouts, but only 32 to 38% in time. It would also shed more on a path that only seems full, so it is not shipped.
+
 ## Not done
 
 `oncue::scatter` knows nothing of racks, so a compute service can have two replicas of a shard in one.
