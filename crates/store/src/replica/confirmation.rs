@@ -32,7 +32,7 @@ use super::forks::Verdict;
 use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
 use super::starts::{HeardStart, LastStarts, Starts};
-use crate::{Member, REPLICAS_MAX, Time};
+use crate::{Epoch, Member, REPLICAS_MAX, Time};
 
 /// A replica that crashes as a peer dies must be back in this time, and then waits as long again.
 const LEASE: Duration = Duration::from_secs(2);
@@ -60,6 +60,8 @@ pub(super) struct Confirmation {
     pub(super) sent_before_listing: Option<u64>,
     /// Once it is confirmed: no lease that was held before then lasts beyond this.
     lease_ends_at: Time,
+    /// The latest term that a peer had reached by then, and in which epoch.
+    earlier_term: (Epoch, u64),
     /// These two are by rank, and then the learner.
     contacts: [Option<Contact>; REPLICAS_MAX + 1],
     pub(super) heard_starts: [Option<HeardStart>; REPLICAS_MAX + 1],
@@ -97,7 +99,22 @@ impl Replica {
         }
     }
 
+    /// Whether a life that it has forgotten may have led this term. Led again, the term would have
+    /// two logs, and a later election could choose the wrong one. To take on its peers' term
+    /// instead would hide that it has forgotten a vote.
+    pub(super) fn may_have_led(&self, term: u64) -> bool {
+        let (epoch, earlier_term) = self.confirmation.earlier_term;
+        epoch == self.promises.epoch && term <= earlier_term
+    }
+
+    fn note_earlier_term(&mut self) {
+        let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].standing.as_ref());
+        let terms = peers.filter(|it| self.shares_log_with(it)).map(|it| it.term);
+        self.confirmation.earlier_term = (self.promises.epoch, terms.max().unwrap_or(0));
+    }
+
     fn confirm(&mut self) {
+        self.note_earlier_term();
         self.confirmation.is_given = true;
         self.confirmation.lease_ends_at = self.now + LEASE + LEASE_MARGIN;
     }
@@ -132,6 +149,7 @@ impl Replica {
             let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].standing.as_ref());
             let best = peers.filter(|it| self.shares_log_with(it)).map(|it| it.log_end).max();
             self.promises.log_end_min = self.promises.log_end_min.max(best);
+            self.note_earlier_term();
             self.confirm_for_good();
             if !self.may_support(self.log_end()) {
                 self.save_promises();

@@ -148,7 +148,8 @@ impl Replica {
             Kind::PreVote => self.may_vote() && !self.is_loyal(),
             // The library would take a newcomer for its leaver, and repeat a vote for that one.
             Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
-            Kind::PreVoteResponse | Kind::VoteResponse => self.may_take_vote_of(from),
+            Kind::PreVoteResponse => self.may_take_vote_of(from),
+            Kind::VoteResponse => self.may_take_vote_of(from) && !self.may_have_led(term),
             Kind::TimeoutNow => self.may_campaign(),
         };
         // To the library, term 0 marks a message from itself.

@@ -243,6 +243,12 @@ fn a_peer_that_did_not_confirm_a_start_can_confirm_the_next_and_hears_no_more_me
     }
 }
 
+/// The machine wins a term, goes back to an image from before that, and then to one from after.
+#[test]
+fn a_restored_image_does_not_lead_the_term_of_a_life_that_it_has_forgotten() {
+    run(4380);
+}
+
 /// One machine keeps being restored from any of its images, amid crashes, reboots, pauses and
 /// partitions. Returns how many restores there were, and how many writes were saved.
 pub(crate) fn run(seed: u64) -> [u64; 2] {
