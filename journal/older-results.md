@@ -2,6 +2,36 @@
 
 [The results](../docs/results.md) have the current figures.
 
+## Beside those of `787bac6c`
+
+The plot is drawn by `oncue compare --svg` from the medians of these runs of 2 s, in which the hypervisor took under 1%. A dot means that at least two runs held.
+
+| | pages a second | p50, µs | p99.9, µs | runs that held |
+|---|---|---|---|---|
+| oncue | 300 | 54 / 53 / 50 | 1063 / 1015 / 1055 | 3 |
+| oncue | 900 | 79 / 82 / 89 | 1031 / 1103 / 1407 | 3 |
+| oncue | 1200 | 117 / 136 / 136 | 1151 / 2095 / 1447 | 2 |
+| oncue | 1500 | 227 / 206 / 248 | 1591 / 1551 / 2559 | 1 |
+| oncue | 1785 | 507 / 505 / 591 | 4671 / 4447 / no answer | 0 |
+| gRPC | 150 | 177 / 181 / 183 | 2351 / 1751 / 1623 | 0 |
+| gRPC | 300 | 204 / 193 / 196 | 3823 / 1015 / 1079 | 1 |
+| gRPC | 450 | 238 / 232 / 249 | 2023 / 2191 / 19327 | 0 |
+| gRPC | 600 | 477 / 611 / 453 | no answer / no answer / no answer | 0 |
+| bare UDP | 300 | 26 / 25 / 26 | 228 / 220 / 233 | 3 |
+| bare UDP | 1200 | 38 / 38 / 38 | 353 / 325 / 312 | 3 |
+| bare UDP | 1800 | 75 / 88 / 94 | 507 / 528 / 608 | 3 |
+| bare UDP | 2100 | 170 / 192 / 181 | 717 / 699 / 679 | 3 |
+| bare UDP | 2400 | 297 / 5497 / 385 | 833 / no answer / 1597 | 2 |
+
+**A first attempt, at `a8e15723`, was spoilt** by a hypervisor that took up to 23%, and was made again whole. Bare UDP kept 0, 99.99 and 98.6% in time at 1,200.
+oncue kept 99.97, 99.81 and 100% at 300; 98.7, 91.7 and 78.3% at 1,200; and 97.8, 92.1 and 67.1% at 1,500. gRPC kept 96.9, 66.4 and 76.1% at 300.
+
+On that machine four open pages to four leaves ran at 453, 475 and 465 a second, which looked like a regression. It was not: in turn on a quiet one, `f289b03e` had 501, 508 and 508, and `787bac6c` 502, 502 and 504.
+
+While a hypervisor took 1 to 6%, `3066b754` missed the SLO on the cluster of 8 in all runs at 600 and 1,000, with 98.8 to 99.85% of calls in time.
+
+On `writes`, one run of `a4030483` saved 99.24% of writes within 10 ms, with a median of 3.0 ms, and its worst service had 96.4% of reads in time. The generator was 97% busy. All three miss their targets.
+
 ## `5a81cfda`
 
 Timings are of three runs of 1 to 3 s, made in turn with what they are compared to, on 32-vCPU AMD EPYC guests where bare UDP holds 2,100 pages a second.
@@ -212,7 +242,7 @@ In those runs, our server's CPU on `cache-only` at 1,200 was 0.97, 0.89 and 0.97
 
 ## One machine, earlier
 
-![Latency against load on peak, for three searches of oncue and one of gRPC](../docs/capacity.svg)
+![Latency against load on peak, for three searches of oncue and one of gRPC](older-capacity.svg)
 
 All of commit `f9b2bb2`, on 32-vCPU guests that other tenants share. Capacity is in pages a second a server, from three searches made in turn with what they are compared to:
 
