@@ -146,6 +146,7 @@ impl Replica {
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
             Kind::PreVote => self.may_vote() && !self.is_loyal(),
+            Kind::Vote if self.may_have_led(term) => false,
             // The library would take a newcomer for its leaver, and repeat a vote for that one.
             Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
             Kind::PreVoteResponse => self.may_take_vote_of(from),

@@ -249,6 +249,59 @@ fn a_restored_image_does_not_lead_the_term_of_a_life_that_it_has_forgotten() {
     run(4380);
 }
 
+/// The same, but in between it helps the replica that missed that term to win it.
+#[test]
+fn a_restored_image_elects_no_other_in_the_term_of_a_life_that_it_has_forgotten() {
+    restore_twice(false);
+}
+
+#[test]
+#[ignore = "known bug, at times: a-restored-image-leads-one-term-twice"]
+fn a_restored_image_that_restarts_still_shuns_the_term_of_a_forgotten_life() {
+    restore_twice(true);
+}
+
+fn restore_twice(restarts_between: bool) {
+    let [imaged, voter, absent] = [0, 2, 1];
+    let leads = |world: &World, rank| world.status(rank).is_some_and(|it| it.leads);
+    for seed in 0..100 {
+        let mut world = settled(seed);
+        world.clients.writing = false;
+        world.run_ms(500);
+        cut_off(&mut world, absent);
+        world.run_ms(1_000);
+        world.kill(imaged);
+        let earlier = world.servers[imaged].disk.clone();
+        world.start(imaged);
+        world.run_until("one leads", |it| leads(it, imaged) || leads(it, voter));
+        world.kill(voter);
+        world.clients.writing = true;
+        world.run_ms(150);
+        world.kill(imaged);
+        let later = std::mem::replace(&mut world.servers[imaged].disk, earlier);
+
+        world.network.severed.clear();
+        [imaged, voter].into_iter().for_each(|rank| world.start(rank));
+        world.run_ms(5 + seed);
+        cut_off(&mut world, voter);
+        if restarts_between {
+            world.kill(imaged);
+            world.start(imaged);
+        }
+        let (first, give_up_at) = (world.saved_since(0), world.now + 2 * LEASE);
+        world.run_until("it saves", |it| it.saved_since(0) > first || it.now > give_up_at);
+
+        (0..3).for_each(|rank| world.kill(rank));
+        world.servers[imaged].disk = later;
+        world.network.severed.clear();
+        for rank in 0..3 {
+            world.servers[rank].has_proof = false;
+            world.start(rank);
+        }
+        world.check();
+    }
+}
+
 /// One machine keeps being restored from any of its images, amid crashes, reboots, pauses and
 /// partitions. Returns how many restores there were, and how many writes were saved.
 pub(crate) fn run(seed: u64) -> [u64; 2] {
