@@ -1,7 +1,5 @@
 # A restored image could lead one term twice, and saved writes were lost
 
-This is partly open.
-
 **How it showed.** In seed 4380 of `random_restores_of_one_stopped_server_break_no_promise`, a client had seen writes that the shard no longer had. That search had never been run to seed 12,000.
 
 **Who found it.** That search, at `787bac6c`.
@@ -11,12 +9,12 @@ Then the machine was restored from the later image. That disk was seen to be bad
 
 **What failed.** We first had a starting replica take on its peers' term. That lost writes in `a_rolled_back_pair_that_reboots_loses_nothing_beside_a_third_that_logged_the_winners_entry`, since a low term is how a peer tells that a disk has forgotten a vote.
 
-**Fix.** A replica notes its peers' latest term as its start is confirmed, and neither counts nor casts a vote for that term or an earlier one. Recovery elections already refused a second vote.
+**Fix.** A replica saves its peers' latest term as its start is confirmed, and neither counts nor casts a vote for that term or an earlier one. Recovery elections already refused a second vote.
 
-**What is open.** That term is kept only in memory. If the restored server restarts before its own term rises, and the peer that missed the election vouches for it, the term can get a second leader.
-The mend is to keep the term in `Promises`, and to flush it before the start counts as confirmed. A model that read the first fix found this, and that the replica could still vote for another.
+A model that read the first fix found two holes, and both then lost writes in a test. The replica could still vote for another in that term. And the term was kept only in memory, so one more restart forgot it.
+The replica does not wait for that flush before it goes on. The test restarts it at each of a hundred milliseconds, and found no loss in that gap, but that is no proof.
 
-**Test.** `a_restored_image_that_restarts_still_shuns_the_term_of_a_forgotten_life` is the open case, and `a_restored_image_elects_no_other_in_the_term_of_a_life_that_it_has_forgotten` is the vote.
+**Test.** `a_restored_image_that_restarts_still_shuns_the_term_of_a_forgotten_life` is the restart, and `a_restored_image_elects_no_other_in_the_term_of_a_life_that_it_has_forgotten` is the vote.
 `a_restored_image_does_not_lead_the_term_of_a_life_that_it_has_forgotten` is that seed, so a change to the messages can make it miss the case. The rule is not in the model.
 
 **Cost.** A restarted replica that is a term behind may need one more election to lead.

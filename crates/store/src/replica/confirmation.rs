@@ -32,7 +32,7 @@ use super::forks::Verdict;
 use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
 use super::starts::{HeardStart, LastStarts, Starts};
-use crate::{Epoch, Member, REPLICAS_MAX, Time};
+use crate::{Member, REPLICAS_MAX, Time};
 
 /// A replica that crashes as a peer dies must be back in this time, and then waits as long again.
 const LEASE: Duration = Duration::from_secs(2);
@@ -60,8 +60,6 @@ pub(super) struct Confirmation {
     pub(super) sent_before_listing: Option<u64>,
     /// Once it is confirmed: no lease that was held before then lasts beyond this.
     lease_ends_at: Time,
-    /// The latest term that a peer had reached by then, and in which epoch.
-    earlier_term: (Epoch, u64),
     /// These two are by rank, and then the learner.
     contacts: [Option<Contact>; REPLICAS_MAX + 1],
     pub(super) heard_starts: [Option<HeardStart>; REPLICAS_MAX + 1],
@@ -103,14 +101,16 @@ impl Replica {
     /// two logs, and a later election could choose the wrong one. To take on its peers' term
     /// instead would hide that it has forgotten a vote.
     pub(super) fn may_have_led(&self, term: u64) -> bool {
-        let (epoch, earlier_term) = self.confirmation.earlier_term;
-        epoch == self.promises.epoch && term <= earlier_term
+        self.promises.missed_term.is_some_and(|it| it.0 == self.promises.epoch && term <= it.1)
     }
 
     fn note_earlier_term(&mut self) {
         let peers = self.peer_ranks().filter_map(|rank| self.peers[rank].standing.as_ref());
         let terms = peers.filter(|it| self.shares_log_with(it)).map(|it| it.term);
-        self.confirmation.earlier_term = (self.promises.epoch, terms.max().unwrap_or(0));
+        if let Some(term) = terms.max().filter(|&it| it > self.term() && !self.may_have_led(it)) {
+            self.promises.missed_term = Some((self.promises.epoch, term));
+            self.save_promises();
+        }
     }
 
     fn confirm(&mut self) {

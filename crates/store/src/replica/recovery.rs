@@ -80,6 +80,9 @@ pub struct Promises {
     /// One peer has confirmed a start, and the other's lease may still run; see `confirmation`.
     #[serde(default)]
     pub(super) outwaits_lease: bool,
+    /// The latest term beyond its own that a peer had reached at a start, and in which epoch.
+    #[serde(default)]
+    pub(super) missed_term: Option<(Epoch, u64)>,
 }
 
 impl Promises {

@@ -256,7 +256,6 @@ fn a_restored_image_elects_no_other_in_the_term_of_a_life_that_it_has_forgotten(
 }
 
 #[test]
-#[ignore = "known bug, at times: a-restored-image-leads-one-term-twice"]
 fn a_restored_image_that_restarts_still_shuns_the_term_of_a_forgotten_life() {
     restore_twice(true);
 }
