@@ -57,10 +57,15 @@ extern "C" fn oncue_service_handle(
 
 #[unsafe(no_mangle)]
 extern "C" fn oncue_service_run(service: &Service) -> c_int {
-    let _ = tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).try_init();
+    let logger = tracing_subscriber::fmt().with_ansi(false).with_writer(oncue_log::writer);
+    if logger.try_init().is_ok() {
+        oncue_log::start();
+    }
     let handlers = service.handlers.lock().expect("nothing panics under this lock").take();
     let serve = |handlers| noted(service.attachment.serve(handlers));
-    noted(handlers.ok_or(ALREADY_RUN)).and_then(serve).map_or(-1, |()| 0)
+    let served = noted(handlers.ok_or(ALREADY_RUN)).and_then(serve);
+    oncue_log::flush();
+    served.map_or(-1, |()| 0)
 }
 
 #[unsafe(no_mangle)]

@@ -9,6 +9,7 @@ mod program;
 mod signals;
 mod silences;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -120,11 +121,13 @@ fn run(CommandLine { command, as_next_release }: CommandLine) -> anyhow::Result<
 
 fn main() -> ExitCode {
     let command_line = serve::file::expand(std::env::args_os().collect());
-    match command_line.and_then(|words| run(CommandLine::parse_from(words))) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    let result = command_line.and_then(|words| run(CommandLine::parse_from(words)));
+    match &result {
+        Ok(()) => {}
+        Err(error) if oncue_log::is_started() => oncue_log::say!("error: {error:#}"),
+        // This is a short command's answer, so it waits for a pager.
+        Err(error) => _ = writeln!(std::io::stderr(), "error: {error:#}"),
     }
+    oncue_log::flush();
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

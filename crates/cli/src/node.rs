@@ -1,6 +1,6 @@
 //! What a command needs to be a node of a cluster: an address, a host to call from, and TCP.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use anyhow::{Context, Result, anyhow};
@@ -53,11 +53,19 @@ pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListene
     })
 }
 
+/// Standard output often goes where the log does, so this neither waits for it nor fails with it.
+pub(crate) fn announce(address: SocketAddr) -> std::io::Result<()> {
+    let print = move || _ = writeln!(std::io::stdout(), "listening on {address}");
+    std::thread::Builder::new().spawn(print).map(drop)
+}
+
 /// For a process whose memory grows while requests wait. On a virtual machine the first touch of a
 /// huge page can take longer than their deadline.
 pub(crate) fn stop_taking_huge_pages() {
     if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
-        eprintln!("warning: cannot turn huge pages off: {error}; set MIMALLOC_ALLOW_THP=0 instead");
+        oncue_log::say!(
+            "warning: cannot turn huge pages off: {error}; set MIMALLOC_ALLOW_THP=0 instead"
+        );
     }
 }
 

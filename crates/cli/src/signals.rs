@@ -31,12 +31,12 @@ impl Signals {
         runtime.spawn(async move {
             tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
             if !this.is_serving.load(Relaxed) {
-                std::process::exit(0);
+                oncue_log::exit(0);
             }
             this.stop.notify_one();
             tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-            eprintln!("error: stopped at once, so {loss}");
-            std::process::exit(1);
+            oncue_log::say!("error: stopped at once, so {loss}");
+            oncue_log::exit(1);
         });
         Ok(signals)
     }

@@ -70,7 +70,10 @@ pub(crate) fn tls(entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> 
 /// The user and the password.
 pub(crate) fn login(entry: &EtcdEntry) -> Result<Option<(String, String)>, String> {
     let (Some(user), Some(file)) = (&entry.user, &entry.password_file) else { return Ok(None) };
-    Ok(Some((user.clone(), read_secret(file)?.trim_end_matches(['\r', '\n']).into())))
+    let text = read_secret(file)?;
+    // Some editors begin a file with a byte order mark.
+    let password = text.strip_prefix('\u{feff}').unwrap_or(&text);
+    Ok(Some((user.clone(), password.trim_end_matches(['\r', '\n']).into())))
 }
 
 fn read(path: &Path) -> Result<String, String> {
@@ -88,6 +91,15 @@ fn read_secret(path: &Path) -> Result<String, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_byte_order_mark_is_no_part_of_a_password() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "\u{feff}word\r\n").unwrap();
+        let (user, password_file) = (Some("u".into()), Some(file.path().into()));
+        let entry = EtcdEntry { user, password_file, ..EtcdEntry::default() };
+        assert_eq!(login(&entry), Ok(Some(("u".into(), "word".into()))));
+    }
 
     #[test]
     fn beyond_loopback_etcd_needs_tls_and_a_login_unless_the_risk_is_accepted() {

@@ -59,5 +59,6 @@ async fn call_all<T>(calls: Vec<impl Future<Output = T>>, open_max: usize) -> Ve
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+    let work = oncue_log::vital(work);
     std::thread::Builder::new().name(name.into()).spawn(work).map(drop).map_err(Error::Thread)
 }

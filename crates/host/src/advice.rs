@@ -1,6 +1,5 @@
 //! What a host says, once, when a failed call looks like a newcomer's mistake.
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Once;
 use std::sync::atomic::AtomicU64;
@@ -68,7 +67,7 @@ pub(crate) fn on_unheard_server(now: Time, server: SocketAddr, secret: &Secret) 
 /// A first program has no subscriber, and is the one that most needs to be told.
 fn tell(text: &str) {
     if tracing::dispatcher::get_default(|dispatch| dispatch.is::<NoSubscriber>()) {
-        let _ = writeln!(std::io::stderr(), "oncue: {text}");
+        oncue_log::say!("oncue: {text}");
     } else {
         tracing::warn!("{text}");
     }

@@ -71,7 +71,7 @@ impl Secret {
         let secret = Self::load(&path)?;
         let (keys, has_switched) = (Arc::downgrade(&secret.keys), Arc::clone(&secret.has_switched));
         let thread = std::thread::Builder::new().name("oncue-secret".into());
-        let started = thread.spawn(move || keep_up(&path, &keys, &has_switched));
+        let started = thread.spawn(oncue_log::vital(move || keep_up(&path, &keys, &has_switched)));
         started.map(|_| secret).map_err(|error| Error::System("start a thread", error))
     }
 
@@ -183,7 +183,7 @@ fn keep_up(path: &Path, keys: &Weak<ArcSwap<Keyring>>, has_switched: &AtomicBool
 /// The keys, and whether a rotation has switched to the first.
 fn read(path: &Path) -> Result<(Keyring, bool), Error> {
     let open =
-        || io::read_to_string(oncue_files::open_secret(path)?.take(FILE_BYTES_MAX as u64 + 1));
+        || io::read_to_string(oncue_files::open_secret(path)?.take(2 * FILE_BYTES_MAX as u64));
     let text = open().map_err(|error| match error.raw_os_error() {
         // A refusal has advice of its own.
         None if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -191,7 +191,9 @@ fn read(path: &Path) -> Result<(Keyring, bool), Error> {
         }
         _ => unusable(path, &format!("{error}; {ADVICE}")),
     })?;
-    let keys = parse(&text).map_err(|problem| unusable(path, &problem))?;
+    // Some editors begin a file with a byte order mark.
+    let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
+    let keys = parse(text).map_err(|problem| unusable(path, &problem))?;
     Ok((keys, text.lines().any(|line| line.trim() == SWITCHED)))
 }
 

@@ -52,6 +52,6 @@ pub enum Error {
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
     let advise = |error| format!("cannot start a thread ({error}); raise the limit on them");
-    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
+    let thread = std::thread::Builder::new().name(name.into()).spawn(oncue_log::vital(work));
     thread.map(drop).map_err(|error| Error::Invalid(advise(error)))
 }

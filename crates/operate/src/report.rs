@@ -64,6 +64,8 @@ impl Report {
         page.gauge("resident_memory_bytes", help, &[], self.process.resident_bytes as f64);
         let help = "The CPU time of all the process's threads.";
         page.counter("process_cpu_seconds", help, &[], self.process.cpu_ns as f64 / 1e9);
+        let help = "Log lines that were dropped, since standard error did not take them.";
+        page.counter("log_lines_dropped", help, &[], oncue_log::dropped_lines() as f64);
         page
     }
 }

@@ -23,7 +23,7 @@ mod show;
 mod spans;
 mod store;
 
-use std::io::stderr;
+use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
@@ -55,14 +55,21 @@ enum Role {
     Store(store::Arguments),
 }
 
-fn main() -> anyhow::Result<()> {
+fn main() -> ExitCode {
     let CommandLine { show, role } = CommandLine::parse();
+    oncue_log::start();
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::WARN.into());
-    tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(stderr).init();
-    match role {
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_writer(oncue_log::writer)
+        .init();
+    let result = match role {
         None => show::run(&show),
         Some(Role::Frontend(arguments)) => frontend::run(arguments),
         Some(Role::Leaf(arguments)) => leaf::run(arguments),
         Some(Role::Store(arguments)) => store::run(arguments),
-    }
+    };
+    let result = result.inspect_err(|error| oncue_log::say!("Error: {error:?}"));
+    oncue_log::flush();
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

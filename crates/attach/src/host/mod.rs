@@ -103,7 +103,8 @@ impl Door {
         self.house.warden.start()?;
         let (listener, lodgings) = (self.listener.try_clone()?, Arc::clone(&self.lodgings));
         let builder = std::thread::Builder::new().name("oncue-door".into());
-        builder.spawn(move || attendant::admit_all(&listener, &lodgings)).map(drop)
+        let admit = oncue_log::vital(move || attendant::admit_all(&listener, &lodgings));
+        builder.spawn(admit).map(drop)
     }
 
     /// A service for each name, to give to the host.

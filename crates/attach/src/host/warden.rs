@@ -53,7 +53,8 @@ impl Warden {
 
     pub(super) fn start(self: &Arc<Self>) -> io::Result<()> {
         let (warden, builder) = (Arc::clone(self), std::thread::Builder::new());
-        let thread = builder.name("oncue-warden".into()).spawn(move || warden.run())?;
+        let run = oncue_log::vital(move || warden.run());
+        let thread = builder.name("oncue-warden".into()).spawn(run)?;
         self.thread.get_or_init(|| thread.thread().clone());
         Ok(())
     }

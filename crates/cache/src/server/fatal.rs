@@ -3,7 +3,7 @@
 //! A failed flush cannot be tried again: the kernel may have dropped the data, and would then
 //! report that the next flush succeeded. Being killed is always safe for a server.
 
-use std::io::{self, Write};
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use nix::errno::Errno;
@@ -27,10 +27,9 @@ pub(super) fn exit(reason: &str) -> ! {
     if tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!("{message}");
     } else {
-        // The output may be on the same disk, and `eprintln!` would then panic.
-        let _ = writeln!(io::stderr(), "{message}");
+        oncue_log::say!("{message}");
     }
-    std::process::exit(1)
+    oncue_log::exit(1)
 }
 
 #[cfg(test)]

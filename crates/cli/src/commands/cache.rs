@@ -95,7 +95,7 @@ pub(super) fn survey_once_serving(
 pub(super) fn warn_of_small_shards(cache: &CacheEntry) {
     let part_kib = cache.quota_mib.map(|mib| ((mib.get() as usize) << 10) / cache.shards.len());
     if let Some(kib) = part_kib.filter(|kib| kib << 10 < 2 * VALUE_BYTES_MAX) {
-        eprintln!("warning: each shard gets {kib} KiB, so it holds few large values");
+        oncue_log::say!("warning: each shard gets {kib} KiB, so it holds few large values");
     }
 }
 

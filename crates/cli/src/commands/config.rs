@@ -44,7 +44,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let map = cache.map(servers);
             super::cache::warn_of_small_shards(&map.caches[0]);
             map.save(&file)?;
-            describe_weak_domain(&map).inspect(|warning| eprintln!("warning: {warning}"));
+            describe_weak_domain(&map).inspect(|warning| oncue_log::say!("warning: {warning}"));
             let found = format!("oncue cluster found --map {}", file.display());
             Ok(writeln!(
                 std::io::stdout(),

@@ -91,7 +91,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         let stop = signals.begin_serving();
         let listener = node::listen(arguments.listen, "--listen").await?;
         let _endpoints = Endpoints::start(operator, host);
-        println!("listening on {}", listener.local_addr()?);
+        node::announce(listener.local_addr()?)?;
         gateway.serve_until(listener, stop).await;
         Ok(())
     })

@@ -36,7 +36,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut config = arguments.daemon.host.config(arguments.listen);
     config.secret = arguments.secret.secret()?;
     let host = arguments.attach.add_to(Host::bind(config)?).start()?;
-    println!("listening on {}", host.address());
+    crate::node::announce(host.address())?;
     operator.start(host).wait();
     Ok(())
 }

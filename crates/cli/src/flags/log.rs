@@ -26,11 +26,13 @@ pub(crate) struct LogFlags {
 
 impl LogFlags {
     pub(crate) fn start(&self) {
+        oncue_log::start();
         // The log store warns of the unused end of its last file at every start, and rustls of
         // each client that knows the gateway by its address.
         let ours = || format!("{},raft_engine=error,rustls=error", self.log_level).into();
         let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| ours());
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+        let logger =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(oncue_log::writer);
         match self.log_format {
             Format::Text => logger.with_ansi(stderr().is_terminal()).init(),
             Format::Json => logger.json().flatten_event(true).init(),

@@ -15,6 +15,7 @@ mod gateway;
 mod grpc_gateway;
 mod hostile;
 mod identity;
+mod logs;
 mod meta;
 mod noreply;
 mod outage;

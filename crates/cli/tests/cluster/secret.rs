@@ -14,6 +14,16 @@ use crate::errors::assert_advises;
 use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
 
 #[test]
+fn a_secret_may_begin_with_a_byte_order_mark() {
+    let folder = Scratch::new().unwrap();
+    let secret = folder.path().join("secret").display().to_string();
+    printed(oncue(&["secret", "new", &secret]));
+    let keys = printed(oncue(&["secret", "show", &secret]));
+    fs::write(&secret, format!("\u{feff}{}", fs::read_to_string(&secret).unwrap())).unwrap();
+    assert_eq!(printed(oncue(&["secret", "show", &secret])), keys);
+}
+
+#[test]
 fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);

@@ -76,7 +76,7 @@ impl Direct {
 
         let shared = Arc::downgrade(&next_hops);
         let thread = std::thread::Builder::new().name("oncue-routes".into());
-        thread.spawn(move || follow_routes(netlink, &shared))?;
+        thread.spawn(oncue_log::vital(move || follow_routes(netlink, &shared)))?;
         let emptied = (0..lanes).map(|_| Emptied::new().into()).collect();
         Ok(Self { rings, emptied, interface, listen, next_hops, wake_flags, _attachment })
     }

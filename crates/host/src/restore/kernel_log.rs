@@ -31,15 +31,17 @@ pub(super) fn follow(device: &Path) -> io::Result<&'static AtomicU64> {
     let mut log = BufReader::new(file);
     while read_record(&mut log) {}
     fcntl(log.get_ref(), FcntlArg::F_SETFL(OFlag::empty()))?;
-    std::thread::Builder::new().name("oncue-restore".into()).spawn(move || {
-        let watch = RestoreWatch::get();
-        loop {
-            if !read_record(&mut log) {
-                std::thread::sleep(REREAD_WAIT);
+    std::thread::Builder::new().name("oncue-restore".into()).spawn(oncue_log::vital(
+        move || {
+            let watch = RestoreWatch::get();
+            loop {
+                if !read_record(&mut log) {
+                    std::thread::sleep(REREAD_WAIT);
+                }
+                watch.exit_if_restored();
             }
-            watch.exit_if_restored();
-        }
-    })?;
+        },
+    ))?;
     Ok(&LATEST)
 }
 

@@ -6,7 +6,6 @@
 
 mod kernel_log;
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -78,18 +77,17 @@ impl RestoreWatch {
     }
 }
 
-/// Nothing is drained or flushed, since all of this process's state is out of date. Other threads
+/// Nothing is drained or saved, since all of this process's state is out of date. Other threads
 /// that get here wait in `call_once`.
 #[cold]
 fn exit() {
     static EXITING: Once = Once::new();
     EXITING.call_once(|| {
-        let _ = writeln!(
-            std::io::stderr(),
+        oncue_log::say!(
             "oncue: this machine was restored from an image of its memory, so this process has \
              forgotten what it did since and must exit; start it again"
         );
-        std::process::exit(EXIT_STATUS);
+        oncue_log::exit(EXIT_STATUS);
     });
 }
 

@@ -460,7 +460,7 @@ mod tests {
             };
             log.write([(1, &save)].into_iter()).unwrap();
         }
-        assert_eq!(log.shards_in(1..=7), []);
+        assert!(log.shards_in(1..=7).is_empty());
         log.purge_to(7).unwrap();
         let files = std::fs::read_dir(folder.path()).unwrap();
         let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();

@@ -46,7 +46,7 @@ impl Progress {
     pub(super) fn add(&mut self, more: Amount, remark: impl fmt::Display) {
         self.done.add(more);
         if self.shown_at.elapsed() >= INTERVAL {
-            eprintln!("{}{remark}", self.done);
+            oncue_log::say!("{}{remark}", self.done);
             self.shown_at = Instant::now();
         }
     }

@@ -25,7 +25,7 @@ pub(super) fn run(Arguments { server, map: flag, timeout_ms }: &Arguments) -> Re
     let source = flag.open(None)?;
     // Without etcd no move starts, and one that had begun shows in the replicas' rosters.
     if let Err(error) = source.refresh() {
-        eprintln!("going by a copy of the map: {error}");
+        oncue_log::say!("going by a copy of the map: {error}");
     }
     let (map, time) = (source.latest(), Duration::from_millis(*timeout_ms));
     map.server_index(server)?;

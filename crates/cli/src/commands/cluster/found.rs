@@ -38,7 +38,7 @@ pub(crate) fn found(
     let shown_at = Cell::new(Instant::now());
     let on_wait = &|what: &str| {
         if shown_at.get().elapsed() >= PROGRESS_INTERVAL && shows_progress {
-            eprintln!("waiting for {what}");
+            oncue_log::say!("waiting for {what}");
             shown_at.set(Instant::now());
         }
     };

@@ -161,7 +161,9 @@ fn open_to_change_for(flag: &MapFlag, counts: fn(&MapSeen) -> bool) -> Result<Ma
                 survey.maps.retain(|_, seen| counts(seen));
                 check_not_set_back(&source, &survey)?;
             }
-            Err(error) => eprintln!("warning: cannot ask the servers for a later map: {error}"),
+            Err(error) => {
+                oncue_log::say!("warning: cannot ask the servers for a later map: {error}")
+            }
         }
     }
     Ok(source)

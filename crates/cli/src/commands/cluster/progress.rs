@@ -39,11 +39,11 @@ pub(super) fn wait(flag: &MapFlag, source: &MapSource, server: &str, goal: Goal)
             Err(error) => error.to_string(),
         };
         if line != shown {
-            eprintln!("{line}");
+            oncue_log::say!("{line}");
             (shown, shown_at) = (line, Instant::now());
         } else if shown_at.elapsed() > STALL {
             let map = source.latest();
-            eprintln!("{line}; {}", obstacle(&map, &Survey::take(&host.client(), &map)));
+            oncue_log::say!("{line}; {}", obstacle(&map, &Survey::take(&host.client(), &map)));
             shown_at = Instant::now();
         }
         std::thread::sleep(POLL_INTERVAL);

@@ -136,6 +136,7 @@ fn start_again() -> Result<()> {
     let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
     let mut words = std::env::args_os();
     command.arg0(words.next().unwrap_or_default()).args(words);
+    oncue_log::flush();
     Err(command.exec()).context("cannot start again; start it")
 }
 

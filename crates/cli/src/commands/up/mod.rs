@@ -68,6 +68,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, stop.clone()).context("cannot catch signals")?;
     }
+    oncue_log::start();
     program::keep_files_private();
     let folder = Folder::claim(&arguments.dir)?;
     let network = build_network(&arguments)?;
@@ -109,7 +110,7 @@ fn build_network(arguments: &Arguments) -> Result<Network> {
     }
     let network = Network::shaped_or_loopback(&Link::default(), &roles)?;
     if let Some(reason) = network.fallback_reason() {
-        eprintln!("running on loopback, not shaped: {reason}");
+        oncue_log::say!("running on loopback, not shaped: {reason}");
     }
     Ok(network)
 }
@@ -137,7 +138,7 @@ fn wait_until_ready(
         let delay = delay.or_else(|| founding.as_ref().map(|_| "the founding".into()));
         let Some(delay) = delay else { return Ok(true) };
         if last_progress.elapsed() >= PROGRESS_INTERVAL {
-            eprintln!("waiting for {delay}");
+            oncue_log::say!("waiting for {delay}");
             last_progress = Instant::now();
         }
         std::thread::sleep(POLL_INTERVAL);
@@ -188,7 +189,7 @@ fn watch(members: &mut Vec<Member>, stop: &AtomicBool) {
     while !stop.load(Relaxed) {
         members.retain_mut(|member| {
             let Some(status) = member.exit_status() else { return true };
-            eprintln!(
+            oncue_log::say!(
                 "{} ended ({status}); its command in cluster.json starts it again",
                 member.name
             );

@@ -76,7 +76,9 @@ fn insist<T>(list: &List, call: impl Fn() -> Outcome<T>) -> Result<(u64, Outcome
     while started.elapsed() < PATIENCE {
         let start_ns = oncue::now().as_nanos();
         match call() {
-            Outcome::Busy(_) | Outcome::Timeout => eprintln!("waiting for shard {}", list.shard),
+            Outcome::Busy(_) | Outcome::Timeout => {
+                oncue_log::say!("waiting for shard {}", list.shard)
+            }
             response => return Ok((start_ns, response)),
         }
         std::thread::sleep(Duration::from_secs(1));

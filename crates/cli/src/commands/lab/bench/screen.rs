@@ -84,7 +84,7 @@ impl Screen {
         if pulse.calls > earlier.calls {
             let figures = self.describe(earlier, pulse, elapsed - since);
             if self.bar.is_hidden() && is_new_second {
-                eprintln!("{stage:>10} {figures}");
+                oncue_log::say!("{stage:>10} {figures}");
             }
             self.figures.set_message(figures);
         }
@@ -116,7 +116,7 @@ impl Screen {
     }
 
     fn say(&self, line: String) {
-        self.bar.suspend(|| eprintln!("{line}"));
+        self.bar.suspend(|| oncue_log::say!("{line}"));
     }
 }
 
