@@ -12,6 +12,7 @@
 mod access;
 mod advice;
 mod awake;
+mod begun;
 mod call_stats;
 mod cancellation;
 mod config;
@@ -46,6 +47,7 @@ mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use access::{Access, Principal, STORE_SERVICE};
+pub use begun::Begun;
 pub use call_stats::CallStats;
 pub use cancellation::Cancellation;
 pub use config::{Config, Cores, Datapath};
@@ -61,7 +63,7 @@ pub use os::{fresh_salt, now, pin_to};
 pub use outcome::{CallError, ErrorKind, Outcome, Sink, Unanswered};
 pub use reactor::Reactor;
 pub use restore::machine_generation;
-pub use runtime::Runtime;
+pub use runtime::{Runtime, check_services};
 pub use sealed_socket::{SealedSocket, Sealer};
 pub use secret::{Rotation, Secret};
 pub use service_stats::{MethodStats, ServiceStats, Times};

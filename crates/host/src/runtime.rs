@@ -102,15 +102,16 @@ impl Runtime {
             Lane::new(socket, server.with_brief_reads(), specs.len(), config.core_wait_max)
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
-        let shared = Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers);
+        let shared =
+            Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers, reactor);
         let shared = Arc::new(shared.with_direct(open_direct(config, &self.dialer)?));
         self.shared = Some(Arc::clone(&shared));
         self.dialer.notes.host.get_or_init(|| Arc::downgrade(&shared));
         for index in 0..config.cores.count() {
-            let (shared, reactor) = (Arc::clone(&shared), reactor.clone());
+            let shared = Arc::clone(&shared);
             let builder = std::thread::Builder::new().name(format!("oncue-{index}"));
             let thread = builder.spawn(move || {
-                let _entered = reactor.as_ref().map(Reactor::enter);
+                let _entered = shared.reactor.as_ref().map(Reactor::enter);
                 core::run(&shared, index);
             });
             self.threads.push(thread.map_err(|error| Error::System("start a thread", error))?);
@@ -148,8 +149,12 @@ impl Drop for Runtime {
         for thread in self.threads.drain(..).filter(|thread| thread.thread().id() != this_thread) {
             let _ = thread.join();
         }
+        // The destructors of the handlers that are left may use tokio.
+        let reactor = self.shared.as_ref().and_then(|shared| shared.reactor.clone());
+        let _entered = reactor.as_ref().map(Reactor::enter);
         self.dialer.end_all();
         self.dialer.tasks.drop_ready();
+        self.shared = None;
     }
 }
 
@@ -171,7 +176,8 @@ pub(crate) fn fresh_seed() -> [u8; 32] {
     seed
 }
 
-fn check_services(specs: &[ServiceSpec]) -> Result<(), Error> {
+/// Fails if a call could not tell two services or methods apart, or a share makes no sense.
+pub fn check_services(specs: &[ServiceSpec]) -> Result<(), Error> {
     let mut names = HashMap::new();
     let mut declare = |id: MethodId, name: String| match names.insert(id, name.clone()) {
         None => Ok(()),

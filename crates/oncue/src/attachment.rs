@@ -41,6 +41,9 @@ impl Attachment {
     /// It returns `Ok` once a newer process has taken over or [`stop`](Self::stop) was called, and
     /// every request that it was given is answered. It fails if the host refuses it, or if a
     /// handler hangs; the process should then exit.
+    ///
+    /// A write that loses its host runs to its end on tokio, and this waits for it before it
+    /// returns. Before it fails, it waits for 10 s at most.
     pub fn serve(&self, service: Service) -> Result<(), Error> {
         let (host, names) = (self.uplink.host_addresses(), [service.name()]);
         self.uplink.serve(service.into_hosted(&self.client, host, &names)?)

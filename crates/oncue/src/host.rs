@@ -15,8 +15,9 @@ use crate::{AttachConfig, Client, Config, Error, Executor, Poller, Service, Stat
 
 /// Cores and a UDP port, shared by services and clients. A process usually has one.
 ///
-/// Dropping it stops its threads and frees its port. Its open calls end as timeouts. To stop
-/// without failing any, [`drain`](Self::drain) it first.
+/// Dropping it stops its threads and frees its port. Its open calls end as timeouts, and the writes
+/// that it has begun go on unanswered, on tokio. To stop without failing any,
+/// [`drain`](Self::drain) it first.
 pub struct Host {
     /// Before the runtime, so that it ends while nothing else can have the port.
     tenure: Tenure,

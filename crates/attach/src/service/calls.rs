@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use oncue_host::{Outcome, Sink, finish_at_once};
 use oncue_proto::{Buffer, Call, Ending, Refusal, Time};
+use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 
 use super::session::Session;
@@ -106,10 +107,14 @@ impl Session {
     /// Ends as timeouts the calls that the host should have ended by `now`. A paused worker may
     /// hold the lock, so this leaves them for the next try instead of waiting.
     pub(super) fn end_calls(&self, now: Time) {
-        let Some(mut calls) = self.calls.try_lock_for(HOST_SLACK) else { return };
-        let late: Vec<_> = calls.extract_if(|_, call| call.deadline + HOST_SLACK <= now).collect();
-        drop(calls);
-        late.into_iter().for_each(|(_, call)| call.end(Outcome::Timeout));
+        if let Some(calls) = self.calls.try_lock_for(HOST_SLACK) {
+            end_late(calls, now);
+        }
+    }
+
+    /// The last try, which has to wait. No call starts once the session is over.
+    pub(super) fn end_all_calls(&self) {
+        end_late(self.calls.lock(), Time::NEVER);
     }
 
     /// With the turn, if this thread is in one. That costs no system call and wakes no thread.
@@ -120,10 +125,61 @@ impl Session {
     }
 }
 
+fn end_late(mut calls: MutexGuard<'_, OpenCalls>, now: Time) {
+    let late: Vec<_> = calls.extract_if(|_, call| call.deadline + HOST_SLACK <= now).collect();
+    drop(calls);
+    late.into_iter().for_each(|(_, call)| call.end(Outcome::Timeout));
+}
+
 impl OpenCall {
     fn end(self, outcome: Outcome<Buffer>) {
         // The panic has been printed, and must not take a worker with it.
         let finish = std::panic::AssertUnwindSafe(|| self.sink.finish(self.token, outcome));
         let _ = std::panic::catch_unwind(finish);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue::{AttachConfig, Attachable, Config, Host};
+    use oncue_host::Hosted;
+    use oncue_sched::ServiceSpec;
+    use oncue_testing::wait_until;
+
+    use super::*;
+    use crate::Uplink;
+
+    struct Count(AtomicU64);
+
+    impl Sink for Count {
+        fn finish(&self, _: u64, _: Outcome<Buffer>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn open_calls_end_though_a_stalled_thread_has_their_lock_as_the_host_goes() {
+        let folder = tempfile::tempdir().unwrap();
+        let socket = folder.path().join("socket");
+        let binding = Host::bind(Config::new("127.0.0.1:0".parse().unwrap())).unwrap();
+        let attachments = AttachConfig::new(&socket, [Attachable::new("test")]);
+        let host = binding.attachments(attachments).start().unwrap();
+        let spec = ServiceSpec { name: "test", guaranteed_cores: 0.0, methods: Vec::new() };
+        let service = Hosted { spec, handlers: Vec::new(), guest: None };
+        let (uplink, ended) = (Arc::new(Uplink::new(socket)), Arc::new(Count(0.into())));
+        let serving = Arc::clone(&uplink);
+        let thread = std::thread::spawn(move || serving.serve(service));
+        wait_until("it has attached", || uplink.is_attached());
+        uplink.start_timer(oncue_host::now() + oncue_proto::TIMEOUT_MAX, ended.clone(), 0).unwrap();
+
+        let session = uplink.session.load_full().unwrap();
+        let stalled = session.calls.lock();
+        session.end();
+        wait_until("it is winding up", || uplink.session.load().is_none());
+        std::thread::sleep(30 * HOST_SLACK);
+        drop((stalled, host));
+        uplink.stop();
+        thread.join().unwrap().unwrap();
+        assert_eq!(ended.0.load(Relaxed), 1);
     }
 }

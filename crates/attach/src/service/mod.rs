@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use oncue_host::{Error, Hosted, Outcome, Sink};
+use oncue_host::{Error, Hosted, Outcome, Reactor, Sink};
 use oncue_proto::{Call, Refusal, Time};
 
 use self::session::Session;
@@ -26,6 +26,9 @@ use crate::messages::ToHost;
 /// How often it tries to attach, and looks for calls that a stopped host has not ended.
 const TICK: Duration = Duration::from_millis(10);
 const WARN_EVERY: Duration = Duration::from_secs(10);
+/// A process that has failed has no successor until it exits, and its writes may be waiting for the
+/// handler that hangs. So they get only as long as in a drain.
+const WRITES_TIME_AFTER_FAILURE: Duration = Duration::from_secs(10);
 
 /// A process's connection to its host, which it makes again whenever it is lost.
 pub struct Uplink {
@@ -65,10 +68,21 @@ impl Uplink {
 
     /// Runs `service` until it is replaced or stopped, and has answered all that it was given.
     pub fn serve(&self, service: Hosted) -> Result<(), Error> {
-        let (service, started_at) = (Arc::new(service), oncue_host::now());
-        let (mut warn_at, reactor) = (started_at, oncue_host::Reactor::find_or_start()?);
+        oncue_host::check_services(std::slice::from_ref(&service.spec))?;
+        let reactor = Reactor::find_or_start()?;
+        // The end of a session runs the service's destructors and callbacks on this thread.
+        let _entered = reactor.enter();
+        let result = self.stay_attached(&Arc::new(service), &reactor);
+        let give_up_at = oncue_host::now() + WRITES_TIME_AFTER_FAILURE;
+        await_writes(&reactor, if result.is_ok() { Time::NEVER } else { give_up_at });
+        result
+    }
+
+    fn stay_attached(&self, service: &Arc<Hosted>, reactor: &Reactor) -> Result<(), Error> {
+        let started_at = oncue_host::now();
+        let mut warn_at = started_at;
         while !self.is_stopping.load(SeqCst) {
-            match Session::open(&self.socket, &service, &reactor) {
+            match Session::open(&self.socket, service, reactor) {
                 Ok(session) if self.see_out(&session, started_at)? => break,
                 Ok(_) => tracing::warn!("detached from the host; attaching again"),
                 Err(Failure::Lasting(error)) => return Err(error),
@@ -146,5 +160,19 @@ impl Uplink {
     /// Gives a call or a timer up.
     pub fn cancel(&self, id: u64) {
         self.session.load().as_ref().inspect(|session| session.cancel_call(id));
+    }
+}
+
+/// The process exits when `serve` returns, which would cut short the writes that have no host.
+fn await_writes(reactor: &Reactor, give_up_at: Time) {
+    let mut warn_at = oncue_host::now() + WARN_EVERY / 2;
+    while let writes @ 1.. = reactor.inherited_writes()
+        && oncue_host::now() < give_up_at
+    {
+        if warn_at <= oncue_host::now() {
+            warn_at = oncue_host::now() + WARN_EVERY;
+            tracing::warn!(writes, "waiting for writes that have begun; find what they wait for");
+        }
+        std::thread::sleep(TICK);
     }
 }

@@ -1,13 +1,15 @@
 //! Calling handlers, and keeping the futures of those that wait.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 
-use oncue_host::{Cancellation, Hosted, Principal, Request, Started, now, panicked};
+use oncue_host::{
+    Begun, Cancellation, Hosted, Principal, Reactor, Request, Started, TASKS_A_SERVICE_MAX, now,
+    panicked,
+};
 use oncue_proto::{Answer, MESSAGE_BYTES_MAX, MethodId, Status, Time};
 use oncue_sched::list_methods;
 use parking_lot::Mutex;
@@ -20,6 +22,7 @@ use crate::seat::Seat;
 /// The service's handlers, and the requests that are waiting for another turn.
 pub(super) struct Requests {
     service: Arc<Hosted>,
+    reactor: Reactor,
     /// The hash of each handler's method, and whether that is a write.
     methods: Vec<(u32, bool)>,
     waiting: Mutex<FxHashMap<u64, Task>>,
@@ -28,7 +31,7 @@ pub(super) struct Requests {
 
 /// The future of a handler that is waiting.
 pub(super) struct Task {
-    future: Pin<Box<dyn Future<Output = Answer> + Send>>,
+    future: Begun,
     bell: Arc<Bell>,
     /// Its deadline, if it is a read. A write is never cut short.
     drop_at: Option<Time>,
@@ -52,11 +55,12 @@ impl Wake for Bell {
 }
 
 impl Requests {
-    pub(super) fn new(service: &Arc<Hosted>) -> Self {
+    pub(super) fn new(service: &Arc<Hosted>, reactor: &Reactor) -> Self {
         let methods = service.spec.methods.iter();
         let methods = methods.map(|it| (MethodId::new("", it.name).method, it.is_write)).collect();
         Self {
             service: Arc::clone(service),
+            reactor: reactor.clone(),
             methods,
             waiting: Mutex::default(),
             cancellations: Cancellation::series(),
@@ -96,6 +100,10 @@ impl Requests {
         if now.as_nanos() > incoming.start_by_ns {
             return Some(Answer::Busy);
         }
+        // The host bounds only its own requests, and knows nothing of those of earlier sessions.
+        if is_write && self.reactor.inherited_writes() >= TASKS_A_SERVICE_MAX {
+            return Some(Answer::Busy);
+        }
         seat.note_began(now);
         let answer = match catch_unwind(AssertUnwindSafe(|| self.service.handlers[index](request)))
         {
@@ -104,6 +112,7 @@ impl Requests {
             Ok(Started::Later(future)) => {
                 let (session, request) = (Arc::downgrade(session), incoming.request);
                 let bell = Arc::new(Bell { session, request, has_turn_coming: true.into() });
+                let future = Begun::new(future, is_write.then_some(&self.reactor));
                 self.poll(Task { future, bell, drop_at: (!is_write).then_some(deadline) })
             }
         };
@@ -132,7 +141,6 @@ impl Requests {
     pub(super) fn resume(&self, task: Task) -> Option<Answer> {
         let cancellation = self.cancellations.nth(task.bell.request);
         if task.drop_at.is_some_and(|at| cancellation.is_set() || now() > at) {
-            let _ = catch_unwind(AssertUnwindSafe(|| drop(task)));
             return Some(Answer::Declined);
         }
         self.poll(task)
@@ -141,11 +149,9 @@ impl Requests {
     fn poll(&self, mut task: Task) -> Option<Answer> {
         task.bell.has_turn_coming.swap(false, SeqCst);
         let waker = Waker::from(Arc::clone(&task.bell));
-        let poll = || task.future.as_mut().poll(&mut Context::from_waker(&waker));
-        match catch_unwind(AssertUnwindSafe(poll)) {
-            Ok(Poll::Ready(answer)) => Some(within_limit(answer)),
-            Err(panic) => Some(panicked(&*panic)),
-            Ok(Poll::Pending) => {
+        match task.future.poll(&mut Context::from_waker(&waker)) {
+            Poll::Ready(answer) => Some(within_limit(answer)),
+            Poll::Pending => {
                 let request = task.bell.request;
                 self.waiting.lock().insert(request, task);
                 // The word may have come during this turn, and found nothing waiting.
@@ -157,7 +163,8 @@ impl Requests {
         }
     }
 
-    pub(super) fn drop_all(&self) {
+    /// The reads that wait end here, and the writes go on in the reactor.
+    pub(super) fn let_go(&self) {
         let waiting = std::mem::take(&mut *self.waiting.lock());
         drop(waiting);
     }

@@ -63,7 +63,7 @@ impl Session {
             seats,
             bays: BayReader::new(bays),
             line: Line::new(&socket)?,
-            requests: Requests::new(service),
+            requests: Requests::new(service, reactor),
             calls: Mutex::default(),
             budget: Budget::default(),
             is_released: false.into(),
@@ -141,10 +141,17 @@ impl Session {
         self.welcome.hang_limit / 4
     }
 
-    /// Ends its calls, and waits for the handlers that are running. One that will not return may
-    /// hold any lock, so the process cannot go on.
+    /// Ends its calls and its workers. The writes that are waiting go on without it.
     pub(super) fn wind_up(&self) -> Result<(), Error> {
         self.end();
+        let result = self.await_workers();
+        self.end_all_calls();
+        self.requests.let_go();
+        result
+    }
+
+    /// A handler that will not return may hold any lock, so the process cannot go on.
+    fn await_workers(&self) -> Result<(), Error> {
         let workers = std::mem::take(&mut *self.workers.lock());
         let running = || workers.iter().filter(|(thread, _)| !thread.is_finished());
         let since = now();
@@ -163,8 +170,6 @@ impl Session {
             self.end_calls(Time::NEVER);
             std::thread::sleep(TICK / 10);
         }
-        self.end_calls(Time::NEVER);
-        self.requests.drop_all();
         Ok(())
     }
 }

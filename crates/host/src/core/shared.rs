@@ -20,7 +20,9 @@ use crate::lane::{Lane, Queue, Work};
 use crate::service_stats::CoreWaits;
 use crate::sleep::Sources;
 use crate::stats::CoreFigures;
-use crate::{Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, ServiceStats, Stats};
+use crate::{
+    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Reactor, ServiceStats, Stats,
+};
 
 pub(crate) struct Shared {
     pub(crate) config: Config,
@@ -38,6 +40,7 @@ pub(crate) struct Shared {
     /// One for each service.
     pub(super) guests: Box<[Option<Arc<dyn Guest>>]>,
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
+    pub(crate) reactor: Option<Reactor>,
     pub(super) review: Review,
     pub(super) overdue: Overdue,
     pub(super) help: Help,
@@ -58,6 +61,7 @@ impl Shared {
         scheduler: Arc<Scheduler>,
         services: Vec<Hosted>,
         pollers: Vec<Arc<dyn Poller>>,
+        reactor: Option<Reactor>,
     ) -> Self {
         let cores = config.cores.count();
         let waits = |_| scheduler.loads().map(|_| CoreWaits::default()).collect();
@@ -83,6 +87,7 @@ impl Shared {
             dialer,
             lanes,
             direct: None,
+            reactor,
             scheduler,
         }
     }

@@ -16,7 +16,7 @@ use oncue_sched::Course;
 
 use super::Shared;
 use crate::lane::{JobEnd, Work};
-use crate::{Cancellation, panicked};
+use crate::{Begun, Cancellation, panicked};
 
 /// How many of a service's requests may be waiting at once. More are refused.
 pub const TASKS_A_SERVICE_MAX: usize = 1 << 16;
@@ -105,7 +105,7 @@ pub(super) fn spawn(
     shared: &Arc<Shared>,
     (lane, handle, deadline): (usize, RequestHandle, Time),
     (target, started_at): (Target, Option<Time>),
-    mut future: Pin<Box<dyn Future<Output = Answer> + Send>>,
+    future: Pin<Box<dyn Future<Output = Answer> + Send>>,
 ) -> Runnable {
     shared.tasks[target.service].fetch_add(1, Relaxed);
     let (service, unanswered) = (target.service, Some((lane, handle)));
@@ -114,22 +114,23 @@ pub(super) fn spawn(
     // A guest's future stands for one in another process, so it is woken to pass the word on.
     let is_guest = shared.guests[service].is_some();
     let may_drop = !(is_guest || target.is_write);
+    let heir = shared.reactor.as_ref().filter(|_| target.is_write && !is_guest);
+    let mut future = Begun::new(future, heir);
     let finish = async move {
         let mut place = place;
         let turn = |now, context: &mut Context<'_>| {
             if may_drop && (now > deadline || place.watched.is_some_and(Cancellation::is_set)) {
                 return Poll::Ready(None);
             }
-            let poll = catch_unwind(AssertUnwindSafe(|| future.as_mut().poll(context)));
-            let poll = poll.unwrap_or_else(|panic| Poll::Ready(panicked(&*panic)));
+            let poll = future.poll(context);
             if poll.is_pending() && (may_drop || is_guest) {
                 place.watch(cancellation, context.waker());
             }
             poll.map(Some)
         };
         let answer = with_course(turn, started_at).await;
-        // This gives up its nested calls. It runs the handler's own code too, which may panic.
-        let _ = catch_unwind(AssertUnwindSafe(|| drop(future)));
+        // This gives up its nested calls.
+        drop(future);
         if let Some(answer) = answer {
             place.unanswered.take();
             FINISHED.set(Some(Finished { handle, answer }));

@@ -24,13 +24,13 @@ const FAR_ECHO: RawMethod = Method::raw_read("far", "echo");
 const FAR_ASK: Method<(), String> = Method::read("far", "ask");
 
 /// A host at which `test` may attach.
-struct Site {
-    pair: Pair,
+pub(crate) struct Site {
+    pub(crate) pair: Pair,
     folder: TempDir,
 }
 
 impl Site {
-    fn new(config: Config) -> Self {
+    pub(crate) fn new(config: Config) -> Self {
         Self::with_hang_limit(config, PATIENCE)
     }
 
@@ -51,7 +51,7 @@ impl Site {
         Attachment::to(self.folder.path().join("socket"))
     }
 
-    fn attach(&self, service: Service) -> (Attachment, JoinHandle<Result<(), Error>>) {
+    pub(crate) fn attach(&self, service: Service) -> (Attachment, JoinHandle<Result<(), Error>>) {
         let attachment = self.attachment();
         let serving = attachment.clone();
         let thread = std::thread::spawn(move || serving.serve(service));
@@ -342,4 +342,12 @@ async fn cancellation_reaches_an_attached_service() {
         attachment.stop();
         thread.join().unwrap().unwrap();
     }
+}
+
+#[test]
+fn a_method_that_is_added_twice_is_refused_as_in_a_linked_service() {
+    let attachment = Attachment::to("no-host.sock");
+    attachment.stop();
+    let error = attachment.serve(echo().handle(ECHO, |_, _| Err(Failure::Busy))).unwrap_err();
+    assert!(error.to_string().contains("test/echo is added twice"), "{error}");
 }
