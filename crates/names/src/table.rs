@@ -16,6 +16,7 @@ impl Table {
     /// A shard that the listing leaves with no replica keeps its last ones, since they may still
     /// answer and nothing else can. Those that are now said to serve other shards do not stay.
     pub(crate) fn after(&self, listing: &Listing, agreed: Option<usize>) -> Self {
+        let agreed = agreed.filter(|_| !(self.0.is_empty() && listing.is_empty()));
         let count = agreed.or_else(|| best_count(listing, self.0.len())).unwrap_or(self.0.len());
         let mut next = Self::of(listing, count);
         if next.0.len() == self.0.len() {
@@ -48,6 +49,14 @@ pub(crate) fn best_count(listing: &Listing, current: usize) -> Option<usize> {
     let counts: BTreeSet<_> = listing.values().map(|shards| shards.count).collect();
     let rank = |&count: &usize| (Table::of(listing, count).share_served(), count == current);
     counts.into_iter().max_by_key(rank)
+}
+
+/// The numbers of shards at which every shard has a host.
+#[cfg(feature = "etcd")]
+pub(crate) fn whole_counts(listing: &Listing) -> BTreeSet<usize> {
+    let mut counts: BTreeSet<_> = listing.values().map(|shards| shards.count).collect();
+    counts.retain(|&count| !Table::of(listing, count).0.iter().any(Vec::is_empty));
+    counts
 }
 
 #[cfg(test)]

@@ -95,7 +95,7 @@ impl Entry {
         &self,
         client: &Client,
         lease: i64,
-        occasion: Occasion,
+        is_new: bool,
     ) -> Result<(), Status> {
         self.is_in_doubt.store(false, SeqCst);
         self.checked_on.set(None);
@@ -107,6 +107,9 @@ impl Entry {
             self.settle(client, Occasion::Returning).await?;
             let write = Step::put(&self.key, encode(&self.shards), Some(lease));
             client.txn(Txn::new([], [write])).await?;
+            let replaced = found.pairs.iter().find_map(shards).map(|it| it.count);
+            let replaced = replaced.filter(|&count| count != self.shards.count);
+            let occasion = if is_new { Occasion::Change { replaced } } else { Occasion::Returning };
             self.settle(client, occasion).await?;
             self.has_written.set(true);
         }
@@ -138,7 +141,7 @@ impl Entry {
         // A key that is gone counts as having no lease.
         let otherwise = vec![Step::txn(write_if_on(0..1))];
         client.txn(Txn { otherwise, ..write_if_on(own_leases(held)) }).await?;
-        self.settle(client, Occasion::Change).await
+        self.settle(client, Occasion::Change { replaced: None }).await
     }
 
     async fn settle(&self, client: &Client, occasion: Occasion) -> Result<(), Status> {

@@ -1,7 +1,8 @@
 //! The number of shards that all of a service's callers use, while its hosts differ on that.
 //!
 //! Which division is in use depends on the past, which a new caller has not seen. So the hosts
-//! keep it in the key `shards`, beside their own. A service whose hosts never differ has none.
+//! keep it in the key `shards`, beside their own. The first host writes it, since it may be unable
+//! to reach etcd by the time that another differs.
 
 use std::time::Instant;
 
@@ -10,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::follow::{host, shards};
 use super::{LEASE_TIME, listing_delay};
-use crate::SHARDS_MAX;
-use crate::table::{Listing, best_count};
+use crate::table::{Listing, best_count, whole_counts};
+use crate::{SHARDS_MAX, Shards};
 
 pub(super) const KEY: &str = "shards";
 
@@ -27,6 +28,13 @@ pub(super) struct Agreed {
     pub(super) changes: u32,
 }
 
+impl Agreed {
+    /// Whether etcd can have come from this to what is `found` only by losing something.
+    fn contradicts(self, found: Option<Self>) -> bool {
+        found.is_none_or(|found| found != self && found.changes <= self.changes)
+    }
+}
+
 /// What `pair` says, if that is the key.
 pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
     let agreed = is_key(pair).then(|| toml::from_slice(&pair.value).ok())?;
@@ -37,17 +45,26 @@ pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
 #[derive(Default)]
 pub(super) struct Told {
     pub(super) agreed: Option<Agreed>,
-    /// Since when etcd has said something older, or nothing.
+    /// Since when etcd has contradicted that.
     doubted_since: Option<Instant>,
 }
 
 impl Told {
-    /// If etcd has lost a change, the hosts that know of it get time to put it back.
-    pub(super) fn hear(&mut self, now: Instant, found: Option<Agreed>) {
-        let is_older = found.map(|it| it.changes) < self.agreed.map(|it| it.changes);
-        if !is_older || now >= *self.doubted_since.get_or_insert(now) + LEASE_TIME {
-            *self = Self { agreed: found, doubted_since: None };
+    /// If etcd has lost a change, the hosts that know of it get time to put it back. They may be
+    /// unable to reach it, so even then the caller leaves them only for a whole division.
+    pub(super) fn hear(&mut self, now: Instant, (listing, found): (&Listing, Option<Agreed>)) {
+        if let Some(known) = self.agreed.filter(|known| known.contradicts(found)) {
+            let has_lasted = now >= *self.doubted_since.get_or_insert(now) + LEASE_TIME;
+            let whole = whole_counts(listing);
+            let is_usable = match found {
+                Some(Agreed { count, .. }) => count == known.count || whole.contains(&count),
+                None => !whole.is_empty() && !whole.contains(&known.count),
+            };
+            if !(has_lasted && is_usable) {
+                return;
+            }
         }
+        *self = Self { agreed: found, doubted_since: None };
     }
 }
 
@@ -58,8 +75,8 @@ pub(super) enum Occasion {
     Routine,
     /// It has found its own key gone. Those of others may be, too.
     Returning,
-    /// It is coming or going on purpose.
-    Change,
+    /// It is coming or going on purpose. `replaced` is the number of shards that it has left.
+    Change { replaced: Option<usize> },
 }
 
 /// One host's part in keeping the key.
@@ -67,7 +84,7 @@ pub(super) enum Occasion {
 pub(super) struct Division {
     /// What the key last said, to put back if etcd loses it or goes back in time.
     agreed: Option<Agreed>,
-    /// Since when that division has had more gaps than another.
+    /// Since when that division has had a gap while another was whole.
     behind_since: Option<Instant>,
     /// When to look whether the hosts in use have died, if this one is waiting to be used.
     look_at: Option<Instant>,
@@ -95,7 +112,7 @@ impl Division {
         // Only the hosts that are waiting to be used list all the keys as a routine.
         if occasion == Occasion::Routine {
             let found = client.get(Keys::one(&key)).await?.pairs.iter().find_map(agreed);
-            if found == self.agreed && found.is_none_or(|it| it.count == own) {
+            if found == self.agreed && found.is_some_and(|it| it.count == own) {
                 (self.behind_since, self.look_at) = (None, None);
                 return Ok(());
             }
@@ -130,19 +147,26 @@ impl Division {
             return self.agreed;
         }
         let Some(Agreed { count, changes }) = found else {
-            let is_contested = listing.values().any(|shards| shards.count != own);
-            let count = best_count(listing, 0).filter(|_| is_contested)?;
-            return Some(Agreed { count, changes: 0 });
+            let mut serving = listing.clone();
+            serving.retain(|_, shards| !shards.served.is_empty());
+            return Some(Agreed { count: best_count(&serving, 0).unwrap_or(own), changes: 0 });
         };
+        let (whole, changes) = (whole_counts(listing), changes.saturating_add(1));
+        // etcd lost the key, and a host that had never seen it made another. Callers may have heard
+        // either, so it takes a change to bring them together.
+        if let Some(known) = self.agreed.filter(|known| known.contradicts(found)) {
+            let count = if whole.contains(&count) { count } else { known.count };
+            return Some(Agreed { count, changes });
+        }
         self.agreed = found;
-        let serving = listing.iter().filter(|(_, shards)| !shards.served.is_empty());
-        let serving: Listing = serving.map(|(&host, shards)| (host, shards.clone())).collect();
-        let better = best_count(&serving, count).filter(|&best| best != count);
+        let better = whole.last().copied().filter(|_| !whole.contains(&count));
         self.behind_since = better.and(self.behind_since.or(Some(now)));
         // A key that has vanished may only have lost its lease, so its host gets time to return.
         let has_lasted = now >= self.behind_since? + LEASE_TIME;
-        let count = better.filter(|_| occasion == Occasion::Change || has_lasted)?;
-        Some(Agreed { count, changes: changes.saturating_add(1) })
+        let is_withdrawn = |shards: &Shards| shards.count == count && shards.served.is_empty();
+        let is_given_up = matches!(occasion, Occasion::Change { replaced }
+            if replaced == Some(count) || listing.values().any(is_withdrawn));
+        Some(Agreed { count: better.filter(|_| is_given_up || has_lasted)?, changes })
     }
 }
 
@@ -157,13 +181,15 @@ mod tests {
             [(2, 0), (4, 1)].map(|(count, changes)| Some(Agreed { count, changes }));
         let (mut told, start) = (Told::default(), Instant::now());
         let mut hear = |leases: u32, found| {
-            told.hear(start + leases * LEASE_TIME, found);
+            told.hear(start + leases * LEASE_TIME, (&hosts(&[(2, 2), (4, 4)]), found));
             told.agreed
         };
         assert_eq!([hear(0, first), hear(0, second)], [first, second]);
         assert_eq!([hear(5, None), hear(5, first), hear(5, second)], [second; 3]);
         assert_eq!([hear(9, first), hear(10, first)], [second, first]);
-        assert_eq!([hear(10, None), hear(11, None)], [first, None]);
+        assert_eq!([hear(10, None), hear(11, None)], [first; 2]);
+        told.hear(start + 11 * LEASE_TIME, (&hosts(&[(4, 4)]), None));
+        assert_eq!(told.agreed, None);
     }
 
     #[test]
@@ -177,7 +203,7 @@ mod tests {
         };
         let [first, second] =
             [(2, 0), (4, 1)].map(|(count, changes)| Some(Agreed { count, changes }));
-        assert_eq!(next(0, &[4], None), None);
+        assert_eq!(next(0, &[4], None), agreed(4, 0));
         assert_eq!(next(0, &[2], None), first);
         assert_eq!(next(0, &[2, 4], first), None);
         assert_eq!(next(5, &[4], None), first);
@@ -187,5 +213,45 @@ mod tests {
         assert_eq!(next(8, &[4], first), second);
         assert_eq!(next(20, &[2, 4], second), None);
         assert_eq!(next(20, &[2, 4], first), second);
+    }
+
+    fn agreed(count: usize, changes: u32) -> Option<Agreed> {
+        Some(Agreed { count, changes })
+    }
+
+    /// Each host is its number of shards, and how many of them it serves.
+    fn hosts(hosts: &[(u16, usize)]) -> Listing {
+        let host = |&(count, served): &(u16, usize)| {
+            (([10, 0, 0, 1], count).into(), Shards::of(count.into(), 0..served))
+        };
+        hosts.iter().map(host).collect()
+    }
+
+    #[test]
+    fn only_a_whole_division_is_taken_up_and_at_once_only_if_the_old_was_given_up() {
+        let start = Instant::now();
+        let now_and_later = |listed: &[_], replaced| {
+            let (mut division, occasion) = (Division::default(), Occasion::Change { replaced });
+            [start, start + LEASE_TIME]
+                .map(|now| division.next(now, (&hosts(listed), agreed(2, 0)), 4, occasion))
+        };
+        assert_eq!(now_and_later(&[(4, 3)], None), [None; 2]);
+        assert_eq!(now_and_later(&[(2, 0), (4, 3)], None), [None; 2]);
+        assert_eq!(now_and_later(&[(4, 4)], None), [None, agreed(4, 1)]);
+        assert_eq!(now_and_later(&[(2, 0), (4, 4)], None), [agreed(4, 1); 2]);
+        assert_eq!(now_and_later(&[(4, 4)], Some(2)), [agreed(4, 1); 2]);
+    }
+
+    #[test]
+    fn a_new_host_that_is_first_at_an_emptied_etcd_takes_nobody_to_part_of_a_division() {
+        let (start, known, found) = (Instant::now(), agreed(2, 0), agreed(4, 0));
+        let mut told = Told { agreed: known, ..Told::default() };
+        for now in [start, start + 2 * LEASE_TIME] {
+            told.hear(now, (&hosts(&[(4, 1)]), found));
+            assert_eq!(told.agreed, known);
+        }
+        let mut old = Division { agreed: known, ..Division::default() };
+        let mut next = |it| old.next(start, (&hosts(&[(4, it)]), found), 2, Occasion::Returning);
+        assert_eq!([next(1), next(4)], [agreed(2, 1), agreed(4, 1)]);
     }
 }

@@ -34,14 +34,9 @@ struct Follower {
 }
 
 impl Follower {
-    fn hear_division(&mut self, found: Option<Agreed>) {
-        self.found = found;
-        self.told.hear(Instant::now(), found);
-    }
-
     fn take(&mut self, Event { is_deletion, pair }: &Event) -> Option<()> {
         if division::is_key(pair) {
-            self.hear_division(division::agreed(pair));
+            self.found = division::agreed(pair);
         } else if *is_deletion {
             self.heard.lapse(Instant::now(), host(pair)?);
         } else {
@@ -59,7 +54,7 @@ impl Listener for Follower {
     fn replace(&mut self, pairs: &[KeyValue]) {
         let hosts = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?)));
         self.heard.replace(Instant::now(), hosts.collect());
-        self.hear_division(pairs.iter().find_map(division::agreed));
+        self.found = pairs.iter().find_map(division::agreed);
         self.published = None;
     }
 
@@ -74,12 +69,13 @@ impl Listener for Follower {
         }
         // What etcd no longer has is given up only as time passes.
         if self.heard.has_any_lapsed() || self.told.agreed != self.found {
-            self.hear_division(self.found);
             self.published = None;
         }
         let result = self.published.get_or_insert_with(|| {
+            let listing = self.heard.listing(Instant::now());
+            self.told.hear(Instant::now(), (&listing, self.found));
             let agreed = self.told.agreed.map(|it| (it.count, it.changes));
-            self.feed.update(self.heard.listing(Instant::now()), agreed)
+            self.feed.update(listing, agreed)
         });
         self.feed.report(result.clone());
     }

@@ -11,7 +11,6 @@ use oncue_etcd::api::{Client, Status};
 use oncue_etcd::{Backoff, ErrorKind, Etcd};
 
 use super::announce::Entry;
-use super::division::Occasion;
 use super::watcher::Watcher;
 use super::{LEASE_TIME, renewal_wait, retry_wait};
 use crate::Error;
@@ -130,11 +129,10 @@ impl Holder {
         let (mut keys, mut result) = (BTreeSet::new(), Ok(()));
         let latest = self.entries.iter().rev().filter(|(_, entry)| keys.insert(&entry.key));
         for (id, entry) in latest.filter(|(_, entry)| entry.needs_check(lease)) {
-            let occasion = if new == Some(*id) { Occasion::Change } else { Occasion::Returning };
             // Many checks at a slow etcd would outlast one renewal.
             let checked = etcd.call(async |client| {
                 let lease = self.live_lease(client).await?;
-                entry.check(client, lease, occasion).await
+                entry.check(client, lease, new == Some(*id)).await
             });
             match checked {
                 // etcd may refuse only this service's keys.

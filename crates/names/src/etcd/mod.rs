@@ -1,6 +1,6 @@
 //! Names in etcd. Each host of a service has the key `MAP_KEY/services/SERVICE/ADDRESS`, on a
 //! lease, and its value is the host's [`Shards`](crate::Shards) in TOML. Beside those
-//! may be the key of the [`division`] that is in use.
+//! is the key of the [`division`] that is in use.
 
 mod announce;
 mod division;

@@ -45,7 +45,9 @@ fn a_restored_etcd_gets_back_later_announcements_and_later_withdrawals() {
     wait_until("etcd has just the keys that are announced", || {
         sleep(Duration::from_millis(500));
         let keys = String::from_utf8(etcd.etcdctl("get --prefix --keys-only /").stdout).unwrap();
-        keys.split_whitespace().filter_map(|key| key.rsplit(':').next()).eq(["1", "3", "4"])
+        keys.split_whitespace()
+            .filter_map(|key| key.rsplit([':', '/']).next())
+            .eq(["1", "3", "4", "shards"])
     });
 }
 
