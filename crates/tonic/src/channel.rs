@@ -153,10 +153,7 @@ where
             let (started, method) = inner.start(client, request).await.map_err(advise)?;
             let response = Envelope::decode(started.response().await.map_err(advise)?)?;
             status::error_in(&response).inspect(|&code| inner.client.count_error(method, code));
-            let Envelope { mut headers, mut trailers, body } = response;
-            for fields in [&mut headers, &mut trailers] {
-                timeout::advise_in(fields, default);
-            }
+            let Envelope { headers, trailers, body } = response;
             let mut response = Response::new(WholeBody { data: body, trailers });
             *response.headers_mut() = headers;
             Ok(response)

@@ -35,17 +35,6 @@ pub(crate) fn advise(status: Status, default: Option<Duration>) -> Status {
     advised
 }
 
-/// The same for a status in a response, since the server may notice the deadline first.
-pub(crate) fn advise_in(fields: &mut HeaderMap, default: Option<Duration>) {
-    if let Some(default) = default
-        && fields.get(Status::GRPC_STATUS).is_some_and(|code| code == "4")
-        && let Some(status) = Status::from_header_map(fields)
-    {
-        let advised = Status::deadline_exceeded(with_advice(status.message(), default));
-        let _ = advised.add_header(fields);
-    }
-}
-
 fn with_advice(message: &str, default: Duration) -> String {
     format!(
         "{message}. The call set no deadline, so it had {default:?}; set one (in tonic, with \
