@@ -13,12 +13,18 @@ If the socket filled in the midst of a frame, hyper first hands over the rest of
 On real processes, writes that had run and were `UNAVAILABLE` fell from 3 to 0 in the first case, from 20 to 0 behind four responses of 3 MB, from 2 to 0 at a stop with TLS, and from 1 to 0 at a stop with a small window.
 A tester who attacked that lost 20 outcomes when the keep-alive ended a connection whose ping waited behind them. The gateway now lingers then too, if it has written an outcome in the last 60 s.
 
-**What is open.** A client that has been cut off has 60 s for room in its socket, as long again for the resets, and then 60 s to read on, or 40 s if it sends nothing. One that is slower still loses its outcomes, and so does one whose gateway is killed first.
-So does one whose responses have been in its socket for over 60 s when the gateway's ping, which waits behind them, is given up. [No bounded wait serves every reader](../../docs/promises.md#where-unavailable-cannot-be-helped).
-TCP delivers in order, so no outcome can overtake the bytes that are already in a socket, and without a limit, clients that do not read would keep their places and their memory for ever.
+**An argument that was partly wrong.** That left fixed limits of 60 s for the resets and 60 s to read on, since TCP delivers in order and clients that do not read must not keep their places for ever. A model that checked this found that it confused slow clients with those that do not read.
+The kernel tells them apart, by the bytes that are left in the socket. And a connection that is cut off has given back the memory of its calls, so it holds no more than any client may.
+A running gateway now renews each of those limits while that count moves and is not zero. It also lingers if its ping was given up behind such bytes, however old they are.
+To keep the socket nearly empty with `TCP_NOTSENT_LOWAT` was turned down: it would cut off after 20 s the slow readers whose responses now fit in the socket.
 
-**Test.** `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_client_whose_ping_waits_behind_an_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
+**What is open.** Each of these loses its outcomes.
+- A client that takes nothing for 40 s. Until it reads again, the gateway sees just what it sees of one that never will, and that one must lose its place. The same goes for one whose own kernel has taken everything, and that reads none of it in time.
+- A client that is still reading when a stopping gateway reaches its limit of 200 s.
+- Any client of a gateway that is killed, or that it cannot reach. A write that ran just before and one that did not look the same to it, and its own library makes the code.
+
+**Test.** `a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads`, `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_client_whose_ping_waits_behind_an_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
 For what is open, `a_write_has_an_outcome_however_long_its_client_takes_to_read`, which is expected to fail.
 
-**Cost.** A stop takes about 60 s if a client is frozen or gone, and up to 200 s if one reads slowly, where it took 22. A slow reader that is cut off can keep its place, and one frame's memory, for 60 s more.
+**Cost.** A stop takes about 60 s if a client is frozen or gone, and up to 200 s if one reads slowly, where it took 22. A slow reader that is cut off can keep its place, and one frame's memory, for as long as it reads.
 A call that is reset has no message that says why, and may have been one that the gateway had refused.

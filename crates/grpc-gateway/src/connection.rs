@@ -22,6 +22,7 @@ use crate::Shared;
 use crate::forward::Client;
 use crate::intake::Intake;
 use crate::memory::Charge;
+use crate::reader::Reader;
 use crate::wear::{ERRORS_MAX, WINDOW_BYTES};
 
 /// Enough for several pages at once on one connection.
@@ -49,15 +50,18 @@ pub(crate) async fn run(
     let counts = &gateway.counts;
     counts.connections.fetch_add(1, Relaxed);
     counts.open_connections.fetch_add(1, Relaxed);
+    let reader = Reader::new(&stream, &leaving);
     let life = async {
-        let Some(tls) = &gateway.tls else { return speak(&gateway, stream, client, leaving).await };
+        let Some(tls) = &gateway.tls else {
+            return speak(&gateway, (stream, &reader), client, leaving).await;
+        };
         let stream = tokio::select! {
             stream = timeout(gateway.limits.patience, tls.accept(stream)) => stream,
             _ = leaving.changed() => return Ok(()),
         };
         counts.failed_handshakes.fetch_add((!matches!(stream, Ok(Ok(_)))).into(), Relaxed);
         let stream = stream??;
-        speak(&gateway, stream, client, leaving).await
+        speak(&gateway, (stream, &reader), client, leaving).await
     };
     if let Err(error) = life.await {
         tracing::debug!(%peer, %error, "a connection has failed");
@@ -67,7 +71,7 @@ pub(crate) async fn run(
 
 async fn speak(
     gateway: &Shared,
-    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    (mut stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
@@ -80,7 +84,8 @@ async fn speak(
     let mut intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
     let ending = serve(gateway, &mut intake, Arc::clone(&client), leaving).await;
     // The keep-alive also gives up on a client whose ping only waits behind its outcomes.
-    let may_be_reading = intake.answered_at.is_some_and(|at| at.elapsed() < 3 * patience);
+    let may_be_reading =
+        reader.is_behind() || intake.answered_at.is_some_and(|at| at.elapsed() < 3 * patience);
     let last_words = intake.last_words();
     if last_words.is_empty() && !may_be_reading {
         ending?;
@@ -88,19 +93,23 @@ async fn speak(
         // They take the place of a response that was charged for, so they cannot be refused.
         let charge = Charge::new(&client.account);
         charge.add_to_response(last_words.len());
-        timeout(3 * patience, stream.write_all(&last_words)).await??;
+        reader.allow(3 * patience, stream.write_all(&last_words)).await??;
     }
     drop(last_words);
-    timeout(3 * patience, linger(stream, patience)).await?
+    reader.allow(3 * patience, linger(stream, reader, patience)).await?
 }
 
 /// To close while the client still sends would reset the connection, and lose what is unsent.
-async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin, patience: Duration) -> Ending {
+async fn linger(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    reader: &Reader,
+    patience: Duration,
+) -> Ending {
     // HTTP/2 has done this already, unless it was cut off.
     let _ = stream.shutdown().await;
     let mut ignored = vec![0; 8 << 10];
     // What is in the socket has as long to get through a stalled link as it had before.
-    while timeout(2 * patience, stream.read(&mut ignored)).await?? > 0 {}
+    while reader.allow(2 * patience, stream.read(&mut ignored)).await?? > 0 {}
     Ok(())
 }
 
@@ -233,9 +242,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_has_ended_outlasts_a_stall_of_its_link() {
-        let ((own, _client), patience) = (tokio::io::duplex(64), Duration::from_secs(20));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let own = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ((_staying, leaving), patience) = (watch::channel(()), Duration::from_secs(20));
+        let reader = Reader::new(&own, &leaving);
         let started = Instant::now();
-        assert!(linger(own, patience).await.is_err());
+        assert!(linger(own, &reader, patience).await.is_err());
         assert_eq!(started.elapsed(), 2 * patience);
     }
 }

@@ -5,7 +5,7 @@
 //! that the streams which HTTP/2 never saw have not run.
 
 use crate::frames::{
-    CONTINUATION, Cutter, DATA, GO_AWAY, HEAD_BYTES, HEADERS, Head, KIND_AT, PING,
+    CONTINUATION, Cutter, DATA, GO_AWAY, HEAD_BYTES, HEADERS, Head, KIND_AT, PING, RESET,
 };
 
 const ACK: u8 = 1;
@@ -96,6 +96,8 @@ impl Door {
             // HPACK's table is out of step once any fields are skipped. gRPC's requests have no
             // trailers, so no call that was let in needs it again.
             HEADERS | CONTINUATION => !self.is_shut,
+            // grpcio 1.51 resets a call that it has not sent, which HTTP/2 ends a connection for.
+            RESET => head.stream <= self.last_stream,
             // It says nothing, and HTTP/2 ends a connection that has ever had a hundred such.
             DATA if head.length == 0 && head.flags & END_OF_STREAM == 0 => false,
             // HTTP/2 now ignores it, and gives its part of the connection's window back.
@@ -108,7 +110,6 @@ impl Door {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frames::RESET;
 
     const WINDOW_UPDATE: u8 = 8;
 

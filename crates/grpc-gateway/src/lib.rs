@@ -11,6 +11,7 @@ mod frames;
 mod intake;
 mod memory;
 mod metrics;
+mod reader;
 mod tables;
 mod unfinished;
 mod unread;

@@ -212,6 +212,26 @@ async fn a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing() {
     assert!(site.serving.is_finished());
 }
 
+/// It needs many times the gateway's patience for what the sockets hold, and never stops reading.
+#[tokio::test]
+async fn a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads() {
+    let patience = 2 * PATIENCE;
+    let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+    let (mut stream, _running) = fill_the_sockets(&mut site).await;
+    socket2::SockRef::from(&stream).set_recv_buffer_size(64 << 10).unwrap();
+    let (mut bytes, mut piece) = (Vec::new(), vec![0; 8 << 20]);
+    while !ends_the_first_call(&bytes) {
+        let_pass(patience).await;
+        let _ = stream.write_all(&frame(8, 0, 0, &[0, 0, 0, 1])).await;
+        let count = stream.read(&mut piece).await.unwrap_or(0);
+        assert!(count > 0, "the write has run, and its outcome is lost");
+        bytes.extend(&piece[..count]);
+        // The kernel keeps real time.
+        let _ = timeout(Duration::from_secs(2), stream.peek(&mut [0])).await;
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
 #[tokio::test]
 #[ignore = "known bug: a-begun-grpc-response-is-lost-with-its-connection"]
 async fn a_write_has_an_outcome_however_long_its_client_takes_to_read() {

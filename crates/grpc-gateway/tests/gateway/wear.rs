@@ -108,3 +108,16 @@ async fn a_client_is_asked_to_leave_before_its_malformed_calls_cost_its_connecti
     let round = |round: u32| with_ping((100 * round..100 * (round + 1)).flat_map(pair).collect());
     assert!(send_beside_a_write((0..15).map(round)).await);
 }
+
+/// grpcio 1.51 sends that for a call which is cancelled before it has left.
+#[tokio::test]
+async fn a_reset_of_a_stream_that_was_never_opened_costs_no_other_call() {
+    let mut site = Site::new(None, Limits::default()).await;
+    let mut stream = start_put(&site).await;
+    let running = site.puts.recv().await.unwrap();
+    let frames = [frame(RESET, 0, 3, &[0, 0, 0, 8]), frame(PING, 0, 0, &[0; 8])];
+    stream.write_all(&frames.concat()).await.unwrap();
+    read_up_to(&mut stream, PING).await;
+    drop(running);
+    read_up_to(&mut stream, DATA).await;
+}

@@ -58,8 +58,9 @@ pub(crate) fn frame_socket(interface: u32, buffer_bytes: usize) -> io::Result<So
     if result == 0 { Ok(socket) } else { Err(io::Error::last_os_error()) }
 }
 
-/// The kernel's memory for what `socket` has sent and the device has not yet taken.
-pub(crate) fn unsent_bytes(socket: &Socket) -> usize {
+/// The kernel's memory for what `socket` has sent and the device has not yet taken. For TCP, it is
+/// the bytes that the peer has not acknowledged.
+pub fn unsent_bytes(socket: &impl AsRawFd) -> usize {
     let mut bytes: c_int = 0;
     // SAFETY: this request writes one `int`, and `bytes` outlives the call.
     unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };

@@ -18,7 +18,8 @@ use nix::time::{ClockId, clock_gettime};
 use oncue_proto::Time;
 
 pub(crate) use self::batch::{Batch, Received};
-pub(crate) use self::calls::{frame_socket, run_only_when_idle, unsent_bytes, wait_for_events};
+pub use self::calls::unsent_bytes;
+pub(crate) use self::calls::{frame_socket, run_only_when_idle, wait_for_events};
 pub use self::cpus::pin_to;
 pub(crate) use self::cpus::{allowed_cpus, has_cpu_quota, pinnable_cpus, this_cpu, wake_apart};
 pub(crate) use self::datagrams::{Inbox, is_queue_full, is_too_large, send};
