@@ -119,8 +119,8 @@ impl Runtime {
         Ok(())
     }
 
-    /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end. Says
-    /// whether they did.
+    /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end, and
+    /// for their callers to have the answers. Says whether they ended.
     pub fn drain(&self, limit: Duration) -> bool {
         let Some(shared) = &self.shared else { return true };
         shared.drain(Drain::Leaving);
@@ -129,8 +129,9 @@ impl Runtime {
         let give_up_at = os::now() + limit;
         loop {
             let is_drained = !shared.has_unfinished_requests();
+            let is_awaited = shared.repeat_answers();
             sleep(DRAIN_LINGER);
-            if is_drained || os::now() >= give_up_at {
+            if is_drained && !is_awaited || os::now() >= give_up_at {
                 return is_drained;
             }
         }

@@ -141,6 +141,17 @@ impl Shared {
         }
     }
 
+    /// Returns whether any caller may still lack its answer.
+    pub(crate) fn repeat_answers(&self) -> bool {
+        let mut has_any = false;
+        for lane in &self.lanes {
+            has_any |= lane.server.visit(|server| server.repeat_answers(crate::now()));
+            lane.server.kick();
+            self.dialer.sleep.wake_one();
+        }
+        has_any
+    }
+
     pub(crate) fn has_unfinished_requests(&self) -> bool {
         let has_any = |lane: &Lane| lane.server.visit(|server| server.has_unfinished_requests());
         // A handler may outlast its caller, and so its record.

@@ -1,5 +1,6 @@
 //! A host that stops on purpose.
 
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -61,4 +62,43 @@ async fn a_started_call_is_finished_and_a_later_one_is_refused() {
     release.send(()).unwrap();
     assert!(pair.server.drain(PATIENCE));
     assert_eq!(started.await.into_result().unwrap(), pattern(500_000));
+}
+
+/// Passes datagrams between one caller and `server`, but loses the first `losses` long ones back.
+fn relay(socket: UdpSocket, server: SocketAddr, long_bytes: usize, mut losses: u32) {
+    let (mut caller, mut bytes) = (server, vec![0; 1 << 16]);
+    std::thread::spawn(move || {
+        while let Ok((count, from)) = socket.recv_from(&mut bytes) {
+            if from != server {
+                caller = from;
+                let _ = socket.send_to(&bytes[..count], server);
+            } else if count >= long_bytes && losses > 0 {
+                losses -= 1;
+            } else {
+                let _ = socket.send_to(&bytes[..count], caller);
+            }
+        }
+    });
+}
+
+/// A caller that has waited long asks again only seldom.
+#[tokio::test]
+async fn a_drain_repeats_a_lost_answer_until_its_caller_has_it() {
+    static RUNS: AtomicU64 = AtomicU64::new(0);
+    let service = Service::new("test").handle_async(COUNT, |_, _| async {
+        RUNS.fetch_add(1, SeqCst);
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        Ok(pattern(400))
+    });
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let alias = socket.local_addr().unwrap();
+    let server = Host::bind(Config { aliases: vec![alias], ..config() }).unwrap();
+    let pair = Pair::calling(server.service(service).start().unwrap(), config());
+    relay(socket, pair.server.address(), 400, 5);
+    let shard = pair.client.shard(&[alias]).unwrap();
+    let started = pair.client.call(&shard, COUNT, pattern(8));
+    wait_until("it runs", || RUNS.load(SeqCst) == 1);
+    assert!(pair.server.drain(PATIENCE));
+    drop(pair.server);
+    assert_eq!(started.await.into_result(), Ok(pattern(400)));
 }

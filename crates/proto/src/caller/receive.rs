@@ -119,7 +119,12 @@ impl<T> Caller<T> {
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
                 if session.attempts.get(attempt).is_none() =>
             {
-                session.acknowledge(attempt)
+                session.acknowledge(attempt);
+                // A server that speaks and counts as silent is leaving, and waits for this.
+                if session.route.is_silent() {
+                    session.owes_word = true;
+                    self.sessions.ready.join(key);
+                }
             }
             // An answer that comes too late is no reason to send more.
             _ if frame.attempt().is_none_or(|it| session.attempts.get(it).is_none()) => {}

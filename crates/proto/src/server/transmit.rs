@@ -36,6 +36,11 @@ impl Reporter<'_> {
 impl Server {
     pub(super) fn pack(&mut self, now: Time, transmit: &mut Transmit) -> bool {
         while let Some(session) = self.next_to_pack(now) {
+            // A server that is leaving always has that to say, so an echo cannot wait for the rest.
+            if self.drain != Drain::Staying && self.pack_mtu_echo(session, transmit) {
+                self.sessions.ready.join(session);
+                return true;
+            }
             if self.pack_session(now, session, transmit) || self.pack_mtu_echo(session, transmit) {
                 if self.sessions[session].mtu.owes_echo() {
                     self.sessions.ready.join(session);
