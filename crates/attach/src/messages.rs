@@ -10,13 +10,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::seat::Garbled;
 
-/// Goes up with any change to these messages or to a seat. The first two of each kind never change.
+/// Goes up with any change to these messages or to a seat, other than one that a service asks for
+/// behind its `Hello`. The first two of each kind never change.
 pub(crate) const VERSION: u32 = 8;
 
 /// Bounds what a core does for one turn, besides its answer. More go by the line.
 pub(crate) const MESSAGES_A_TURN_MAX: usize = 512;
 
 pub(crate) type Addresses = ArrayVec<SocketAddr, REPLICAS_MAX>;
+
+/// Whether a call with so many replicas may have been drawn from more. Only then does its service
+/// choose among them, and so need to know which are silent.
+pub(crate) fn may_be_drawn(replicas: &Addresses) -> bool {
+    replicas.is_full()
+}
 
 /// From a service.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,6 +57,8 @@ pub(crate) enum ToHost<'a> {
         call: u64,
         at_ns: u64,
     },
+    /// It takes `EndedAmidSilence`. This follows `Hello` in its letter, where no older host looks.
+    TakesSilences,
 }
 
 /// From its host.
@@ -77,6 +86,13 @@ pub(crate) enum ToService<'a> {
     /// On the line only, and once for a request: its caller has given it up.
     Cancelled {
         request: u64,
+    },
+    /// In place of `Ended`, for a call that may have been drawn from a pool, if any of its replicas
+    /// is silent.
+    EndedAmidSilence {
+        call: u64,
+        verdict: Verdict<'a>,
+        silent: Vec<SocketAddr>,
     },
 }
 

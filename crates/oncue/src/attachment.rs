@@ -46,6 +46,7 @@ impl Attachment {
     /// returns. Before it fails, it waits for 10 s at most.
     pub fn serve(&self, service: Service) -> Result<(), Error> {
         let (host, names) = (self.uplink.host_addresses(), [service.name()]);
+        crate::part::note_attached(self.uplink.socket(), service.name(), &host);
         self.uplink.serve(service.into_hosted(&self.client, host, &names)?)
     }
 

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Once, OnceLock};
@@ -18,6 +19,10 @@ const WARN_AFTER: Duration = Duration::from_secs(10);
 
 /// An address is enough to tell apart the hosts that a process runs, or is attached to.
 static ENTRIES: LazyLock<ArcSwap<Vec<Entry>>> = LazyLock::new(ArcSwap::default);
+
+/// Each service that this process has attached. It stays once it has stopped, as its last
+/// announcement does.
+static ATTACHED: LazyLock<ArcSwap<Vec<Attached>>> = LazyLock::new(ArcSwap::default);
 
 /// One shard of a named service, for [`Shard::asking_for`](crate::Shard::asking_for). A host
 /// declines a call for a part that it is not [`Serving`]. `oncue-names` uses both for you.
@@ -79,7 +84,7 @@ pub(crate) struct Addressee {
     /// The addresses at which its host is called. An attached service learns them later.
     host: Arc<ArcSwap<Vec<SocketAddr>>>,
     name: u64,
-    /// The names of all the services that this process runs at that host.
+    /// The names of all the services that started with it, at that host.
     services: Box<[u64]>,
 }
 
@@ -99,12 +104,28 @@ impl Addressee {
         // has may be for this one, which then no longer goes by its own.
         let is_own_name = !part.needs_announcing
             && part.name == self.name
-            && announced().all(|it| self.services.contains(&it.name));
+            && announced().all(|it| self.services.contains(&it.name) || it.is_of_attached());
         if !is_own_name {
             warn_if_lasting();
         }
         is_own_name
     }
+}
+
+#[derive(Clone)]
+struct Attached {
+    socket: PathBuf,
+    name: u64,
+    host: Arc<ArcSwap<Vec<SocketAddr>>>,
+}
+
+/// Services attach one by one, so each learns in this way which names are the others' own.
+pub(crate) fn note_attached(socket: &Path, name: &str, host: &Arc<ArcSwap<Vec<SocketAddr>>>) {
+    let new = Attached { socket: socket.into(), name: hash(name), host: Arc::clone(host) };
+    ATTACHED.rcu(|all| {
+        let others = all.iter().filter(|it| it.name != new.name || it.socket != socket);
+        Vec::from_iter(others.chain([&new]).cloned())
+    });
 }
 
 fn warn_if_lasting() {
@@ -144,6 +165,10 @@ impl Entry {
             let is_anywhere = host.ip().is_unspecified() || self.address.ip().is_unspecified();
             host.port() == self.address.port() && (is_anywhere || host.ip() == self.address.ip())
         })
+    }
+
+    fn is_of_attached(&self) -> bool {
+        ATTACHED.load().iter().any(|it| it.name == self.name && self.is_at(&it.host.load()))
     }
 
     fn is_beside(&self, other: &Self) -> bool {

@@ -16,7 +16,7 @@ use oncue_proto::Time;
 use super::lodging::Lodging;
 use super::tenancy::Tenancy;
 use crate::line::{self, Letter};
-use crate::messages::{ToHost, ToService, VERSION};
+use crate::messages::{self, ToHost, ToService, VERSION};
 use crate::os;
 
 /// For each name that a user may take: one version serving, one arriving, and some leaving.
@@ -121,7 +121,8 @@ fn attend(
     };
     let methods = methods.chars().filter(|it| !it.is_control()).take(METHODS_TEXT_BYTES_MAX);
     let about = format!("{} [attached, process {}]", String::from_iter(methods), peer.pid());
-    let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about)?;
+    let takes_silences = matches!(messages::each(&buffer).nth(1), Some(Ok(ToHost::TakesSilences)));
+    let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about, takes_silences)?;
     *made = Some(Arc::clone(&tenancy));
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
     let (memories, recalls) = files.split_at(2);

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::tenancy::Tenancy;
 use super::visit::Visit;
 use crate::line::{BUDGET_BYTES, Budget, Charge, Letter};
-use crate::messages::{Addresses, Outgoing, ToService, Verdict};
+use crate::messages::{Addresses, Outgoing, ToService, Verdict, may_be_drawn};
 
 /// Beyond [`BUDGET_BYTES`] new calls are refused. Beyond this, open ones lose their responses.
 const RESPONSES_BYTES_MAX: usize = 2 * BUDGET_BYTES;
@@ -66,6 +66,8 @@ struct Errand {
     visit: Option<Arc<Visit>>,
     /// Its key in [`Calls::open`].
     entry: Option<(u64, u64)>,
+    /// Its replicas, if the service is to be told which are silent.
+    drawn: Option<Arc<Replicas>>,
     _charge: Charge,
 }
 
@@ -96,7 +98,11 @@ impl Errand {
             Verdict::Response(_, body) => (body.len(), verdict),
             _ => (0, verdict),
         };
-        let letter = Letter::new(&ToService::Ended { call, verdict }, Some(budget.charge(bytes)));
+        let message = match Vec::from_iter(self.drawn.iter().flat_map(|it| it.silent())) {
+            silent if silent.is_empty() => ToService::Ended { call, verdict },
+            silent => ToService::EndedAmidSilence { call, verdict, silent },
+        };
+        let letter = Letter::new(&message, Some(budget.charge(bytes)));
         match &self.visit {
             Some(visit) => visit.deliver(letter),
             None => self.tenancy.line.post(letter),
@@ -125,7 +131,7 @@ impl Tenancy {
     pub(super) fn call(self: &Arc<Self>, outgoing: Outgoing<'_>, visit: Option<&Arc<Visit>>) {
         let Outgoing {
             call: id,
-            replicas,
+            replicas: addresses,
             preferred,
             service,
             method,
@@ -136,7 +142,7 @@ impl Tenancy {
         let Some((mut errand, is_over_budget)) = self.errand(content.payload.len(), visit) else {
             return;
         };
-        let replicas = match self.shard(&replicas) {
+        let replicas = match self.shard(&addresses) {
             _ if service == const { MethodId::new(STORE_SERVICE, "").service } => {
                 return errand.end(id, Verdict::Response(Status::Failed, NOT_FOR_SERVICES));
             }
@@ -149,7 +155,12 @@ impl Tenancy {
                     .end(id, Verdict::Response(Status::Failed, error.to_string().as_bytes()));
             }
         };
-        let preferring = preferred.map(|replica| Arc::new(replicas.preferring(replica.into())));
+        errand.drawn =
+            (self.takes_silences && may_be_drawn(&addresses)).then(|| Arc::clone(&replicas));
+        let preferred = preferred.and_then(|index| addresses.get(usize::from(index)));
+        let preferred =
+            preferred.and_then(|&address| replicas.addresses().position(|it| it == address));
+        let preferring = preferred.map(|replica| Arc::new(replicas.preferring(replica)));
         let (now, replicas) = (now(), preferring.unwrap_or(replicas));
         let call = Call {
             first_replica: replicas.choose(now, service, rand::random()),
@@ -201,6 +212,7 @@ impl Tenancy {
             tenancy: Arc::clone(self),
             visit: visit.cloned(),
             entry: None,
+            drawn: None,
             _charge: charge,
         };
         Some((errand, is_over_budget))
@@ -231,7 +243,13 @@ impl Tenancy {
         if shards.len() >= SHARDS_MAX {
             shards.clear();
         }
-        let replicas = (self.house.resolve)(addresses)?;
+        // A name may have addresses of both IP versions, which its service cannot sort out before
+        // it has attached.
+        let resolve = &self.house.resolve;
+        let replicas = resolve(addresses).or_else(|error| {
+            let in_reach = addresses.iter().copied().filter(|&it| resolve(&[it]).is_ok());
+            resolve(&Addresses::from_iter(in_reach)).map_err(|_| error)
+        })?;
         shards.insert(addresses.clone(), Arc::clone(&replicas));
         Ok(replicas)
     }

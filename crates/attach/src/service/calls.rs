@@ -6,14 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_host::{Outcome, Sink, finish_at_once};
-use oncue_proto::{Buffer, Call, Ending, Refusal, Time};
+use oncue_proto::{Buffer, Call, Ending, Refusal, Replicas, Time};
 use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 
 use super::session::Session;
 use super::worker;
 use crate::line::{BUDGET_BYTES, Letter};
-use crate::messages::{Addresses, Content, Outgoing, ToHost};
+use crate::messages::{Addresses, Content, Outgoing, ToHost, ToService, may_be_drawn};
 
 /// The host ends every call by its deadline. If it has not this much later, it is not running.
 const HOST_SLACK: Duration = Duration::from_millis(10);
@@ -27,6 +27,8 @@ pub(super) struct OpenCall {
     token: u64,
     deadline: Time,
     is_timer: bool,
+    /// Its replicas, if the host will say which are silent.
+    drawn: Option<Arc<Replicas>>,
 }
 
 impl Session {
@@ -43,6 +45,7 @@ impl Session {
             return finish_at_once(sink, vec![(token, outcome)]);
         }
         let replicas: Addresses = call.replicas.addresses().collect();
+        let drawn = may_be_drawn(&replicas).then(|| Arc::clone(&call.replicas));
         let mut calls = self.calls.lock();
         if !self.has_room(&calls) {
             drop(calls);
@@ -52,7 +55,7 @@ impl Session {
         }
         let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =
             *call;
-        calls.insert(id, OpenCall { sink, token, deadline, is_timer: false });
+        calls.insert(id, OpenCall { sink, token, deadline, is_timer: false, drawn });
         drop(calls);
         let (deadline_ns, payload) = (deadline.as_nanos(), &call.payload[..]);
         let content = Content { is_write, is_traced, deadline_ns, priority, payload };
@@ -77,7 +80,7 @@ impl Session {
         if !self.has_room(&calls) {
             return false;
         }
-        calls.insert(id, OpenCall { sink, token, deadline: at, is_timer: true });
+        calls.insert(id, OpenCall { sink, token, deadline: at, is_timer: true, drawn: None });
         drop(calls);
         self.send(&ToHost::Timer { call: id, at_ns: at.as_nanos() }, 0);
         true
@@ -92,15 +95,23 @@ impl Session {
         let Some(is_timer) = is_timer else { return };
         if is_timer {
             // The host will say no more of it.
-            self.end_call(id, Outcome::Busy(Refusal::Declined));
+            let timer = self.calls.lock().remove(&id);
+            timer.into_iter().for_each(|it| it.end(Outcome::Busy(Refusal::Declined)));
         }
         self.send(&ToHost::Cancel { call: id }, 0);
     }
 
-    pub(super) fn end_call(&self, id: u64, outcome: Outcome<Buffer>) {
+    /// Ends a call, if `message` says so.
+    pub(super) fn take_ending(&self, message: ToService<'_>) {
+        let (id, verdict, silent) = match message {
+            ToService::Ended { call, verdict } => (call, verdict, Vec::new()),
+            ToService::EndedAmidSilence { call, verdict, silent } => (call, verdict, silent),
+            _ => return,
+        };
         let call = self.calls.lock().remove(&id);
         if let Some(call) = call {
-            call.end(outcome);
+            call.drawn.as_ref().inspect(|it| it.learn_silent(oncue_host::now(), &silent));
+            call.end(verdict.into());
         }
     }
 

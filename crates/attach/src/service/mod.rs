@@ -10,7 +10,7 @@ mod worker;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -59,6 +59,11 @@ impl Uplink {
         let (session, calls_started, calls_turned_away, is_stopping) = Default::default();
         let host_addresses = Arc::default();
         Self { socket, session, host_addresses, calls_started, calls_turned_away, is_stopping }
+    }
+
+    /// Where it attaches.
+    pub fn socket(&self) -> &Path {
+        &self.socket
     }
 
     /// The address and the aliases of the host that it last attached to, kept up to date.

@@ -110,7 +110,9 @@ impl Session {
             match line::read(socket, &mut buffer) {
                 Ok(ToService::Attached) => self.was_attached.store(true, SeqCst),
                 Ok(ToService::Released) => self.is_released.store(true, SeqCst),
-                Ok(ToService::Ended { call, verdict }) => self.end_call(call, verdict.into()),
+                Ok(it @ (ToService::Ended { .. } | ToService::EndedAmidSilence { .. })) => {
+                    self.take_ending(it)
+                }
                 Ok(ToService::Cancelled { request }) => self.requests.cancel(request),
                 _ => return self.end(),
             }
@@ -200,7 +202,7 @@ fn greet(path: &Path, service: &Hosted) -> Result<(UnixStream, Welcome), Failure
     let methods = list_methods(service.spec.methods.iter().map(|it| (it.name, it.is_write)));
     let hello = ToHost::Hello { version: VERSION, name: service.spec.name, methods: &methods };
     // A host that refuses at once has closed the socket, and its reason is still there to read.
-    let _ = Letter::new(&hello, None).write_to(&socket);
+    let _ = Letter::new(&(hello, ToHost::TakesSilences), None).write_to(&socket);
     match line::read(&socket, &mut Vec::new())? {
         ToService::Welcome(welcome) => Ok((socket, welcome)),
         ToService::Refused { reason } => Err(lasting(reason.into())),

@@ -153,9 +153,7 @@ impl Worker {
             ToService::Resume { request } => {
                 let task = requests.take(request).ok_or(Garbled)?;
                 for message in messages::each(inbox) {
-                    if let ToService::Ended { call, verdict } = message? {
-                        session.end_call(call, verdict.into());
-                    }
+                    session.take_ending(message?);
                 }
                 Ok(requests.resume(task))
             }

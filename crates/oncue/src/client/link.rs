@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use oncue_attach::Uplink;
 use oncue_host::{Dialer, Ticket, Unmade, finish_at_once, make_request};
 use oncue_proto::{Call, Downlink, Ending, MethodId, Origin, Settings};
@@ -29,6 +30,11 @@ impl Link {
 
     pub(super) fn address(&self) -> Option<SocketAddr> {
         if let Self::Own(dialer) = self { Some(dialer.address()) } else { None }
+    }
+
+    /// Those of an attached client's host, which may be unknown or change after a shard is made.
+    pub(super) fn host_addresses(&self) -> Option<Arc<ArcSwap<Vec<SocketAddr>>>> {
+        if let Self::Attached(uplink) = self { Some(uplink.host_addresses()) } else { None }
     }
 
     pub(super) fn route_mtu(&self, remote: SocketAddr) -> Option<usize> {

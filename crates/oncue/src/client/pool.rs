@@ -4,10 +4,13 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use oncue_proto::{Origin, REPLICAS_MAX, Replicas, Route};
 use rand::seq::SliceRandom;
 
 use super::Shard;
+use super::link::Link;
+use super::shard::share_ip_version;
 
 /// Any number of hosts that can all answer the same calls. Make it with
 /// [`Client::pool`](crate::Client::pool), and [draw](Self::draw) from it for each call.
@@ -18,14 +21,16 @@ pub struct Pool {
     ring: Box<[Arc<Route>]>,
     /// All of them, if they are few enough.
     whole: Option<Shard>,
+    /// The addresses of the host, if the client is attached. It may not reach all of the ring.
+    host: Option<Arc<ArcSwap<Vec<SocketAddr>>>>,
 }
 
 impl Pool {
-    pub(super) fn new(origin: Arc<Origin>, mut ring: Box<[Arc<Route>]>) -> Self {
+    pub(super) fn new(origin: Arc<Origin>, mut ring: Box<[Arc<Route>]>, link: &Link) -> Self {
         ring.shuffle(&mut rand::rng());
         let all = || Shard(Replicas::new(Arc::clone(&origin), ring.iter().cloned()).into(), None);
         let whole = (ring.len() <= REPLICAS_MAX).then(all);
-        Self { origin, ring, whole }
+        Self { origin, ring, whole, host: link.host_addresses() }
     }
 
     /// Up to eight of the hosts, for one call to choose among by their load. It takes no lock.
@@ -37,7 +42,10 @@ impl Pool {
             return whole.clone();
         }
         let (before, after) = self.ring.split_at(rand::random_range(..self.ring.len()));
-        let others = || after[1..].iter().chain(before);
+        let own = self.host.as_ref().and_then(|host| host.load().first().copied());
+        let is_in_reach =
+            |it: &&Arc<Route>| own.is_none_or(|own| share_ip_version(own, it.address()));
+        let others = || after[1..].iter().chain(before).filter(is_in_reach);
         let answering = others().filter(|route| !route.is_silent());
         let silent = others().filter(|route| route.is_silent());
         let routes = after[..1].iter().chain(answering).chain(silent).take(REPLICAS_MAX);

@@ -95,7 +95,7 @@ impl Identity {
         if addresses.is_empty() {
             return Err(Error::Invalid("a pool has no replicas; give it one or more".into()));
         }
-        Ok(Pool::new(Arc::clone(&self.origin), self.routes_to(addresses)?))
+        Ok(Pool::new(Arc::clone(&self.origin), self.routes_to(addresses)?, &self.link))
     }
 
     fn routes_to(&self, addresses: &[SocketAddr]) -> Result<Box<[Arc<Route>]>, Error> {
@@ -124,11 +124,14 @@ impl Routes {
     }
 }
 
+pub(super) fn share_ip_version(own: SocketAddr, replica: SocketAddr) -> bool {
+    own.is_ipv4() == replica.is_ipv4() || own.is_ipv6() && own.ip().is_unspecified()
+}
+
 fn check_reach(own: SocketAddr, replica: SocketAddr) -> Result<(), Error> {
-    let is_dual = own.is_ipv6() && own.ip().is_unspecified();
     let advice = if replica.port() == 0 {
         "give the port that its host listens on"
-    } else if own.is_ipv4() != replica.is_ipv4() && !is_dual {
+    } else if !share_ip_version(own, replica) {
         "use one IP version, or listen on [::] for both"
     } else {
         return Ok(());

@@ -20,7 +20,7 @@ use crate::context::{describe, trace};
 use crate::{ECHO, PATIENCE, Pair, config, echo, pattern};
 
 const ASK: Method<(), String> = Method::read("test", "ask");
-const FAR_ECHO: RawMethod = Method::raw_read("far", "echo");
+pub(crate) const FAR_ECHO: RawMethod = Method::raw_read("far", "echo");
 const FAR_ASK: Method<(), String> = Method::read("far", "ask");
 
 /// A host at which `test` may attach.
@@ -37,8 +37,8 @@ impl Site {
     fn with_hang_limit(config: Config, hang_limit: Duration) -> Self {
         let folder = TempDir::new().unwrap();
         let stranger = Attachable { users: vec!["54321".into()], ..Attachable::new("theirs") };
-        let attachments =
-            AttachConfig::new(folder.path().join("socket"), [Attachable::new("test"), stranger]);
+        let names = [Attachable::new("test"), Attachable::new("other"), stranger];
+        let attachments = AttachConfig::new(folder.path().join("socket"), names);
         let attachments = AttachConfig { hang_limit, ..attachments };
         let far = Service::new("far")
             .handle(FAR_ECHO, |_, request| Ok(request))

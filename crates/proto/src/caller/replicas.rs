@@ -71,6 +71,22 @@ impl Replicas {
         self.routes.iter().all(|route| route.is_silent())
     }
 
+    /// The addresses of those that are silent.
+    pub fn silent(&self) -> impl Iterator<Item = SocketAddr> {
+        self.routes.iter().filter(|route| route.is_silent()).map(|route| route.address)
+    }
+
+    /// Takes the word of the host that makes this origin's calls, that just these are silent.
+    pub fn learn_silent(&self, now: Time, silent: &[SocketAddr]) {
+        for route in &self.routes {
+            if silent.contains(&route.address) {
+                route.note_silence(now)
+            } else {
+                route.note_heard()
+            }
+        }
+    }
+
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
         let rank = (service, u8::MAX);
