@@ -16,6 +16,7 @@ A tester who attacked that lost 20 outcomes when the keep-alive ended a connecti
 **An argument that was partly wrong.** That left fixed limits of 60 s for the resets and 60 s to read on, since TCP delivers in order and clients that do not read must not keep their places for ever. A model that checked this found that it confused slow clients with those that do not read.
 The kernel tells them apart, by the bytes that are left in the socket. And a connection that is cut off has given back the memory of its calls, so it holds no more than any client may.
 A running gateway now renews each of those limits while that count moves and is not zero. It also lingers if its ping was given up behind such bytes, however old they are.
+On real processes, a client read 12 responses of 256 KiB at 4 KB/s. It lost 11 outcomes before, and none after, in one run each.
 To keep the socket nearly empty with `TCP_NOTSENT_LOWAT` was turned down: it would cut off after 20 s the slow readers whose responses now fit in the socket.
 
 **What is open.** Each of these loses its outcomes.
