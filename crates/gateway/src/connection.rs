@@ -16,11 +16,13 @@ use crate::Shared;
 use crate::alarm::Alarm;
 use crate::memory::Account;
 use crate::parser::{Begun, Command, Parser, Request};
+use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
 use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
+use crate::tcp;
 
 /// How far a read may reach past the value that is being received. What it brings is not known
 /// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
@@ -36,8 +38,8 @@ const SMALL_VALUE_BYTES: usize = 4 << 10;
 /// How often a connection looks for what would not wake it, such as memory that others have freed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
-/// How long a gateway that is stopping waits for the rest of a request, or for a client to pause.
-const LAST_REQUEST_TIME: Duration = Duration::from_secs(1);
+/// How often a connection asks whether its client's machine has gone.
+const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Who wanted a connection to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,11 @@ pub(crate) struct Connection<'a, Client, Session> {
     starved_since: Option<Time>,
     /// It will send no more, but is still owed its replies.
     is_leaving: bool,
+    /// Once the gateway has hung up.
+    parting: Option<Parting>,
+    /// The gateway ends it, though the client has not.
+    is_dismissed: bool,
+    peer_checked_at: Time,
 }
 
 impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
@@ -86,6 +93,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             alarm,
             starved_since,
             is_leaving,
+            parting: None,
+            is_dismissed: false,
+            peer_checked_at: oncue::now(),
         };
         let waker = Waker::from(Arc::clone(&bell));
         poll_fn(|task| {
@@ -98,8 +108,12 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     }
 
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
+        self.give_up_on_absent_client(oncue::now());
         if self.poll_work(context).is_ready() {
-            let is_ours = self.shared.is_stopping() || self.pipeline.has_dropped_write();
+            if self.pipeline.has_dropped_write() {
+                self.shared.note_cut_short();
+            }
+            let is_ours = self.is_dismissed || self.pipeline.has_dropped_write();
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
@@ -111,12 +125,31 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.progress.note(oncue::now());
             self.socket.excuse_wait();
         }
-        let review = (waits_for_memory || self.shared.is_stopping()).then_some(REVIEW_INTERVAL);
+        let review = match waits_for_memory || self.shared.is_stopping() || self.parting.is_some() {
+            true => Some(REVIEW_INTERVAL),
+            false => self.socket.tcp().map(|_| PEER_CHECK_INTERVAL),
+        };
         if let Some(wait) = self.pipeline.review_within().into_iter().chain(review).min() {
             self.alarm.ring_within(wait, context);
         }
         let waits_for_client = is_sending || self.pipeline.is_empty() && !waits_for_memory;
-        self.socket.poll_hoarding(context, waits_for_client).map(Err)
+        let error = ready!(self.socket.poll_hoarding(context, waits_for_client));
+        self.shared.note_cut_short();
+        Poll::Ready(Err(error))
+    }
+
+    /// Its writes that have arrived are still read.
+    fn give_up_on_absent_client(&mut self, now: Time) {
+        // An alarm that was set before the last check rings early.
+        if now - self.peer_checked_at >= PEER_CHECK_INTERVAL / 2 {
+            self.peer_checked_at = now;
+            self.socket.tcp().into_iter().for_each(tcp::end_if_peer_has_gone);
+        }
+        if let Some(&since) = self.shared.stopping_since.get()
+            && self.socket.blocked_since().is_some_and(|it| now - it.max(since) >= LAST_REPLY_TIME)
+        {
+            self.socket.give_up_output();
+        }
     }
 
     /// Replies are sent after the read that follows them. So by the time that a client has its
@@ -131,9 +164,12 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
             self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
             let has_read = self.read_requests(context);
+            if !self.is_leaving && self.pipeline.has_said_all() && self.socket.output.is_empty() {
+                self.socket.hang_up(context);
+                self.parting.get_or_insert_with(|| Parting::new(oncue::now()));
+            }
             if self.is_leaving && self.owes_nothing() {
-                // A gateway that is stopping takes no new client who could leave more.
-                if self.pipeline.may_leave_writes() || self.shared.is_stopping() {
+                if self.may_leave_writes() {
                     return Poll::Ready(());
                 }
                 self.socket.hang_up(context);
@@ -157,13 +193,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                     Poll::Ready(Ok(0) | Err(_)) => self.is_leaving = true,
                     Poll::Ready(Ok(bytes)) => {
                         self.pipeline.note_read(bytes, now);
+                        self.parting.iter_mut().for_each(|it| it.note_input(now));
                         bytes_read += bytes;
                     }
                     // Without a budget, tokio is only making way for other connections.
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
                         self.pipeline.note_drained(now);
-                        self.is_leaving = self.is_time_to_stop(now);
+                        self.wind_down(now);
                         break;
                     }
                 }
@@ -198,14 +235,28 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         has_room
     }
 
-    /// Whether a gateway that is stopping reads no more, now that the socket is empty. What comes
-    /// between that and the close is lost, so it waits for a moment at which it can close at once.
-    fn is_time_to_stop(&self, now: Time) -> bool {
-        let Some(&since) = self.shared.stopping_since.get() else { return false };
-        match self.parser.begun(&self.socket.input) != Begun::Nothing {
-            true => now - since.max(self.progress.at()) >= LAST_REQUEST_TIME,
-            false => self.owes_nothing() || now - since >= LAST_REQUEST_TIME,
+    /// Takes the next step towards a close, if one is due now that the socket is empty.
+    fn wind_down(&mut self, now: Time) {
+        // What came between the last read and the close would be lost.
+        let can_close = self.owes_nothing() && self.may_leave_writes();
+        if let Some(parting) = &mut self.parting {
+            match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
+                Verdict::Quiet if can_close => {}
+                Verdict::Overdue if self.shared.is_stopping() => self.shared.note_cut_short(),
+                _ => return,
+            }
+            (self.is_leaving, self.is_dismissed) = (true, true);
+        } else if let Some(&since) = self.shared.stopping_since.get() {
+            let is_between_requests = self.parser.begun(&self.socket.input) == Begun::Nothing;
+            if is_between_requests && self.owes_nothing() || now - since >= LAST_REQUEST_TIME {
+                self.pipeline.cut();
+            }
         }
+    }
+
+    /// A gateway that is stopping takes no new client who could leave more.
+    fn may_leave_writes(&self) -> bool {
+        self.pipeline.may_leave_writes() || self.shared.is_stopping()
     }
 
     fn owes_nothing(&self) -> bool {

@@ -9,11 +9,13 @@ mod background;
 mod bell;
 mod calls;
 mod connection;
+mod door;
 mod look;
 mod memory;
 mod monitor;
 mod order;
 pub mod parser;
+mod parting;
 mod pipeline;
 mod queue;
 mod refresh;
@@ -29,7 +31,8 @@ mod tls;
 mod turns;
 mod window;
 
-use std::io::{self, Write};
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -44,6 +47,7 @@ use tokio_rustls::TlsAcceptor;
 
 use background::Background;
 use connection::{Connection, EndedBy};
+use door::Door;
 use memory::Pool;
 pub use monitor::Monitor;
 use seats::{Progress, Seats};
@@ -53,9 +57,6 @@ use stats::{Counter, Stats};
 pub use store::{Call, Portions, Store};
 use turns::Turns;
 use window::Window;
-
-/// Long enough for some connections to close, when there are no file descriptors left.
-const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
 /// How long a connection may be still, beyond a request's timeout, before a newcomer may have its
 /// seat.
@@ -101,7 +102,7 @@ pub struct Options {
 pub struct Unfinished {
     /// `noreply` writes that were given up.
     pub writes: usize,
-    /// Connections that were closed before all that they had sent was read.
+    /// Connections that were closed while more of their writes may have been on the way.
     pub connections: usize,
 }
 
@@ -120,6 +121,8 @@ struct Shared {
     refuses_flush_all: bool,
     is_volatile: bool,
     stopping_since: OnceLock<Time>,
+    /// How many connections were closed with input that may have been unread.
+    cut_short: AtomicUsize,
 }
 
 impl Shared {
@@ -140,12 +143,17 @@ impl Shared {
             tls: None,
             refuses_flush_all: false,
             stopping_since: OnceLock::new(),
+            cut_short: 0.into(),
         }
     }
 
     /// The most that one `get` may name.
     fn keys_max(&self) -> usize {
         (self.timeout.as_micros() / KEY_TIME_US) as usize
+    }
+
+    fn note_cut_short(&self) {
+        self.cut_short.fetch_add(1, Relaxed);
     }
 
     fn is_stopping(&self) -> bool {
@@ -222,19 +230,20 @@ async fn run(
     chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
     let stop = async {
         stop.await;
-        let dropped = shared.background.dropped();
+        let before = (shared.background.dropped(), shared.cut_short.load(Relaxed));
         tokio::time::sleep(STOP_STEP).await;
-        dropped
+        before
     };
+    let failure = async { panic!("a chore of the gateway ended: {:?}", chores.join_next().await) };
     // All connections write as one client, so that the store keeps their writes to a key in order.
-    let writer = session.shared_sibling();
-    let dropped_before =
-        stop.or(async { accept(listener, writer, &shared, &mut seats).await }).await;
+    let mut door = Door::new(session.shared_sibling(), &shared, &mut seats);
+    let (dropped_before, cut_short_before) = door.keep_open(&listener, stop.or(failure)).await;
+    door.close(listener).await;
 
     tokio::time::sleep(STOP_STEP).await;
     shared.stopping_since.get_or_init(oncue::now);
     let _ = tokio::time::timeout(RETRY_TIME, seats.see_out()).await;
-    let connections = seats.close_all().await;
+    let connections = seats.close_all().await + shared.cut_short.load(Relaxed) - cut_short_before;
     if let writes @ 1.. = shared.background.writes() {
         tracing::info!("stopping once {writes} noreply writes have ended");
     }
@@ -242,44 +251,6 @@ async fn run(
         tokio::time::sleep(STOP_STEP).await;
     }
     Unfinished { writes: shared.background.dropped() - dropped_before, connections }
-}
-
-async fn accept(
-    listener: TcpListener,
-    session: Session,
-    shared: &Arc<Shared>,
-    seats: &mut Seats,
-) -> ! {
-    let mut was_full = false;
-    loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}; check `ulimit -n`");
-                tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
-                continue;
-            }
-        };
-        let is_full = !seats.make_room(oncue::now()).await;
-        if !std::mem::replace(&mut was_full, is_full) && is_full {
-            let limit = shared.connections_max;
-            tracing::warn!("turning away connections beyond {limit}; raise --connections-max");
-        }
-        if is_full {
-            shared.stats.add(Counter::RejectedConnections, 1);
-            // It may have left already.
-            let _ = turn_away(stream);
-            continue;
-        }
-        let (session, shared) = (session.clone(), Arc::clone(shared));
-        seats.take(oncue::now(), |progress| async move {
-            if let Err(error) = serve_tcp(stream, session, &shared, progress).await {
-                let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
-                shared.stats.add(Counter::CutOffConnections, is_cut_off.into());
-                tracing::debug!("a connection broke: {error}");
-            }
-        });
-    }
 }
 
 async fn serve_tcp(
@@ -317,9 +288,4 @@ pub async fn serve_one(
     Connection::serve(socket::in_memory(stream), store, &shared, Progress::default())
         .await
         .map(drop)
-}
-
-/// A new socket has room for one line, so this does not wait.
-fn turn_away(stream: TcpStream) -> io::Result<()> {
-    stream.into_std()?.write_all(b"ERROR Too many open connections\r\n")
 }

@@ -63,6 +63,7 @@ pub(crate) struct Pipeline<'a, Session> {
     calls: Calls<Session>,
     order: Order,
     queue: Queue,
+    has_dropped_write: bool,
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
     pacer: Pacer<'a>,
@@ -109,6 +110,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             calls,
             order,
             queue,
+            has_dropped_write: false,
             waiting: Waiting::default(),
             pacer: Pacer::new(&shared.window),
             lag: Duration::ZERO,
@@ -135,7 +137,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether a `noreply` write has been dropped, which only closing the connection can tell.
     pub(crate) fn has_dropped_write(&self) -> bool {
-        self.queue.is_cut()
+        self.has_dropped_write
+    }
+
+    /// Gives no reply to any request that is yet to be read.
+    pub(crate) fn cut(&mut self) {
+        self.queue.cut_from(self.queue.next_request() + self.waiting.len());
+    }
+
+    /// Whether it will give no more replies.
+    pub(crate) fn has_said_all(&self) -> bool {
+        self.queue.has_said_all()
     }
 
     /// Whether it is left unread for the sake of writes that are under way.
@@ -308,7 +320,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Takes a request that has just been read. Its wait for the thread counts against it.
-    pub(crate) fn add(&mut self, Request { command, noreply, frame }: Request, now: Time) {
+    pub(crate) fn add(&mut self, request: Request, now: Time) {
+        // Its client will see it fail, and may send it again.
+        if self.queue.is_cut() && !request.is_unheeded() {
+            return;
+        }
+        let Request { command, noreply, frame } = request;
         if !(self.is_catching_up && self.requests_read < SHORT_PIPELINE_REQUESTS_MAX) {
             // The store keeps a write's deadline only if those before it are no later.
             self.deadline = self.deadline.max(now + self.shared.timeout.saturating_sub(self.lag));
@@ -390,6 +407,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.count(&command);
         let dropped_for = match command {
             Command::Rejected(why) if is_unheeded && why.is_for_size() => Some(why),
+            Command::Oversized(_) if is_unheeded => {
+                // A delete takes its place, so no later reply can show the old value.
+                tracing::warn!("deleting a key, since its noreply write is too large");
+                self.shared.stats.add(Counter::UnreportedFailures, noreply.into());
+                None
+            }
             _ => None,
         };
         let (steps, write_bytes) = (self.steps_in(&command), command.value_bytes());
@@ -451,10 +474,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// A reply to any later request could show the value that this `noreply` write was to change.
     fn drop_write(&mut self, request: usize, why: &str) {
-        if !self.queue.is_cut() {
+        if !std::mem::replace(&mut self.has_dropped_write, true) {
             tracing::warn!("closing a connection, since its noreply write ended as {why}");
         }
-        self.queue.cut_after(request);
+        self.queue.cut_from(request + 1);
     }
 
     /// Charges for a command, or for its rejection if there is no memory for it.

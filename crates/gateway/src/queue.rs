@@ -2,16 +2,21 @@
 //!
 //! A `noreply` write has no reply, but holds up the later ones for a moment, so that a client which
 //! has those has usually had it saved. If it takes longer it leaves the queue, and goes on.
+//! A *fence*, which is a reply that clients take for a confirmation, still waits for it.
+//!
+//! Where no reply would be both true and understood, the queue is *cut*: it gives no more, and the
+//! end of the connection tells the client.
 
 use std::cell::LazyCell;
 use std::collections::VecDeque;
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use oncue::Time;
 use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::memory::Charge;
-use crate::parser::Frame;
+use crate::parser::{Frame, Operation};
 use crate::reply::{self, Form, binary};
 use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
@@ -23,6 +28,8 @@ pub(crate) struct Queue {
     first_request: usize,
     /// This request and all later ones get no reply.
     cut_at: Option<usize>,
+    /// The writes that have left with no word to the client and have not ended, by request.
+    departed: BTreeMap<usize, Departed>,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -35,6 +42,11 @@ pub(crate) struct Load {
     pub(crate) reads: usize,
     pub(crate) writes: usize,
     pub(crate) write_bytes: usize,
+}
+
+struct Departed {
+    open_steps: usize,
+    is_binary: bool,
 }
 
 struct Slot {
@@ -93,11 +105,13 @@ impl Queue {
             failure: None,
             _charge: charge,
         });
-        self.first_request + self.slots.len() - 1
+        self.next_request() - 1
     }
 
     pub(crate) fn record(&mut self, place: Place, result: Result<Answer, Failure>) {
-        let Some(index) = place.request.checked_sub(self.first_request) else { return };
+        let Some(index) = place.request.checked_sub(self.first_request) else {
+            return self.record_departed(place.request, &result);
+        };
         let slot = &mut self.slots[index];
         slot.open_steps -= 1;
         match result {
@@ -111,20 +125,41 @@ impl Queue {
         }
     }
 
+    fn record_departed(&mut self, request: usize, result: &Result<Answer, Failure>) {
+        let Entry::Occupied(mut entry) = self.departed.entry(request) else { return };
+        let was_owed_reply = entry.get().is_binary && !binary::is_success(result);
+        entry.get_mut().open_steps -= 1;
+        if entry.get().open_steps == 0 {
+            entry.remove();
+        }
+        if was_owed_reply {
+            self.cut_from(request);
+        }
+    }
+
     /// Has the newest request, a write that may go on for long, hold up no reply after this time.
-    /// If it has a reply of its own, that is then a timeout.
+    /// A quiet meta write then replies with a timeout.
     pub(crate) fn await_last_until(&mut self, time: Time) {
         self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
     }
 
-    /// Gives no reply to any request after this one.
-    pub(crate) fn cut_after(&mut self, request: usize) {
-        let request = request + 1;
+    /// The number that the next request will get.
+    pub(crate) fn next_request(&self) -> usize {
+        self.first_request + self.slots.len()
+    }
+
+    /// Gives no reply to this request, or to any later one.
+    pub(crate) fn cut_from(&mut self, request: usize) {
         self.cut_at = Some(self.cut_at.map_or(request, |first| first.min(request)));
     }
 
     pub(crate) fn is_cut(&self) -> bool {
         self.cut_at.is_some()
+    }
+
+    /// Whether it is cut, and has given every reply from before that.
+    pub(crate) fn has_said_all(&self) -> bool {
+        self.cut_at.is_some_and(|first| first <= self.first_request)
     }
 
     /// Frees the memory of a queue that is empty.
@@ -145,18 +180,30 @@ impl Queue {
         shared: &Shared,
     ) -> bool {
         let (mut has_put, now) = (false, LazyCell::new(oncue::now));
-        let is_done = |slot: &&mut Slot| {
-            slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now
-        };
         while output.len() < bytes_max
-            && let Some(slot) = self.slots.front_mut().filter(is_done)
+            && let Some(slot) = self.slots.front()
+            && (slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now)
         {
+            if slot.is_fence() && !self.departed.is_empty() && !self.has_said_all() {
+                if *now < slot.deadline {
+                    break;
+                }
+                shared.stats.count_failure(&Failure::Timeout);
+                self.cut_from(self.first_request);
+            } else if slot.has_misleading_error() {
+                self.cut_from(self.first_request + 1);
+            }
             has_put = true;
-            if slot.open_steps > 0 {
+            let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);
+            let (open_steps, is_binary) = (slot.open_steps, slot.frame.is_some());
+            let departs = open_steps > 0 && (slot.noreply || is_binary);
+            if departs {
+                self.departed.insert(self.first_request, Departed { open_steps, is_binary });
+            } else if open_steps > 0 {
                 slot.failure = Some(Failure::Timeout);
             }
-            let is_cut = self.cut_at.is_some_and(|first| first <= self.first_request);
             if is_cut
+                || departs
                 || slot.noreply && slot.is_in_background()
                 || slot.put(output, bytes_max, shared)
             {
@@ -181,6 +228,27 @@ impl Slot {
     /// If so, its steps' [permits](crate::background::Permit) count its outcome.
     fn is_in_background(&self) -> bool {
         self.leaves_at != Time::NEVER
+    }
+
+    /// In the binary protocol, any reply says that the quiet writes before it have succeeded.
+    fn is_fence(&self) -> bool {
+        matches!(self.form, Form::NoOp | Form::Version)
+            || self.frame.is_some() && !self.is_in_background()
+    }
+
+    /// Stock clients take the error of a quiet read, or of a quiet binary write, for the end of its
+    /// batch, and the rest of the batch for the replies to their next requests.
+    fn has_misleading_error(&self) -> bool {
+        match (&self.frame, &self.form) {
+            (Some(frame), Form::Rejected(_)) => {
+                frame.is_quiet && matches!(frame.operation, Operation::Get { .. })
+            }
+            (Some(frame), _) => frame.is_quiet && self.failure.is_some(),
+            (None, Form::Meta(echo)) => {
+                echo.is_quiet && self.load.reads > 0 && self.failure.is_some()
+            }
+            (None, _) => false,
+        }
     }
 
     /// Returns whether the whole reply is in the output.

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use oncue::Time;
 use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -68,6 +69,8 @@ pub(crate) struct Socket<Client> {
     sent_bytes: usize,
     /// The client takes no more output. What it sent before it left can still be read.
     is_deaf: bool,
+    /// Since when the client has taken none of the output.
+    blocked_since: Option<Time>,
     /// When it was first slow since a request was last whole, or still small. Bytes that trickle
     /// after that do not move it.
     slow_since: Option<Instant>,
@@ -87,6 +90,7 @@ impl<Client: Stream> Socket<Client> {
             unanswered_bytes: 0,
             sent_bytes: 0,
             is_deaf: false,
+            blocked_since: None,
             slow_since: None,
             hoarding_timer: None,
         }
@@ -120,6 +124,18 @@ impl<Client: Stream> Socket<Client> {
 
     pub(crate) fn unread_bytes(&self) -> usize {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
+    }
+
+    pub(crate) fn tcp(&self) -> Option<&TcpStream> {
+        self.stream.tcp()
+    }
+
+    pub(crate) fn blocked_since(&self) -> Option<Time> {
+        self.blocked_since
+    }
+
+    pub(crate) fn give_up_output(&mut self) {
+        self.is_deaf = true;
     }
 
     pub(crate) fn is_deaf(&self) -> bool {
@@ -168,25 +184,28 @@ impl<Client: Stream> Socket<Client> {
                 Poll::Ready(Ok(0) | Err(_)) => self.is_deaf = true,
                 Poll::Ready(Ok(bytes)) => {
                     self.sent_bytes += bytes;
+                    self.blocked_since = None;
                     self.unanswered_bytes = self.input.len();
                 }
-                Poll::Pending => {
-                    self.output_charge.set(self.output.capacity());
-                    return Poll::Pending;
-                }
+                Poll::Pending => return self.note_blocked(),
             }
         }
         // TLS keeps the end of what it has taken.
         if self.sent_bytes > 0 && !self.is_deaf {
             let Poll::Ready(flushed) = Pin::new(&mut self.stream).poll_flush(context) else {
-                self.output_charge.set(self.output.capacity());
-                return Poll::Pending;
+                return self.note_blocked();
             };
             self.is_deaf = flushed.is_err();
         }
-        (self.output, self.sent_bytes) = (Vec::new(), 0);
+        (self.output, self.sent_bytes, self.blocked_since) = (Vec::new(), 0, None);
         self.output_charge.set(0);
         Poll::Ready(())
+    }
+
+    fn note_blocked(&mut self) -> Poll<()> {
+        self.blocked_since.get_or_insert_with(oncue::now);
+        self.output_charge.set(self.output.capacity());
+        Poll::Pending
     }
 
     /// Tells the client that the connection is over, ahead of closing it.

@@ -11,16 +11,22 @@ use std::time::Duration;
 
 use nix::libc::{self, c_int};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::socket::setsockopt;
+use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use socket2::{SockFilter, SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
 
-/// A client whose machine has gone is noticed within a minute.
+/// An idle client whose machine has gone is noticed within a minute.
 const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(5))
     .with_retries(6);
+
+/// The same for one that has been sent something, for which the kernel would wait 15 minutes.
+const UNACKNOWLEDGED_MS_MAX: u32 = 50_000;
+
+/// The state of a socket whose end of sending has been acknowledged.
+const TCP_FIN_WAIT2: u8 = 5;
 
 /// A kernel takes no less than two of its ticks.
 const ACKNOWLEDGEMENT_DELAYS_US: [usize; 3] = [2_000, 8_000, 20_000];
@@ -29,6 +35,28 @@ const ACKNOWLEDGEMENT_DELAYS_US: [usize; 3] = [2_000, 8_000, 20_000];
 const TCP_DELACK_MAX_US: c_int = 46;
 
 sockopt_impl!(AcknowledgementDelayMax, Both, libc::IPPROTO_TCP, TCP_DELACK_MAX_US, usize);
+sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoStart);
+
+/// As much of the kernel's `tcp_info` as is needed. The whole has grown with its releases, and an
+/// old one would not fill it.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+#[expect(unreachable_pub, reason = "nix's macro names it in a public interface")]
+pub struct InfoStart {
+    state: u8,
+    _congestion: u8,
+    retransmits: u8,
+    probes: u8,
+    _others: [u32; 13],
+    last_ack_received_ms: u32,
+}
+
+impl InfoStart {
+    fn has_peer_gone(self) -> bool {
+        (self.retransmits > 1 || self.probes > 1)
+            && self.last_ack_received_ms >= UNACKNOWLEDGED_MS_MAX
+    }
+}
 
 /// A client's socket, which is reset when it is dropped or the process dies.
 ///
@@ -78,6 +106,32 @@ pub(crate) fn acknowledge(stream: &TcpStream) {
     let _ = SockRef::from(stream).set_tcp_quickack(true);
 }
 
+/// Whether the client's machine has all that was sent, and knows that no more will come.
+pub(crate) fn is_end_acknowledged(stream: &TcpStream) -> bool {
+    getsockopt(stream, Info).is_ok_and(|info| info.state == TCP_FIN_WAIT2)
+}
+
+/// After that, writes fail, and reads end with what had arrived. `TCP_USER_TIMEOUT` would also end
+/// a client that is there, and only does not read.
+pub(crate) fn end_if_peer_has_gone(stream: &TcpStream) {
+    if getsockopt(stream, Info).is_ok_and(InfoStart::has_peer_gone) {
+        let _ = SockRef::from(stream).shutdown(Shutdown::Both);
+    }
+}
+
+/// Has the kernel begin no more handshakes, so that the backlog can be emptied for good.
+pub(crate) fn stop_handshakes(listener: &TcpListener) -> io::Result<()> {
+    const FLAGS_OFFSET: u32 = 13;
+    const SYN: u32 = 0x02;
+    let step = |code: u32, if_not, operand| SockFilter::new(code as u16, 0, if_not, operand);
+    SockRef::from(listener).attach_filter(&[
+        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, FLAGS_OFFSET),
+        step(libc::BPF_JMP | libc::BPF_JSET, 1, SYN),
+        step(libc::BPF_RET, 0, 0),
+        step(libc::BPF_RET, 0, u32::MAX),
+    ])
+}
+
 /// How much has arrived and is still to be read.
 pub(crate) fn unread_bytes(stream: &TcpStream) -> usize {
     rustix::io::ioctl_fionread(stream).map_or(0, |bytes| bytes as usize)
@@ -88,11 +142,9 @@ mod tests {
     use std::sync::Arc;
 
     use bytes::Bytes;
-    use nix::sys::socket::getsockopt;
     use oncue::{Outcome, Time};
     use oncue_cache::{Reply, Write};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
     use tokio::sync::Notify;
 
     use super::*;
@@ -115,6 +167,20 @@ mod tests {
         fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
             unreachable!("nothing is read")
         }
+    }
+
+    #[test]
+    fn only_a_peer_that_has_long_ignored_retries_has_gone() {
+        let unread = InfoStart { last_ack_received_ms: 100_000, probes: 1, ..InfoStart::default() };
+        assert!(!unread.has_peer_gone(), "probes of a full window come two minutes apart");
+        assert!(InfoStart { retransmits: 7, ..unread }.has_peer_gone());
+        assert!(
+            !InfoStart { retransmits: 7, last_ack_received_ms: 30_000, ..unread }.has_peer_gone()
+        );
+        assert_eq!(
+            std::mem::offset_of!(InfoStart, last_ack_received_ms),
+            std::mem::offset_of!(libc::tcp_info, tcpi_last_ack_recv)
+        );
     }
 
     #[tokio::test]

@@ -157,6 +157,12 @@ impl Process {
         self.wait();
     }
 
+    /// Asks it to stop, and lets it do so if it is paused.
+    pub fn terminate(&self) {
+        self.signal(Signal::SIGTERM);
+        self.resume();
+    }
+
     /// Freezes it.
     pub fn pause(&self) {
         self.signal(Signal::SIGSTOP);

@@ -79,8 +79,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         let Unfinished { writes, connections } = gateway.serve_until(listener, stop).await;
         ensure!(
             writes + connections == 0,
-            "gave up {writes} noreply writes, and {connections} connections that had sent more; \
-             `cluster status` shows whether a shard is away"
+            "gave up {writes} noreply writes, and {connections} connections that may have sent \
+             more; move clients away before a stop, and see `cluster status` for a shard that is away"
         );
         Ok(())
     })

@@ -42,14 +42,26 @@ impl Client {
         Self { stream: BufReader::new(stream), versions: HashMap::new() }
     }
 
-    /// Sends a request and a no-op, and returns the reply between them, if there is one.
-    fn ask(&mut self, opcode: u8, [extras, key, value]: [&[u8]; 3], cas: u64) -> Option<Reply> {
+    /// Sends a request and a no-op.
+    fn send(&self, opcode: u8, [extras, key, value]: [&[u8]; 3], cas: u64) {
         let body = [extras, key, value].concat();
         let start = [0x80, opcode, 0, key.len() as u8, extras.len() as u8, 0, 0, 0];
         let length = (body.len() as u32).to_be_bytes();
         let request =
             [&start[..], &length, b"mark", &cas.to_be_bytes(), &body, &[0x80, NO_OP], &[0; 22]];
         self.stream.get_ref().write_all(&request.concat()).unwrap();
+    }
+
+    /// All that comes before the gateway hangs up.
+    fn last_bytes(mut self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.stream.read_to_end(&mut bytes).unwrap();
+        bytes
+    }
+
+    /// Sends a request and a no-op, and returns the reply between them, if there is one.
+    fn ask(&mut self, opcode: u8, parts @ [_, key, _]: [&[u8]; 3], cas: u64) -> Option<Reply> {
+        self.send(opcode, parts, cas);
         let (mut header, mut reply) = ([0; 24], None);
         loop {
             self.stream.read_exact(&mut header).unwrap();
@@ -125,7 +137,9 @@ fn a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss(
         signal(server.pid, Signal::SIGKILL);
         wait_until("it is dead", || is_gone(server.pid));
     }
-    assert!(matches!(status(0x0d, [b"", b"absent", b""]), Some(0x85 | 0x86)));
+    client.send(0x0d, [b"", b"absent", b""], 0);
+    let reply = client.last_bytes();
+    assert!(matches!((reply[7], &reply[24..]), (0x85, b"busy") | (0x86, b"timeout")), "{reply:?}");
 }
 
 #[test]
@@ -137,8 +151,9 @@ fn quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection(
     servers.iter().for_each(|server| signal(server.pid, Signal::SIGSTOP));
     wait_until("they stop", || servers.iter().all(|server| is_frozen(server.pid)));
     for key in [b"a", b"b", b"c"] {
-        let reply = client.ask(SET_QUIETLY, [&[0; 8], key, b"v"], 0);
-        assert_eq!(reply.map(|it| it.status), Some(0x86));
+        let client = Client::connect(gateway.address);
+        client.send(SET_QUIETLY, [&[0; 8], key, b"v"], 0);
+        assert!(client.last_bytes().is_empty(), "the no-op has passed an unsaved write");
     }
     servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
     for key in [b"a", b"b", b"c"] {

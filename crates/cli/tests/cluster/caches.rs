@@ -75,6 +75,7 @@ fn caches_are_added_with_no_restart_and_each_keeps_to_its_own_quota() {
     pages.expect(&format!("{huge}mg k0\r\n"), &format!("{too_large}EN\r\n"));
     let quiet = huge.replacen("\r\n", " noreply\r\n", 1);
     pages.expect(&format!("set k0 0 0 1\r\nv\r\n{quiet}mg k0\r\n"), "STORED\r\nEN\r\n");
+    assert_eq!(pages.stat("failed_noreply"), 1);
 
     printed(run(&cluster, "cache quota pages --quota-mib 1"));
     wait_until("it shrinks", || (900..1_100).contains(&listed(&cluster, "pages")[0]));

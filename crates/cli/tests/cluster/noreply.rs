@@ -18,7 +18,7 @@ struct Outage {
     address: SocketAddr,
     gateway: Process,
     cluster: Cluster,
-    _folder: Scratch,
+    folder: Scratch,
 }
 
 impl Outage {
@@ -31,7 +31,7 @@ impl Outage {
             Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]).args(gateway_flags);
         let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
         let gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();
-        let outage = Self { address, gateway, cluster, _folder: folder };
+        let outage = Self { address, gateway, cluster, folder };
         assert_eq!(insist(&mut outage.connect(), "set n 0 0 1\r\n0\r\n"), ["STORED"]);
         outage.freeze();
         outage
@@ -83,12 +83,98 @@ fn noreply_writes_outlast_an_outage_and_hold_up_no_other_request() {
     let mut client = outage.connect();
     for _ in 0..4 {
         let sent_at = Instant::now();
-        let lines = client.until_no_op("incr n 1 noreply\r\nget n\r\nincr n 100\r\n");
-        assert_eq!(lines, ["SERVER_ERROR busy"; 2]);
+        let busy = "SERVER_ERROR busy\r\n".repeat(2);
+        client.expect("incr n 1 noreply\r\nget n\r\nincr n 100\r\n", &busy);
         assert!(sent_at.elapsed() < 2 * TIMEOUT);
     }
     outage.end();
     assert_eq!(insist(&mut client, "mg n v\r\n"), ["VA 1", "4"]);
+}
+
+#[test]
+fn no_fence_passes_an_unsaved_write_and_those_behind_it_still_land() {
+    let outage = Outage::begin(&[]);
+    for fence in ["mn", "version"] {
+        let mut client = outage.connect();
+        assert_eq!(client.first_line(&format!("incr n 1 noreply\r\n{fence}\r\n")), "");
+        // Only the write whose client could not tell that it had failed is taken.
+        client.send("incr n 100\r\nincr n 10 noreply\r\n");
+    }
+    outage.end_and_drain();
+    assert_eq!(outage.counter(), "22");
+}
+
+#[test]
+fn the_error_of_a_quiet_read_is_its_connections_last_reply() {
+    let outage = Outage::begin(&[]);
+    assert_eq!(outage.connect().until_no_op("mg a v k\r\nmg b v k\r\n").len(), 2);
+    let mut client = outage.connect();
+    assert!(client.first_line("mg a v k q\r\nmg b v k q\r\nmn\r\n").starts_with("SERVER_ERROR"));
+    assert_eq!(client.first_line(""), "");
+}
+
+#[test]
+fn a_gateway_that_stops_saves_the_writes_that_cross_its_goodbye() {
+    let mut outage = Outage::begin(&[]);
+    outage.end();
+    let mut client = TcpStream::connect(outage.address).unwrap();
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    assert_eq!(client.read(&mut [0]).unwrap(), 0);
+    client.write_all(b"incr n 1 noreply\r\n").unwrap();
+    assert!(outage.gateway.wait().success());
+    assert_eq!(outage.counter(), "1");
+}
+
+#[test]
+fn a_gateway_that_stops_saves_every_write_that_its_kernel_has_taken() {
+    let mut outage = Outage::begin(&[]);
+    outage.end();
+    let (address, pid) = (outage.address, outage.gateway.pid());
+    // On loopback, a write that finds no socket has had its reset by the time that it returns.
+    let is_taken = |_: &usize| {
+        TcpStream::connect(address).is_ok_and(|mut client| {
+            let is_sent = client.write_all(b"incr n 1 noreply\r\n").is_ok();
+            thread::sleep(Duration::from_micros(100));
+            is_sent && client.take_error().unwrap().is_none()
+        })
+    };
+    let taken: usize = thread::scope(|scope| {
+        let senders = [(); 8].map(|()| scope.spawn(|| (0..2000).take_while(is_taken).count()));
+        signal(pid, Signal::SIGTERM);
+        senders.into_iter().map(|sender| sender.join().unwrap()).sum()
+    });
+    assert!(outage.gateway.wait().success());
+    assert_eq!(outage.counter(), taken.to_string());
+}
+
+#[test]
+fn a_client_that_never_pauses_between_requests_is_cut_off_and_the_stop_fails() {
+    let mut outage = Outage::begin(&[]);
+    outage.end();
+    let mut client = TcpStream::connect(outage.address).unwrap();
+    client.write_all(b"incr n").unwrap();
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    let is_cut_off = (0..1500).any(|_| {
+        thread::sleep(Duration::from_millis(20));
+        client.write_all(b" 1 noreply\r\nincr n").is_err()
+    });
+    assert!(is_cut_off && !outage.gateway.wait().success());
+}
+
+#[test]
+fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
+    let mut outage = Outage::begin(&[]);
+    let mut client = outage.cluster.connect(0);
+    client.send("incr n 1 noreply\r\n");
+    let servers = Vec::from_iter(outage.cluster.nodes.servers.iter().map(|server| server.pid));
+    let ended = thread::spawn(move || {
+        assert_eq!(client.first_line(""), "");
+        servers.into_iter().for_each(|pid| signal(pid, Signal::SIGCONT));
+    });
+    assert!(outage.cluster.stop(Signal::SIGTERM).success());
+    ended.join().unwrap();
+    outage.cluster = Cluster::start(outage.folder.path(), &["--shards", "3"]);
+    assert_eq!(outage.counter(), "1");
 }
 
 #[test]

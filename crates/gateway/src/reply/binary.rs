@@ -59,7 +59,12 @@ fn put_error(output: &mut Vec<u8>, frame: &Frame, status: Status, text: &str) {
     Response { status, value: text.as_bytes(), ..Response::default() }.put(output, frame);
 }
 
-/// A quiet request hides none of these.
+/// Whether a quiet write that ends so has no reply.
+pub(crate) fn is_success(result: &Result<Answer, Failure>) -> bool {
+    use Reply::{Counted, Deleted, Flushed, Stored};
+    matches!(result, Ok(Answer::Written(Stored { .. } | Counted { .. } | Deleted | Flushed)))
+}
+
 pub(crate) fn put_failure(output: &mut Vec<u8>, frame: &Frame, failure: &Failure) {
     let (status, text) = match failure {
         Failure::Busy => (Status::Busy, "busy"),

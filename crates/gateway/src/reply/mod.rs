@@ -35,6 +35,7 @@ pub(crate) enum Form {
     Stats(Topic),
     Rejected(Rejection),
     Version,
+    NoOp,
     Line(&'static str),
     Nothing,
 }
@@ -70,7 +71,7 @@ impl Form {
             Command::Stats(topic) => (Self::Stats(topic), None),
             Command::Version => (Self::Version, None),
             Command::Verbosity => (Self::Line("OK"), None),
-            Command::NoOp => (Self::Line("MN"), None),
+            Command::NoOp => (Self::NoOp, None),
             Command::Rejected(why) => (Self::Rejected(why), None),
             Command::Oversized(key) => {
                 (Self::Rejected(Rejection::TooLarge), writing(Write::delete(key)))
@@ -93,6 +94,7 @@ impl Form {
             }
             (&Self::Rejected(why), _) => put_line(output, &*rejection(why)),
             (Self::Version, _) => put_line(output, format!("VERSION {VERSION}")),
+            (Self::NoOp, _) => put_line(output, "MN"),
             (Self::Line(line), _) => put_line(output, line),
             (Self::Nothing, _) => {}
             (Self::Written | Self::Meta(_), _) => unreachable!("each has a step of its own kind"),

@@ -109,6 +109,10 @@ impl<'a> Member<'a> {
         Ok((Member { name, node, process, probe }, entry))
     }
 
+    pub(super) fn ask_to_stop(&self) {
+        self.process.terminate();
+    }
+
     pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
         self.process.exit_status()
     }

@@ -99,6 +99,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     if wait_until_ready(&mut members, founding, &stop)? {
         announce(&file, &folder)?;
         watch(&mut members, &stop);
+        let is_gateway =
+            |member: &mut Member| file.gateways.iter().any(|it| it.name == member.name);
+        stop_gateways(members.extract_if(.., is_gateway).collect(), &stop)?;
     }
     Ok(())
 }
@@ -182,6 +185,28 @@ fn announce(file: &ClusterFile, folder: &Folder) -> std::io::Result<()> {
         map.display()
     )?;
     writeln!(output, "ready")
+}
+
+/// They hold writes that only running servers can save. A server loses nothing by being killed.
+fn stop_gateways(mut gateways: Vec<Member>, stop: &AtomicBool) -> Result<()> {
+    stop.store(false, Relaxed);
+    gateways.iter().for_each(Member::ask_to_stop);
+    let mut last_progress = Instant::now();
+    while gateways.iter_mut().any(|gateway| gateway.exit_status().is_none()) {
+        // Not sooner, since `timeout` and terminals that close send one signal twice.
+        if last_progress.elapsed() >= PROGRESS_INTERVAL {
+            ensure!(!stop.load(Relaxed), "stopped early; noreply writes may have been dropped");
+            oncue_log::say!("waiting for the gateways' noreply writes; a second signal drops them");
+            last_progress = Instant::now();
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    for gateway in &mut gateways {
+        if let Some(status) = gateway.exit_status().filter(|status| !status.success()) {
+            bail!("{} ended while stopping ({status}); its own message is above", gateway.name);
+        }
+    }
+    Ok(())
 }
 
 /// Nodes that die stay dead, so that whoever killed one decides how it comes back.
