@@ -156,6 +156,8 @@ fn quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection(
         assert!(client.last_bytes().is_empty(), "the no-op has passed an unsaved write");
     }
     servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
+    let mut watcher = Memcached::connect(gateway.address);
+    wait_until("they are saved", || watcher.stat("pending_noreply") == 0);
     for key in [b"a", b"b", b"c"] {
         let mut status = 0x85;
         wait_until("the store answers", || {

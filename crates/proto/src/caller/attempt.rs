@@ -10,7 +10,7 @@ use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::tuning::{PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::tuning::{LOAD_MEMORY, PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Announce, Kind, short_micros};
 use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
@@ -98,6 +98,8 @@ pub(super) struct Attempt {
     pub(super) probe_at: Time,
     /// Whether a probe may have repaired a loss, so that the wait says nothing of the server.
     pub(super) may_be_repaired: bool,
+    /// Whether its server has said so since it was last overdue.
+    pub(super) is_running: bool,
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     first_gap: Option<u32>,
@@ -239,6 +241,7 @@ impl<T> Caller<T> {
             progress_at: at,
             probe_at: at + terms.timeout,
             may_be_repaired: false,
+            is_running: false,
             rounds: 0,
             first_gap: None,
         });
@@ -262,16 +265,31 @@ impl<T> Caller<T> {
         if attempt.is_throttled {
             self.sessions[attempt.session].throttled.remove(attempt.number);
         }
-        if self.sessions[attempt.session].parked.get(attempt.number).is_some() {
-            self.sessions[attempt.session].parked.remove(attempt.number);
-        }
+        self.sessions[attempt.session].parked.remove_if_present(attempt.number);
+        self.sessions[attempt.session].unprobed.remove_if_present(attempt.number);
         if attempt.is_in_line {
             self.line.keys.retain(|&other| other != key);
         }
         if attempt.clearance == Clearance::Waiting {
             self.send_queue.leave(key);
         }
+        if attempt.rounds > 0 {
+            self.hand_on_pinging(&attempt);
+        }
         attempt
+    }
+
+    /// The attempt may have been the timer behind a silent server's pings.
+    fn hand_on_pinging(&mut self, closed: &Attempt) {
+        let session = &self.sessions[closed.session];
+        if let Some((number, key)) = session.attempts.oldest()
+            && number > closed.number
+            && session.route.is_silent()
+            && self.attempts[key].rounds > 0
+        {
+            self.attempts[key].probe_at = self.attempts[key].probe_at.min(closed.probe_at);
+            self.set_timer(self.attempts[key].call);
+        }
     }
 
     /// Closes an attempt that the server still thinks is wanted, so that it leaves the queue there.
@@ -293,6 +311,7 @@ impl<T> Caller<T> {
         let attempt = &mut self.attempts[key];
         // A probe that has repaired a loss was worth its credit.
         self.sessions[attempt.session].credit.earn(attempt.rounds.min(1));
+        self.sessions[attempt.session].unprobed.remove_if_present(attempt.number);
         let is_sooner = at + attempt.timeout < attempt.probe_at;
         (attempt.progress_at, attempt.probe_at, attempt.rounds) = (at, at + attempt.timeout, 0);
         if is_sooner {
@@ -326,6 +345,10 @@ impl<T> Caller<T> {
                 session.credit.note_silence(now, attempt.timeout);
             }
         }
+        // Its eldest attempt is the timer behind a silent server's pings.
+        if session.route.is_silent() && session.attempts.oldest() == Some((attempt.number, key)) {
+            attempt.probe_at = attempt.probe_at.min(now + attempt.timeout.max(LOAD_MEMORY));
+        }
         // A first silence is mostly a late answer, but a slow method has no time for a second.
         let is_stalled = attempt.rounds > 1 || attempt.timeout - attempt.path >= PING_EVERY;
         // A server that is heard reports any loss by itself.
@@ -351,7 +374,9 @@ impl<T> Caller<T> {
         // ping.
         let is_paid_for = attempt.response.is_none() && !attempt.may_be_repaired;
         let session = &mut self.sessions[attempt.session];
+        session.unprobed.remove_if_present(attempt.number);
         if !(is_paid_for || session.credit.spend() || session.route.take_ping(now)) {
+            session.unprobed.insert(attempt.number, key);
             return self.ask_for_credit(now, self.attempts[key].session);
         }
         self.counters.probes += 1;

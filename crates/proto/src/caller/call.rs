@@ -28,8 +28,9 @@ pub(super) struct OpenCall<T> {
     /// Its batch and the terms of its first attempt, until that has a record of its own.
     pub(super) batched: Option<(usize, Terms)>,
     pub(super) following: Following,
-    /// The eldest first, and each at another replica. A silent one may only be late, so it stays.
-    pub(super) attempts: ArrayVec<usize, REPLICAS_MAX>,
+    /// The eldest first. A silent one may only be late, so it stays. Each is at another replica,
+    /// but for one [detour](super::detour), which a call makes only while it has no second.
+    pub(super) attempts: ArrayVec<usize, { REPLICAS_MAX + 1 }>,
     pub(super) attempts_made: u32,
     /// How many of those were declined.
     pub(super) declines: u32,
@@ -300,8 +301,10 @@ impl<T> Caller<T> {
             // The call is not stuck after all, so its hedge is not pressed.
             return;
         }
-        if !self.hedge(now, key, attempt, rounds) || rounds > 1 {
+        let is_unanswered = !std::mem::take(&mut self.attempts[attempt].is_running) && rounds > 1;
+        if !self.hedge(now, key, attempt, is_unanswered) || rounds > 1 {
             self.probe(now, attempt);
+            self.probe_again_once_heard(now, attempt);
         }
         if rounds > 1 {
             // A replica that was only late may be all that is left, and no new call may ping it.
@@ -346,7 +349,8 @@ impl<T> Caller<T> {
     }
 
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.
-    fn hedge(&mut self, now: Time, key: usize, slow: usize, rounds: u32) -> bool {
+    fn hedge(&mut self, now: Time, key: usize, slow: usize, is_unanswered: bool) -> bool {
+        let rounds = self.attempts[slow].rounds;
         let OpenCall { call, attempts, .. } = &self.calls[key];
         // One that waits in line has already been found better off there, unless its server has
         // died.
@@ -359,7 +363,7 @@ impl<T> Caller<T> {
         let is_useful = !call.is_write
             && call.may_hedge
             && attempts.last() == Some(&slow)
-            && (is_urgent || rounds > 1)
+            && (is_urgent || is_unanswered)
             && (is_dead || call.replicas.origin.network_cutoff(now) == 0);
         let has_hedged = is_useful && self.try_elsewhere(now, key);
         if has_hedged {

@@ -190,7 +190,7 @@ impl<T> Caller<T> {
                 }
             }
             // The request was there before the probe was.
-            Frame::Running { .. } => attempt.may_be_repaired = false,
+            Frame::Running { .. } => (attempt.may_be_repaired, attempt.is_running) = (false, true),
             // It has its place in a line there, and neither a probe nor a hedge would help.
             Frame::Delayed { by, .. } => {
                 let open = &self.calls[attempt.call];

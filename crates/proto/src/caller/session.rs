@@ -72,6 +72,8 @@ pub(super) struct Session {
     pub(super) credit: Credit,
     /// Those of its attempts that wait for credit.
     pub(super) throttled: Window,
+    /// Those whose probes do.
+    pub(super) unprobed: Window,
     pub(super) seen: Seen,
     /// How many datagrams its server has said that it missed.
     pub(super) lost_on_the_way_out: u32,
@@ -270,6 +272,7 @@ impl Sessions {
                 newest_heard: 0,
                 credit: Credit::default(),
                 throttled: Window::default(),
+                unprobed: Window::default(),
                 seen: Seen::default(),
                 lost_on_the_way_out: 0,
                 mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),

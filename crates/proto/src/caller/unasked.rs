@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Caller;
 use crate::Time;
-use crate::tuning::{CREDIT_MAX, PING_EVERY};
+use crate::tuning::{CREDIT_MAX, LOAD_MEMORY, PING_EVERY};
 
 pub(super) struct Credit {
     balance: u32,
@@ -74,6 +74,25 @@ impl<T> Caller<T> {
             (self.attempts[key].is_throttled, self.attempts[key].rounds) = (false, 0);
             self.note_progress(now, key);
             self.send(key);
+        }
+        // Their timers have backed off, and would find the credit gone again.
+        while let Some((_, key)) = self.sessions[session].unprobed.oldest() {
+            if self.sessions[session].credit.balance == 0 {
+                return self.ask_for_credit(now, session);
+            }
+            self.probe(now, key);
+        }
+    }
+
+    /// A probe of a silent server is likely lost, and the next may be a second off.
+    pub(super) fn probe_again_once_heard(&mut self, now: Time, key: usize) {
+        let attempt = &self.attempts[key];
+        let session = &mut self.sessions[attempt.session];
+        if attempt.probe_at - now > attempt.timeout.max(LOAD_MEMORY)
+            && session.route.is_away(now)
+            && session.unprobed.get(attempt.number).is_none()
+        {
+            session.unprobed.insert(attempt.number, key);
         }
     }
 

@@ -26,6 +26,7 @@ impl Server {
             Stage::Arriving(_) => self.set_aside(key),
             Stage::Aside { .. } if is_tight => self.forget(key),
             Stage::Answered(_) | Stage::Refused(_) if is_read || is_tight => self.forget(key),
+            Stage::Running { .. } if is_read => self.forget(key),
             _ => return false,
         }
         true

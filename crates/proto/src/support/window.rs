@@ -53,6 +53,12 @@ impl Window {
         self.0.remove(position);
     }
 
+    pub(crate) fn remove_if_present(&mut self, number: u64) {
+        if let Ok(position) = self.position(number) {
+            self.0.remove(position);
+        }
+    }
+
     fn position(&self, number: u64) -> Result<usize, usize> {
         self.0.binary_search_by_key(&number, |&(number, _)| number)
     }
