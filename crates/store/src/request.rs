@@ -1,13 +1,18 @@
 //! What passes between a client's [`Writer`](crate::Writer) and a replica.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Reply, Seen, Write};
+use crate::codec::{encode_onto, take};
+use crate::{Change, Malformed, Reply, Seen, Write, encode};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
 /// How far past the last request time that it heard a client sets a request's expiry.
 pub(crate) const REQUEST_LIFE_MS: u64 = 3_000;
+/// A client may also write under the next few numbers after its own, and has so many in all.
+pub(crate) const CLIENT_NAMES_MAX: usize = 4;
 
 /// Writes of one client to one shard, which run together, in order, at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +30,20 @@ pub struct WriteRequest {
 }
 
 impl WriteRequest {
+    /// Encodes one attempt at it. How long its flush is `overdue` comes last, where a server that
+    /// cannot judge that does not look.
+    pub fn encode_attempt(&self, overdue: Option<Duration>) -> Vec<u8> {
+        let mut bytes = encode(self);
+        overdue.iter().for_each(|overdue| encode_onto(overdue, &mut bytes));
+        bytes
+    }
+
+    /// The reverse of [`Self::encode_attempt`].
+    pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Option<Duration>), Malformed> {
+        let request = take(&mut bytes)?;
+        Ok((request, (!bytes.is_empty()).then(|| take(&mut bytes)).transpose()?))
+    }
+
     /// Fails if it has a flush, or a write that would pass the quota. That is first made a request
     /// of its own, so that it fails alone.
     pub fn refuse_flushes(self) -> Result<Self, Refusal> {
@@ -94,4 +113,6 @@ pub enum Refusal {
     NoMemory,
     /// It is a flush or a restore, and its client may only write.
     Denied,
+    /// Its flush is overdue, and could erase what another client has stored since it was due.
+    Overtaken,
 }

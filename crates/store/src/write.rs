@@ -197,13 +197,20 @@ impl Write {
         self.key == key || matches!(self.change, Change::FlushAll(_))
     }
 
-    /// Whether it leaves nothing of what earlier writes did to its key, or to its shard.
-    pub(crate) fn erases(&self) -> bool {
-        matches!(self.change, Change::Delete | Change::FlushAll(Duration::ZERO))
+    /// Whether what it does depends on what its key has.
+    pub(crate) fn depends_on_old_value(&self) -> bool {
+        use Change::{Delete, FlushAll, Restore, Set};
+        !matches!(self.change, Set(_) | Restore(_) | Delete | FlushAll(_))
     }
 
-    /// Shortens its time to live, or its delay, by the time that it has `waited`.
-    pub(crate) fn age(&mut self, waited: Duration) {
+    /// Whether it leaves nothing of what earlier writes did to its key, or to its shard, at once or
+    /// after its delay.
+    pub(crate) fn erases(&self) -> bool {
+        matches!(self.change, Change::Delete | Change::FlushAll(_))
+    }
+
+    /// Its times to live, or its delay.
+    pub(crate) fn times(&mut self) -> impl Iterator<Item = &mut Duration> {
         use Change::{Add, Cas, Conditional, FlushAll, Replace, Restore, Set, Touch};
         let times = match &mut self.change {
             Set(value) | Add(value) | Replace(value) | Restore(value) | Cas(value, _) => {
@@ -214,7 +221,7 @@ impl Write {
             Conditional(change) => change.edit.times_to_live(),
             _ => [None, None],
         };
-        times.into_iter().flatten().for_each(|time| *time = time.saturating_sub(waited));
+        times.into_iter().flatten()
     }
 
     /// Whether it is a way out of a reached memory limit, and so is accepted there.

@@ -94,3 +94,38 @@ fn at_the_memory_limit_a_delete_is_parted_from_the_sets_beside_it() {
     }
     assert_eq!(endings, [true, true, false, true, false]);
 }
+
+#[test]
+fn at_the_memory_limit_a_write_is_judged_by_what_it_would_add() {
+    let mut shard = Shard::start(Limits::default());
+    assert!(shard.takes(0, 3000, vec![Write::set("n", "50"), Write::set("text", "abc")]));
+    shard.replica.set_room(Room { disk: true, memory: false });
+    let value = |bytes| Value { bytes: vec![b'v'; bytes], ..Value::default() };
+    let initial = Some((0, None));
+    let count =
+        |step| Change::edit(None, Edit::Count { step, is_down: false, touch: None, initial });
+    let cases = [
+        ("n", Change::Increment(1), true),
+        ("n", Change::Decrement(1), true),
+        ("n", Change::Increment(50), false),
+        ("n", count(49), true),
+        ("n", count(1), false),
+        ("absent", count(1), false),
+        ("absent", Change::Increment(1), true),
+        ("absent", Change::Replace(value(9)), true),
+        ("absent", Change::Append(b"v".into()), true),
+        ("absent", Change::Add(value(0)), false),
+        ("absent", Change::edit(None, Edit::Lease(None)), false),
+        ("text", Change::Add(value(9)), true),
+        ("text", Change::Cas(value(9), 1), true),
+        ("text", Change::Append(b"v".into()), false),
+        ("text", Change::edit(Some(1), Edit::Refill(value(9))), false),
+        ("text", Change::edit(Some(1), Edit::Refill(value(2))), true),
+    ];
+    for ((key, change, is_taken), client) in cases.into_iter().zip(1..) {
+        let write = Write::new(key, change);
+        assert_eq!(shard.takes(client, 3000, vec![write.clone()]), is_taken, "{write:?}");
+    }
+    let add = Write::new("text", Change::Add(value(9)));
+    assert!(!shard.takes(100, 3000, vec![Write::delete("text"), add]));
+}

@@ -14,7 +14,7 @@ const TIMEOUT: Duration = Duration::from_millis(40);
 #[derive(Clone, Copy, PartialEq)]
 enum Health {
     Well,
-    /// It refuses whatever is not a delete or a flush.
+    /// It refuses whatever is not a delete, a flush or a decrement.
     Full,
     /// It runs requests, and its answers are lost.
     Mute,
@@ -39,7 +39,9 @@ impl Shard {
         let progress = Progress { time_ms, ..Progress::default() };
         let done =
             |ran: &WriteRequest| Answer::Done(vec![Reply::Touched; ran.writes.len()], progress);
-        let frees = |write: &Write| matches!(write.change, Change::Delete | Change::FlushAll(_));
+        let frees = |write: &Write| {
+            matches!(write.change, Change::Delete | Change::FlushAll(_) | Change::Decrement(_))
+        };
         let alike = writes.iter().take_while(|it| frees(it) == frees(&writes[0])).count();
         let last = self.last.entry(request.client).or_default();
         last.take_if(|last| last.expires_ms < time_ms);
@@ -168,7 +170,7 @@ fn append(key: impl Into<Vec<u8>>) -> Write {
 /// Each write carries its own number.
 fn number_of(write: &Write) -> usize {
     match write.change {
-        Change::Increment(number) => number as usize,
+        Change::Increment(number) | Change::Decrement(number) => number as usize,
         Change::FlushAll(delay) => delay.as_secs().div_ceil(1000) as usize,
         _ => unreachable!("no other is made"),
     }
@@ -231,7 +233,9 @@ fn write_through_faults(keys: u16, patient: f64, (count_max, flushes): (u32, f64
                 Ending::Saved(_) => runs[number] == 1,
                 Ending::Busy => runs[number] == 0 && retry == Retry::Briefly,
                 Ending::Timeout => retry == Retry::Briefly,
-                Ending::Superseded => unreachable!("no patient write is erased here"),
+                Ending::Superseded | Ending::Overtaken => {
+                    unreachable!("no patient write is erased here")
+                }
             };
             assert!(is_true, "seed {seed}: {number} is {ending:?}, and ran {} times", runs[number]);
             assert!(at <= deadline + PAUSE, "seed {seed}: {number} ended {:?} late", at - deadline);
@@ -352,4 +356,101 @@ fn a_late_write_keeps_its_time_of_expiry() {
     let Change::Touch(Some(left)) = world.shard.log[0].change else { panic!("it was not first") };
     assert!(left.abs_diff(time) < Duration::from_millis(150), "{left:?}");
     assert_eq!(world.shard.log[1].change, Change::FlushAll(Duration::ZERO));
+}
+
+fn flush(delay_s: u64) -> Write {
+    Write::new("*", Change::FlushAll(Duration::from_secs(delay_s)))
+}
+
+#[test]
+fn a_write_that_a_full_shard_refuses_holds_up_only_its_own_key() {
+    let (mut world, fitting) = (World::new(0), |key| Write::new(key, Change::Decrement(1)));
+    (0..900).for_each(|key| _ = world.push(append(key.to_string()), Retry::Patiently));
+    let [same, other] = ["7", "other"].map(|key| world.push(fitting(key), Retry::Patiently));
+    world.run(Health::Full, 50);
+    let brief = world.push(fitting("other"), Retry::Briefly);
+    world.run(Health::Full, 500);
+    assert!(world.is_saved(other) && world.is_saved(brief) && world.ended.len() == 2);
+    world.run(Health::Well, 200);
+    assert!((0..=same).all(|tag| world.is_saved(tag)));
+    assert_eq!(world.shard.log.last(), Some(&fitting("7")));
+}
+
+#[test]
+fn a_delayed_flush_passes_refused_writes_which_then_never_run() {
+    for retry in [Retry::Briefly, Retry::Patiently] {
+        let (mut world, later) = (World::new(0), Write::new("7", Change::Decrement(1)));
+        (0..900).for_each(|key| _ = world.push(append(key.to_string()), Retry::Patiently));
+        world.run(Health::Full, 2000);
+        world.push(flush(2), retry);
+        world.push(later.clone(), Retry::Patiently);
+        world.run(Health::Full, 40);
+        assert!((0..900).all(|tag| matches!(world.ended.get(&tag), Some((Ending::Busy, _)))));
+        world.run(Health::Well, 500);
+        assert_eq!(world.shard.log, [flush(2), later]);
+    }
+}
+
+#[test]
+fn writes_keep_their_keys_order_while_a_shard_is_full_now_and_then() {
+    let healths = [Health::Full, Health::Full, Health::Well, Health::Away, Health::Mute];
+    for seed in 0..300 {
+        let (mut world, mut coin) = (World::new(seed), SmallRng::seed_from_u64(seed));
+        let (keys, flushes) = (coin.random_range(1..=255), coin.random_range(0.0..0.01));
+        for _ in 0..20 {
+            let health = *healths.choose(&mut coin).unwrap();
+            for _ in 0..coin.random_range(0..400) {
+                let number = world.pushed.len() as u64;
+                let change = match (coin.random_bool(flushes), coin.random()) {
+                    (true, _) => flush(1000 * number).change,
+                    (_, true) => Change::Increment(number),
+                    (_, false) => Change::Decrement(number),
+                };
+                let retry = if coin.random_bool(0.8) { Retry::Patiently } else { Retry::Briefly };
+                world.push(Write::new([coin.random_range(0..keys)], change), retry);
+                world.run(health, coin.random_range(0..4) / 3);
+            }
+            world.run(health, coin.random_range(0..300));
+        }
+        world.run(Health::Well, 3000);
+
+        let (mut has_run, mut latest) = (vec![false; world.pushed.len()], [None; 256]);
+        for write in
+            world.shard.log.iter().filter(|it| !matches!(it.change, Change::Conditional(_)))
+        {
+            let (number, key) = (number_of(write), usize::from(write.key[0]));
+            has_run[number] = true;
+            let is_flush = matches!(write.change, Change::FlushAll(_));
+            for latest in &mut latest[if is_flush { 0..256 } else { key..key + 1 }] {
+                assert!(latest.replace(number) < Some(number), "seed {seed}: {number} came late");
+            }
+        }
+        for (number, (_, _, deadline)) in world.pushed.iter().enumerate() {
+            let (ending, at) = world.ended[&number];
+            let is_true = ending == Ending::Timeout || has_run[number] == world.is_saved(number);
+            assert!(is_true && at <= *deadline + PAUSE, "seed {seed}: {number} is {ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_late_value_lives_for_the_writes_that_were_sent_in_its_time() {
+    let (ttl, hour) = (Duration::from_secs(2), Some(Duration::from_secs(3600)));
+    let set = |ttl| Write::new("k", Change::Set(Value { ttl: Some(ttl), ..Value::default() }));
+    let touch = Write::new("k", Change::Touch(hour));
+    for (later, after_ms, left) in [
+        (&touch, 0, ttl),
+        (&touch, 1950, ttl),
+        (&touch, 2050, Duration::ZERO),
+        (&Write::set("k", "v"), 0, Duration::ZERO),
+        (&Write::new("other", Change::Touch(hour)), 0, Duration::ZERO),
+    ] {
+        let (mut world, away) = (World::new(0), Health::Refusing(Refusal::NotLeader(None)));
+        world.push(set(ttl), Retry::Patiently);
+        world.run(away, after_ms);
+        world.push(later.clone(), Retry::Patiently);
+        world.run(away, 3000);
+        world.run(Health::Well, 100);
+        assert!(world.shard.log.contains(&set(left)), "{later:?} after {after_ms} ms");
+    }
 }

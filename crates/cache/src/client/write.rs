@@ -12,7 +12,7 @@ use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
 use oncue_store::{
     Answer, Attempt, Ending, Heard, NextCall, PAUSE, RETRY_TIME, Reading, Refusal, Retry, Step,
-    Writer, WriterSet, encode,
+    Writer, WriterSet,
 };
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
@@ -29,6 +29,9 @@ use crate::{Reply, Write};
 /// The message of the error that ends a [patient](Retry::Patiently) write which has not run, once a
 /// later write that would have erased it is saved. Nothing is lost.
 pub const SUPERSEDED: &str = "a later delete or flush has made this write needless";
+
+const OVERTAKEN: &str =
+    "this flush has waited so long that it would erase later writes; send it again if it is needed";
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
@@ -192,6 +195,9 @@ impl ShardWriter {
                 (Ending::Busy, Some(error)) => Outcome::Response(Err(error.clone())),
                 (Ending::Busy, None) => Outcome::Busy(refusal),
                 (Ending::Timeout, _) => Outcome::Timeout,
+                (Ending::Overtaken, _) => {
+                    Outcome::Response(Err(call_error(ErrorKind::Service, OVERTAKEN)))
+                }
                 (Ending::Superseded, _) => {
                     Outcome::Response(Err(call_error(ErrorKind::Service, SUPERSEDED)))
                 }
@@ -224,7 +230,15 @@ impl ShardWriter {
             verdict
         });
         let next = match step {
-            Step::Send(Attempt { replica: rank, request, deadline, spare, size_time, places }) => {
+            Step::Send(Attempt {
+                replica: rank,
+                request,
+                overdue,
+                deadline,
+                spare,
+                size_time,
+                places,
+            }) => {
                 let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
                 let writes = request.writes.len();
@@ -240,7 +254,7 @@ impl ShardWriter {
                     places,
                     writes,
                 };
-                Next::Send(sending, encode(request))
+                Next::Send(sending, request.encode_attempt(overdue))
             }
             Step::Pause => Next::Pause,
             Step::Wait => queue.unwrap_or(Next::Wait),
@@ -421,9 +435,7 @@ impl ShardWriter {
                     }
                     Input::Answer(answer, Some(Notice::split_from(&bytes).1))
                 }
-                Outcome::Response(Err(error)) if error.kind != ErrorKind::Panicked => {
-                    Input::Error(error)
-                }
+                Outcome::Response(Err(error)) if !may_follow_a_run(&error) => Input::Error(error),
                 Outcome::Busy(why) => Input::Undelivered(why),
                 Outcome::Response(Err(_)) | Outcome::Timeout => {
                     Input::Answer(Answer::Unknown, None)
@@ -478,6 +490,11 @@ fn sign_of(input: &Input) -> Option<Sign> {
         }
         _ => None,
     }
+}
+
+/// A server that has no room for a response sends an error in its place.
+fn may_follow_a_run(error: &CallError) -> bool {
+    matches!(error.kind, ErrorKind::Panicked | ErrorKind::TooLarge)
 }
 
 fn lasting_refusal(error: &CallError) -> Refusal {

@@ -14,7 +14,7 @@ use oncue_store::gate::Visit;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{
     Answer, Conditions, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time, Usage,
-    WriteRequest, decode,
+    WriteRequest,
 };
 use zerocopy::FromBytes;
 
@@ -206,8 +206,9 @@ impl Engine {
                 }
                 self.waits.record(now.saturating_sub(arrived_at));
                 let check = if may_flush { Ok } else { WriteRequest::refuse_flushes };
-                match self.read_request(&payload).and_then(check) {
-                    Ok(request) => {
+                let attempt = self.read_attempt(&payload);
+                match attempt.and_then(|(request, overdue)| Ok((check(request)?, overdue))) {
+                    Ok(attempt) => {
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
                             if !replica.turns_away(
@@ -215,7 +216,7 @@ impl Engine {
                                 header.known,
                                 header.seen.map(Place::get),
                             ) {
-                                replica.handle_write(ticket, request, deadline, now)
+                                replica.handle_attempt(ticket, attempt, deadline, now)
                             }
                         })
                     }
@@ -275,18 +276,23 @@ impl Engine {
         });
     }
 
-    fn read_request(&mut self, payload: &[u8]) -> Result<WriteRequest, Refusal> {
+    fn read_attempt(
+        &mut self,
+        payload: &[u8],
+    ) -> Result<(WriteRequest, Option<Duration>), Refusal> {
+        let decode =
+            |bytes: &[u8]| WriteRequest::decode_attempt(bytes).map_err(|_| Refusal::Invalid);
         let (header, start) = Addressed::ref_from_prefix(payload).map_err(|_| Refusal::Invalid)?;
         if start.len() > PART_BYTES_MAX {
             return Err(Refusal::Invalid);
         }
         if header.staged == 0 {
-            return decode(start).map_err(|_| Refusal::Invalid);
+            return decode(start);
         }
         let header = &payload[..size_of::<Addressed>()];
         let end = self.staged.iter().find_map(|staged| staged.strip_prefix(header));
         self.shared.turned_away.add(Bound::Staged, end.is_none().into());
-        decode(&[start, end.ok_or(Refusal::Overloaded)?].concat()).map_err(|_| Refusal::Invalid)
+        decode(&[start, end.ok_or(Refusal::Overloaded)?].concat())
     }
 
     fn conditions(&self) -> Conditions {

@@ -120,6 +120,26 @@ fn a_retried_write_lands_before_the_later_ones_of_other_connections() {
 }
 
 #[test]
+fn a_waiting_flush_is_given_up_before_it_erases_a_later_write_of_another_gateway() {
+    let outage = Outage::begin(&[]);
+    let (client, mut watcher) = (outage.connect(), outage.connect());
+    // The count is in doubt, so the flush of its shard has not left the gateway.
+    client.send("incr n 1 noreply\r\n");
+    thread::sleep(TIMEOUT);
+    client.send("flush_all noreply\r\n");
+    wait_until("both wait", || watcher.stat("pending_noreply") == 4);
+    signal(outage.gateway.pid(), Signal::SIGSTOP);
+    wait_until("it stops", || is_frozen(outage.gateway.pid()));
+    thread::sleep(TIMEOUT);
+    outage.end();
+    assert_eq!(insist(&mut outage.cluster.connect(0), "set n 0 0 1\r\n7\r\n"), ["STORED"]);
+    signal(outage.gateway.pid(), Signal::SIGCONT);
+    wait_until("both end", || watcher.stat("pending_noreply") == 0);
+    assert!(matches!(&*outage.counter(), "7" | "8"));
+    assert_eq!(watcher.stat("failed_noreply"), 1);
+}
+
+#[test]
 fn noreply_writes_land_though_their_client_has_left() {
     let outage = Outage::begin(&[]);
     let writes = "incr n 1 noreply\r\n".repeat(1000);

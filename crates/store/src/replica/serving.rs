@@ -1,6 +1,7 @@
 //! Writes, read barriers, ticks, and applying what is committed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use raft::ReadState;
 use raft::eraftpb::Entry;
@@ -11,7 +12,7 @@ use super::settings::PRESENCE;
 use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
-use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS};
+use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
 use crate::wire::Known;
 use crate::{
     Answer, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest, decode, encode,
@@ -43,6 +44,10 @@ pub(super) struct Serving {
 impl Serving {
     pub(super) fn allow_reads_until(&mut self, until: Time) {
         self.readable_until = self.readable_until.max(until);
+    }
+
+    pub(super) fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
     }
 
     pub(super) fn stop_reads(&mut self) {
@@ -90,10 +95,25 @@ impl Replica {
     /// Takes one attempt at a request, whose caller waits until `deadline`. `ticket` comes back in
     /// exactly one [`Output::Answer`].
     pub fn handle_write(&mut self, ticket: u64, request: WriteRequest, deadline: Time, now: Time) {
+        self.handle_attempt(ticket, (request, None), deadline, now);
+    }
+
+    /// The same, for one whose flush may be [`overdue`](crate::Attempt::overdue).
+    pub fn handle_attempt(
+        &mut self,
+        ticket: u64,
+        (request, overdue): (WriteRequest, Option<Duration>),
+        deadline: Time,
+        now: Time,
+    ) {
         self.now = now;
         self.notice_role();
         let id = (request.client, request.sequence);
-        if let Some(result) = self.state.settled(&request).filter(|_| self.life.trusted) {
+        // A client counts its next expiry from the time in a refusal, so that must not be old.
+        let is_fresh = now < self.serving.readable_until;
+        if let Some(result) = self.state.settled(&request).filter(|_| self.life.trusted)
+            && (is_fresh || !matches!(result, Err(Refusal::Expired { .. })))
+        {
             return self.answer(ticket, result);
         }
         if let Err(refusal) = self.check_leading() {
@@ -101,7 +121,7 @@ impl Replica {
         }
         if let Some((tickets, _)) = self.serving.writes.get_mut(&id) {
             tickets.push(ticket);
-        } else if let Err(refusal) = self.check_write(&request) {
+        } else if let Err(refusal) = self.check_write(&request, overdue) {
             return self.answer(ticket, Err(refusal));
         } else {
             let writes = request.writes.len();
@@ -150,7 +170,11 @@ impl Replica {
         }
     }
 
-    fn check_write(&mut self, request: &WriteRequest) -> Result<(), Refusal> {
+    fn check_write(
+        &mut self,
+        request: &WriteRequest,
+        overdue: Option<Duration>,
+    ) -> Result<(), Refusal> {
         if request.writes.len() > REQUEST_WRITES_MAX
             || request.writes.iter().any(|write| write.check().is_err())
             // No link would carry the entry.
@@ -171,8 +195,21 @@ impl Replica {
         } else if request.expires_ms < self.request_time_ms() + REQUEST_LIFE_MIN_MS {
             Err(Refusal::Expired { time_ms: self.state.summary.request_time_ms() })
         } else {
-            Ok(())
+            overdue.map_or(Ok(()), |overdue| self.check_overdue_flush(request.client, overdue))
         }
+    }
+
+    /// A flush must erase nothing that another client has stored since it was due. If log time has
+    /// missed part of an outage, a value only seems younger than it is.
+    fn check_overdue_flush(&mut self, client: u128, overdue: Duration) -> Result<(), Refusal> {
+        if self.state.summary.term != self.term() {
+            // Entries of the last leader may be yet to apply.
+            return Err(Refusal::Overloaded);
+        }
+        let due = Duration::from_millis(self.log_time_ms()).saturating_sub(overdue);
+        let is_alone = Duration::from_millis(self.state.authors.alone_since_ms(client)) <= due
+            && self.serving.writes.keys().all(|&(name, _)| is_name_of(client, name));
+        is_alone.then_some(()).ok_or(Refusal::Overtaken)
     }
 
     /// A client is remembered until its request expires. Requests that outlive the usual get half

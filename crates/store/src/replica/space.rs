@@ -132,10 +132,16 @@ impl Replica {
         }
         // A smaller value frees memory, but takes disk as any other does.
         let may_shrink = !lacks_space && self.has_disk_room();
-        let frees_room =
-            |it: &Write| it.frees_memory() || may_shrink && self.state.fits_in_place(it);
-        let frees = writes.first().is_none_or(frees_room);
-        let alike = writes.iter().take_while(|write| frees_room(write) == frees).count();
+        let frees_room = |write: &Write, earlier: &[Write]| {
+            let is_settled =
+                || !self.serving.has_writes() && !earlier.iter().any(|it| it.affects(&write.key));
+            write.frees_memory() || may_shrink && self.state.adds_nothing(write, is_settled)
+        };
+        let frees = writes.first().is_none_or(|first| frees_room(first, &[]));
+        // Writes that are refused change nothing for those after them.
+        let run_before = |index| &writes[..if frees { index } else { 0 }];
+        let is_alike = |&index: &usize| frees_room(&writes[index], run_before(index)) == frees;
+        let alike = (0..writes.len()).take_while(is_alike).count();
         let takes_deletes =
             || self.space().takes_deletes() && self.majority_has(Space::takes_deletes);
         if is_full && alike < writes.len() {

@@ -57,8 +57,9 @@ impl State {
         marks: Marks,
         touch: Option<Ttl>,
     ) -> Reply {
-        let Some(number) = number_in(old.as_ref().value) else { return Reply::NotANumber };
-        let number = if is_down { number.saturating_sub(step) } else { number.wrapping_add(step) };
+        let Some(number) = counted(old.as_ref().value, step, is_down) else {
+            return Reply::NotANumber;
+        };
         let (header, digits) = (&old.header(), number.to_string());
         let expires_ms = self.expiry_after(header, touch);
         self.put(old.key(), digits.as_bytes(), (header.flags, marks), expires_ms);
@@ -95,6 +96,8 @@ impl State {
     }
 }
 
-fn number_in(value: &[u8]) -> Option<u64> {
-    str::from_utf8(value.trim_ascii()).ok()?.parse().ok()
+/// What a count makes of `value`, if that is a number.
+pub(super) fn counted(value: &[u8], step: u64, is_down: bool) -> Option<u64> {
+    let number: u64 = str::from_utf8(value.trim_ascii()).ok()?.parse().ok()?;
+    Some(if is_down { number.saturating_sub(step) } else { number.wrapping_add(step) })
 }

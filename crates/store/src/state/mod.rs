@@ -1,8 +1,10 @@
 //! The replicated state: what a shard's log amounts to.
 
+mod authors;
 mod edits;
 mod eviction;
 mod flush;
+mod growth;
 mod offers;
 mod operations;
 mod results;
@@ -13,6 +15,8 @@ mod tests;
 
 use std::sync::Arc;
 
+use authors::Authors;
+pub(crate) use authors::is_name_of;
 pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
 pub(crate) use offers::Wants;
@@ -152,6 +156,7 @@ pub(crate) struct State {
     pub(crate) results: Results,
     pub(crate) table: Table,
     compaction: Compaction,
+    pub(crate) authors: Authors,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -278,7 +283,8 @@ impl State {
             age: 0,
             evictions: 0,
         };
-        Self { summary, results: Results::default(), table, compaction: Compaction::default() }
+        let (results, compaction, authors) = Default::default();
+        Self { summary, results, table, compaction, authors }
     }
 
     pub(crate) fn view(
@@ -383,9 +389,13 @@ impl State {
     }
 
     fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
+        let cas_before = self.summary.last_cas;
         let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
         self.table.compact(&mut self.compaction, request.writes.len());
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
+        if self.summary.last_cas != cas_before {
+            self.authors.note(client, self.summary.time_ms);
+        }
         self.results.insert(Record { client, sequence, expires_ms, replies: replies.clone() });
         replies
     }

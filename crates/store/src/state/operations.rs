@@ -55,13 +55,6 @@ impl State {
         writes.iter().take_while(fits).count()
     }
 
-    /// Whether it would replace a value with one that is no longer.
-    pub(crate) fn fits_in_place(&self, write @ Write { key, change }: &Write) -> bool {
-        let old = self.table.get(key, self.summary.time_ms);
-        matches!(change, Change::Set(_) | Change::Replace(_) | Change::Cas(..))
-            && old.is_some_and(|old| write.value_bytes() <= old.as_ref().value.len())
-    }
-
     pub(super) fn run(&mut self, Write { key, change }: &Write) -> Reply {
         let old = self.table.get(key, self.summary.time_ms).cloned();
         match (change, old) {

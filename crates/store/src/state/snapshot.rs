@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::authors::Authors;
 use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
 use super::{State, Summary};
@@ -211,6 +212,7 @@ impl SnapshotReader {
                     self.remains.as_mut().ok_or(Malformed)?.take_offer(&offer, &mut state.table);
                 }
                 (Piece::End { pieces }, 1..) if pieces == self.pieces => {
+                    state.authors = Authors::unknown_until(state.summary.time_ms);
                     return Ok(Some(self.snapshot.clone()));
                 }
                 _ => return Err(Malformed),

@@ -1,4 +1,4 @@
-//! The writes that a [`Queue`](super::queue::Queue) holds back, so that others may pass them.
+//! Writes that a [`Queue`](super::queue::Queue) holds back, so that others may pass them.
 //!
 //! There can be very many, so nothing that is done often reads them all.
 
@@ -8,10 +8,11 @@ use std::collections::hash_map::Entry;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Ending;
 use super::pending::{Due, Ended, Pending};
 use crate::{Change, Time, Write};
 
-/// Patient writes, oldest first, and any other write that must follow one of them.
+/// Patient writes, and any other write that must follow one of them, oldest first.
 #[derive(Debug)]
 pub(super) struct Backlog<Tag> {
     writes: VecDeque<Pending<Tag>>,
@@ -54,22 +55,19 @@ impl<Tag> Backlog<Tag> {
             && (self.flushes > 0 || is_flush(write) || self.keys.contains_key(&xxh3_64(&write.key)))
     }
 
-    pub(super) fn push_back(&mut self, (write, callers): Pending<Tag>) {
-        let deadline = callers.prompt_deadline();
-        self.tail += usize::from(self.tail > 0 || deadline.is_some());
+    /// Puts a write in its place, which is cheap near either end.
+    pub(super) fn insert(&mut self, (write, callers): Pending<Tag>) {
+        let is_earlier = |other: &Pending<Tag>| other.1.number < callers.number;
+        let place = match self.writes.back().is_none_or(is_earlier) {
+            true => self.len(),
+            false => self.writes.partition_point(is_earlier),
+        };
+        let (deadline, later) = (callers.prompt_deadline(), self.len() - place);
+        if later < self.tail || deadline.is_some() {
+            self.tail = self.tail.max(later) + 1;
+        }
         self.note(&write, deadline);
-        self.writes.push_back((write, callers));
-    }
-
-    /// Puts `earlier` writes before its own.
-    pub(super) fn prepend(&mut self, earlier: Self) {
-        if earlier.tail > 0 {
-            self.tail = earlier.tail + self.len();
-        }
-        for (write, callers) in earlier.writes.into_iter().rev() {
-            self.note(&write, callers.prompt_deadline());
-            self.writes.push_front((write, callers));
-        }
+        self.writes.insert(place, (write, callers));
     }
 
     pub(super) fn pop_front(&mut self) -> Option<Pending<Tag>> {
@@ -107,7 +105,7 @@ impl<Tag> Backlog<Tag> {
                 self.forget(&write);
                 callers.end_due(due, false, ended);
                 if !callers.is_empty() {
-                    self.push_back((write, callers));
+                    self.insert((write, callers));
                 }
             }
         }
@@ -121,29 +119,45 @@ impl<Tag> Backlog<Tag> {
         }
     }
 
-    /// Takes out the deletes and immediate flushes, in order, with the earlier writes that they
-    /// would erase. Those need never run: their patient callers wait for the write that
-    /// erases them, and the others are refused.
+    /// Takes out the deletes and flushes, in order, with the earlier writes that they would erase,
+    /// which must then never run. Their patient callers wait for a write that erases them at once.
+    /// Any other is refused.
     pub(super) fn take_erasing(&mut self, ended: &mut Ended<Tag>) -> Vec<Pending<Tag>> {
         let (mut erasing, mut kept) = (Vec::<Pending<Tag>>::new(), Vec::new());
         let (mut next_flush, mut next_deletes) = (None, FxHashMap::default());
+        let mut is_passed = false;
         for (write, mut callers) in std::mem::take(self).writes.into_iter().rev() {
-            let next_delete = next_deletes.get(&write.key).copied().filter(|_| !is_flush(&write));
             if write.erases() {
-                match is_flush(&write) {
-                    true => (next_flush, next_deletes) = (Some(erasing.len()), Default::default()),
-                    false => _ = next_deletes.insert(write.key.clone(), erasing.len()),
+                match write.change {
+                    Change::FlushAll(Time::ZERO) => {
+                        (next_flush, next_deletes) = (Some(erasing.len()), Default::default())
+                    }
+                    Change::FlushAll(_) => is_passed = true,
+                    _ => _ = next_deletes.insert(write.key.clone(), erasing.len()),
                 }
                 erasing.push((write, callers));
-            } else if let Some(index) = next_delete.or(next_flush) {
+            } else if let Some(index) = next_deletes.get(&write.key).copied().or(next_flush) {
                 callers.end_due(Due::unless_patient(Time::MAX), false, ended);
                 erasing[index].1.adopt(callers);
+            } else if is_passed {
+                // It is not needless, since it would have been read until the flush is due.
+                callers.end(Ending::Busy, ended);
             } else {
                 kept.push((write, callers));
             }
         }
-        kept.into_iter().rev().for_each(|pending| self.push_back(pending));
+        kept.into_iter().rev().for_each(|pending| self.insert(pending));
         erasing.reverse();
         erasing
+    }
+
+    /// Moves to `others` the writes that were not refused, and need follow none that was.
+    pub(super) fn release_untried(&mut self, others: &mut Self) {
+        let mut released = Self::default();
+        for (write, callers) in std::mem::take(self).writes {
+            let stays = (callers.was_refused || self.blocks(&write)) && !released.blocks(&write);
+            if stays { &mut *self } else { &mut released }.insert((write, callers));
+        }
+        released.writes.into_iter().rev().for_each(|pending| others.insert(pending));
     }
 }

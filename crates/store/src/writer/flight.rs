@@ -1,5 +1,7 @@
 //! The one request that a writer has under way, across its attempts.
 
+use std::time::Duration;
+
 use super::REQUEST_BYTES_MAX;
 use super::pending::{Callers, Due, Ended, Pending};
 use super::queue::Queue;
@@ -31,6 +33,8 @@ pub(super) struct Flight<Tag> {
     /// Otherwise a dead leader and then a refusal as expired would make a needless `Timeout`.
     pub(super) probe: Option<WriteRequest>,
     pub(super) sent_at: Time,
+    /// How long its most overdue flush was so at the last attempt, and which write that is.
+    pub(super) overdue: Option<(Duration, usize)>,
 }
 
 impl<Tag> Flight<Tag> {
@@ -50,6 +54,7 @@ impl<Tag> Flight<Tag> {
             is_last_attempt: false,
             held_until: now,
             sent_at: now,
+            overdue: None,
         }
     }
 
@@ -77,6 +82,13 @@ impl<Tag> Flight<Tag> {
         let count = count.min(self.callers.len());
         let writes = self.request.writes.drain(count..).zip(self.callers.drain(count..));
         writes.filter(|(_, callers)| !callers.is_empty())
+    }
+
+    /// [Ages](Callers::age) the writes of an attempt.
+    pub(super) fn age(&mut self, now: Time) {
+        let writes = self.request.writes.iter_mut().zip(&mut self.callers).zip(0..);
+        let overdue = writes.filter_map(|((write, it), index)| Some((it.age(write, now)?, index)));
+        self.overdue = overdue.max();
     }
 
     /// Shortens a request that may have run, and so must keep its ID.

@@ -8,6 +8,7 @@
 //! again under the same ID, so such a write too runs at most once.
 
 mod backlog;
+mod expiring;
 mod flight;
 mod pending;
 mod queue;
@@ -15,12 +16,13 @@ mod set;
 
 use std::time::Duration;
 
+use self::expiring::Expiring;
 use self::flight::Flight;
 use self::pending::{Callers, Due, Ended};
 use self::queue::Queue;
 pub use self::set::WriterSet;
 use crate::gate::Verdict;
-use crate::request::REQUEST_LIFE_MS;
+use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::{Answer, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
 
 /// How long a patient write is tried.
@@ -58,7 +60,9 @@ pub enum Retry {
     /// caller learns the outcome.
     OnceInDoubt,
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
-    /// full shard refuses it and a later write would erase it, it ends unrun with that one.
+    /// full shard refuses it and a later write would erase it, it ends unrun with that one, or as
+    /// `Busy` if that is a delayed flush. A flush that is overdue is given up if it could erase
+    /// what another client has stored since it was due.
     Patiently,
 }
 
@@ -73,6 +77,8 @@ pub enum Ending {
     Timeout,
     /// It was patient and has not run, and a later write that would have erased it is saved.
     Superseded,
+    /// It is a patient flush that never runs, since another client has stored after it was due.
+    Overtaken,
 }
 
 /// What a writer has learned of its shard.
@@ -93,6 +99,8 @@ pub struct Attempt<'a> {
     pub replica: usize,
     /// What to send.
     pub request: &'a WriteRequest,
+    /// If that has a flush which has waited until well after it was due, how long ago that was.
+    pub overdue: Option<Duration>,
     /// When to stop waiting and report [`Answer::Unknown`].
     pub deadline: Time,
     /// Its first write must end this much sooner, so its replica should refuse it by then.
@@ -151,6 +159,9 @@ pub struct Writer<Tag> {
     phase_ends_at: Time,
     flight: Option<Flight<Tag>>,
     waiting: Queue<Tag>,
+    writes_taken: u64,
+    expiring: Expiring,
+    polled_at: Time,
     ended: Ended<Tag>,
 }
 
@@ -175,6 +186,9 @@ impl<Tag> Writer<Tag> {
             phase_ends_at: Time::ZERO,
             flight: None,
             waiting: Queue::new(),
+            writes_taken: 0,
+            expiring: Expiring::default(),
+            polled_at: Time::ZERO,
             ended,
         }
     }
@@ -212,15 +226,24 @@ impl<Tag> Writer<Tag> {
 
     /// The same, for one that may be tried for longer. A patient write's deadline is
     /// [`RETRY_TIME`] from now.
-    pub fn push_with(&mut self, write: Write, deadline: Time, retry: Retry, tag: Tag) {
+    pub fn push_with(&mut self, mut write: Write, deadline: Time, retry: Retry, tag: Tag) {
         if retry != Retry::Patiently {
             self.latest_deadline = self.latest_deadline.max(deadline);
         }
-        if !self.is_full() {
-            self.waiting.push((write, Callers::new(deadline, retry, tag)));
-        } else {
-            self.ended.push((tag, Ending::Busy));
+        if self.is_full() {
+            return self.ended.push((tag, Ending::Busy));
         }
+        self.writes_taken += 1;
+        let mut callers = Callers::new(deadline, retry, tag, self.writes_taken);
+        self.expiring.note_follower(&write, callers.timed_at().unwrap_or(self.polled_at));
+        if let Some(sent_at) = callers.timed_at().filter(|_| !backlog::is_flush(&write))
+            && let Some(&mut ttl) = write.times().max()
+        {
+            let (at, open_max) =
+                (sent_at.saturating_add(ttl), self.waiting.len() + REQUEST_WRITES_MAX);
+            callers.reliance = Some(self.expiring.watch(&write.key, at, open_max));
+        }
+        self.waiting.push((write, callers));
     }
 
     /// What it knows that would save other writers to the shard some attempts.
@@ -292,6 +315,7 @@ impl<Tag> Writer<Tag> {
         now: Time,
         mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
+        self.polled_at = now;
         let by = now + ATTEMPT_TIME_MIN - Duration::from_nanos(1);
         let due = Due { by, patient_by: by };
         let mut verdict = match self.phase {
@@ -429,9 +453,12 @@ impl<Tag> Writer<Tag> {
             if flight.attempts > ATTEMPTS_WITH_SHORT_PAUSE {
                 flight.held_until = now + ATTEMPT_TIME + size_time(flight.bytes);
             }
-            let writes = flight.request.writes.iter_mut().zip(&mut flight.callers);
-            writes.for_each(|(write, callers)| callers.age(write, now));
         }
+        // A flush that may have run stays in its request, even after its own caller has gone.
+        if flight.is_patient || flight.overdue.is_some() {
+            flight.age(now);
+        }
+        let overdue = flight.overdue.filter(|_| flight.probe.is_none()).map(|(time, _)| time);
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
@@ -441,7 +468,7 @@ impl<Tag> Writer<Tag> {
         let spare = deadline.saturating_sub(flight.deadline);
         flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
-        Attempt { replica: self.leader, request, deadline, spare, size_time, places }
+        Attempt { replica: self.leader, request, overdue, deadline, spare, size_time, places }
     }
 
     /// Ends a [`Step::Pause`].
@@ -542,6 +569,8 @@ impl<Tag> Writer<Tag> {
             Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
                 flight.withhold_after(0)
             }
+            Refusal::Overtaken if flight.unknown > 0 => flight.withhold_after(0),
+            Refusal::Overtaken => self.give_up_overdue_flush(),
             // So it does here, and a flush that is denied can then fail alone.
             Refusal::Denied
                 if flight.is_patient && flight.unknown > 0 && !flight.request.writes.is_empty() =>
@@ -577,6 +606,17 @@ impl<Tag> Writer<Tag> {
             self.waiting.hold_back(flight.split_off(0), sent_at);
             (self.flight, self.phase) = (None, Phase::Ready);
         }
+    }
+
+    /// Ends the flush for which the request was refused. Its other writes go again.
+    fn give_up_overdue_flush(&mut self) {
+        let mut flight = self.flight.take().expect("only a flight can be refused");
+        if let Some((_, index)) = flight.overdue {
+            flight.request.writes.remove(index);
+            flight.callers.remove(index).end(Ending::Overtaken, &mut self.ended);
+        }
+        self.waiting.put_back(flight.split_off(0));
+        self.phase = Phase::Ready;
     }
 
     fn end(&mut self, endings: impl Iterator<Item = Ending>) {

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 
+use super::backlog::is_flush;
+use super::expiring::Reliance;
 use super::{Ending, RETRY_TIME, Retry};
 use crate::{Time, Write};
 
-/// A shorter delay is not taken from a time to live, as that of any other write is not.
+/// A write that is less late than this counts as prompt, as any other write does.
 const AGE_MIN: Duration = Duration::from_millis(100);
 
 pub(super) type Ended<Tag> = Vec<(Tag, Ending)>;
@@ -54,12 +56,23 @@ pub(super) struct Callers<Tag> {
     list: SmallVec<[Caller<Tag>; 1]>,
     /// The time from which the write's times to live count, if that is known.
     timed_at: Option<Time>,
+    /// Those times as they were given, once any has been shortened.
+    full_times: Option<Box<[Duration]>>,
+    pub(super) reliance: Option<Reliance>,
+    /// The write's place among all that its writer has been given.
+    pub(super) number: u64,
+    pub(super) was_refused: bool,
 }
 
 impl<Tag> Callers<Tag> {
-    pub(super) fn new(deadline: Time, retry: Retry, tag: Tag) -> Self {
+    pub(super) fn new(deadline: Time, retry: Retry, tag: Tag, number: u64) -> Self {
         let timed_at = (retry == Retry::Patiently).then(|| deadline.saturating_sub(RETRY_TIME));
-        Self { list: smallvec![Caller { deadline, retry, is_adopted: false, tag }], timed_at }
+        let list = smallvec![Caller { deadline, retry, is_adopted: false, tag }];
+        Self { list, timed_at, full_times: None, reliance: None, number, was_refused: false }
+    }
+
+    pub(super) fn timed_at(&self) -> Option<Time> {
+        self.timed_at
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -117,11 +130,17 @@ impl<Tag> Callers<Tag> {
     }
 
     /// Takes the time that `write` has waited from its times to live, so that a late value expires,
-    /// and a late flush comes, when its caller meant.
-    pub(super) fn age(&mut self, write: &mut Write, now: Time) {
-        let timed_at = self.timed_at.get_or_insert(now);
-        if *timed_at + AGE_MIN <= now {
-            write.age(now - std::mem::replace(timed_at, now));
+    /// and a late flush comes, when its caller meant. Returns how long a flush is overdue.
+    pub(super) fn age(&mut self, write: &mut Write, now: Time) -> Option<Duration> {
+        let waited = now.saturating_sub(*self.timed_at.get_or_insert(now));
+        if waited < AGE_MIN {
+            return None;
         }
+        let is_relied_on = self.reliance.as_ref().is_some_and(Reliance::is_set);
+        let taken = if is_relied_on { Duration::ZERO } else { waited };
+        let full = self.full_times.get_or_insert_with(|| write.times().map(|it| *it).collect());
+        write.times().zip(&*full).for_each(|(time, full)| *time = full.saturating_sub(taken));
+        let delay = full.first().filter(|_| is_flush(write))?;
+        waited.checked_sub(*delay).filter(|&overdue| overdue >= AGE_MIN)
     }
 }

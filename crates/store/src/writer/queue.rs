@@ -2,7 +2,8 @@
 //!
 //! They go in the order in which they came, except that an outage can leave far more patient writes
 //! than could be saved within another write's timeout. So those wait in a [`Backlog`], which writes
-//! to other keys pass, and fill what room is left when a request is made.
+//! to other keys pass, and fill what room is left when a request is made. One that a full shard
+//! has refused waits in another, where it holds up only its own key.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::pending::{Due, Ended, Pending};
 use crate::request::REQUEST_WRITES_MAX;
 use crate::{Time, Write};
 
-/// How long patient writes stay back after a refusal that is likely to last.
+/// How often the oldest patient writes are tried after a refusal that is likely to last.
 const REST: Duration = Duration::from_millis(100);
 
 /// Patient writes stop at this size in a request for which somebody waits.
@@ -21,12 +22,14 @@ const TOP_UP_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(super) struct Queue<Tag> {
-    /// None of these has to follow any in the backlog.
+    /// None of these has to follow any that is refused or in the backlog.
     ready: VecDeque<Pending<Tag>>,
     totals: Totals,
+    /// With those that must follow them. None of these has to follow any in the backlog.
+    refused: Backlog<Tag>,
     backlog: Backlog<Tag>,
     rests_until: Time,
-    /// The backlog may hold a delete or a flush.
+    /// A delete or a flush has had to wait with the refused writes.
     holds_erasing: bool,
 }
 
@@ -54,12 +57,12 @@ impl Totals {
 
 impl<Tag> Queue<Tag> {
     pub(super) fn new() -> Self {
-        let (ready, totals, backlog, rests_until, holds_erasing) = Default::default();
-        Self { ready, totals, backlog, rests_until, holds_erasing }
+        let (ready, totals, refused, backlog, rests_until, holds_erasing) = Default::default();
+        Self { ready, totals, refused, backlog, rests_until, holds_erasing }
     }
 
     pub(super) fn len(&self) -> usize {
-        self.ready.len() + self.backlog.len()
+        self.ready.len() + self.refused.len() + self.backlog.len()
     }
 
     /// The first deadline of those that are ready, and the size of the next.
@@ -69,21 +72,26 @@ impl<Tag> Queue<Tag> {
 
     /// When a caller may next have to be told that its time is up.
     pub(super) fn next_deadline(&self) -> Option<Time> {
-        self.totals.deadline.into_iter().chain(self.backlog.prompt_deadline()).min()
+        let held = [&self.refused, &self.backlog].into_iter().filter_map(Backlog::prompt_deadline);
+        held.chain(self.totals.deadline).min()
     }
 
     pub(super) fn push(&mut self, pending: Pending<Tag>) {
         let (write, callers) = &pending;
         let may_pass =
             !callers.has_patient() || write.frees_memory() && self.totals.has_room_for_patient();
-        if may_pass && !self.backlog.blocks(write) {
-            return self.push_ready(pending);
+        match may_pass && !self.refused.blocks(write) && !self.backlog.blocks(write) {
+            true => self.push_ready(pending),
+            false => self.backlog.insert(pending),
         }
-        if write.erases() {
+    }
+
+    fn push_refused(&mut self, pending: Pending<Tag>) {
+        if pending.0.erases() {
             // If the shard is still full, its refusal will bring this one forward.
             (self.holds_erasing, self.rests_until) = (true, Time::ZERO);
         }
-        self.backlog.push_back(pending);
+        self.refused.insert(pending);
     }
 
     fn push_ready(&mut self, pending: Pending<Tag>) {
@@ -104,20 +112,29 @@ impl<Tag> Queue<Tag> {
             });
             self.recount();
         }
+        self.refused.end_due(due, ended);
         self.backlog.end_due(due, ended);
     }
 
-    /// Makes as much of the backlog ready as the next request may have.
+    /// Makes as many writes ready as the next request may have.
     pub(super) fn refill(&mut self, now: Time) {
         let is_awaited = self.ready.len() > self.totals.patient_writes;
-        while self.rests_until <= now
-            && self.totals.has_room_for_patient()
+        while self.totals.has_room_for_patient()
             && !(is_awaited && self.totals.patient_bytes >= TOP_UP_BYTES)
-            && let Some(pending) = self.backlog.pop_front()
         {
-            self.push_ready(pending);
+            if self.rests_until <= now
+                && let Some(pending) = self.refused.pop_front()
+            {
+                self.push_ready(pending);
+                continue;
+            }
+            match self.backlog.pop_front() {
+                Some(pending) if self.refused.blocks(&pending.0) => self.push_refused(pending),
+                Some(pending) => self.push_ready(pending),
+                None => break,
+            }
         }
-        self.holds_erasing &= !self.backlog.is_empty();
+        self.holds_erasing &= !self.refused.is_empty();
     }
 
     /// Takes ready writes for as long as each `fits`.
@@ -139,31 +156,38 @@ impl<Tag> Queue<Tag> {
     }
 
     /// Takes back patient writes that were `refused`, and holds them back for a while, with those
-    /// that would fare no better.
+    /// that must follow them.
     pub(super) fn hold_back(&mut self, refused: impl Iterator<Item = Pending<Tag>>, now: Time) {
         let mut held = Backlog::default();
-        refused.for_each(|pending| held.push_back(pending));
+        for (write, mut callers) in refused {
+            callers.was_refused = true;
+            held.insert((write, callers));
+        }
         if held.is_empty() {
             return;
         }
         self.totals = Totals::default();
-        for (write, callers) in std::mem::take(&mut self.ready) {
-            if callers.has_patient() && !write.frees_memory() || held.blocks(&write) {
-                self.holds_erasing |= write.erases();
-                held.push_back((write, callers));
-            } else {
-                self.push_ready((write, callers));
+        for pending in std::mem::take(&mut self.ready) {
+            match held.blocks(&pending.0) {
+                true => held.insert(pending),
+                false => self.push_ready(pending),
             }
         }
-        self.backlog.prepend(held);
-        self.rests_until = now + REST;
+        while let Some(pending) = held.pop_front() {
+            self.push_refused(pending);
+        }
+        // New writes that keep being refused must not put off the next try of the oldest.
+        if self.rests_until <= now {
+            self.rests_until = now + REST;
+        }
     }
 
     /// Deletes and flushes are the way out of a full shard, so they must not wait for the writes
     /// that it refuses.
     pub(super) fn bring_erasing_forward(&mut self, ended: &mut Ended<Tag>) {
         if std::mem::take(&mut self.holds_erasing) {
-            self.backlog.take_erasing(ended).into_iter().for_each(|it| self.push_ready(it));
+            self.refused.take_erasing(ended).into_iter().for_each(|it| self.push_ready(it));
+            self.refused.release_untried(&mut self.backlog);
         }
     }
 }

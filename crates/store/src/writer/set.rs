@@ -6,10 +6,11 @@
 //! request of the same bypass, which changes nothing, and after which the shard would drop it.
 
 use super::{Ending, RETRY_TIME, Retry, Writer};
+use crate::request::CLIENT_NAMES_MAX;
 use crate::{Change, Claim, Edit, Time, Write};
 
 /// With more writes than this under way, it is cheaper for the next ones to gather and go together.
-const WRITES_APART_MAX: usize = 4;
+const WRITES_APART_MAX: usize = CLIENT_NAMES_MAX;
 
 /// A larger value takes longer to send and to save than it would have waited.
 const BYPASS_BYTES_MAX: usize = 16 << 10;

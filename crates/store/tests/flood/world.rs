@@ -413,7 +413,9 @@ impl World {
                 Ending::Saved(_) => tally.saved += u32::from(self.ran.contains(&number)),
                 Ending::Busy => _ = self.refused.insert(number),
                 Ending::Timeout => tally.timeouts += 1,
-                Ending::Superseded => unreachable!("no patient write is erased here"),
+                Ending::Superseded | Ending::Overtaken => {
+                    unreachable!("no patient write is erased here")
+                }
             }
         }
         self.writers.insert(id, writer);

@@ -172,7 +172,9 @@ impl Shard {
                 }
                 Ending::Busy => self.tally.busy += 1,
                 Ending::Timeout => self.tally.timeouts += 1,
-                Ending::Superseded => unreachable!("no patient write is erased here"),
+                Ending::Superseded | Ending::Overtaken => {
+                    unreachable!("no patient write is erased here")
+                }
             }
         }
     }

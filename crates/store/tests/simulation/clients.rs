@@ -239,7 +239,9 @@ impl Clients {
                 Ending::Saved(_) => assert!(ran[number], "saved write {number} is lost"),
                 Ending::Busy => assert!(!ran[number], "write {number} was busy, and ran"),
                 Ending::Timeout => {}
-                Ending::Superseded => unreachable!("no patient write is erased here"),
+                Ending::Superseded | Ending::Overtaken => {
+                    unreachable!("no patient write is erased here")
+                }
             }
         }
     }

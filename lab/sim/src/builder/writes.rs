@@ -317,9 +317,9 @@ impl Builder {
             oncue_store::Ending::Saved(reply) => {
                 (Outcome::Timeout, Verdict::Wrong(format!("a write got {reply:?}")))
             }
-            oncue_store::Ending::Busy | oncue_store::Ending::Superseded => {
-                (Outcome::Busy, Verdict::Refused)
-            }
+            oncue_store::Ending::Busy
+            | oncue_store::Ending::Superseded
+            | oncue_store::Ending::Overtaken => (Outcome::Busy, Verdict::Refused),
             oncue_store::Ending::Timeout => (Outcome::Timeout, Verdict::TimedOut),
         };
         if verdict == Verdict::Right

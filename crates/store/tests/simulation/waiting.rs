@@ -1,0 +1,77 @@
+//! What replicas say to writes that have waited at their client.
+
+use std::time::Duration;
+
+use oncue_store::*;
+
+use crate::expiry::idle_world;
+use crate::world::World;
+
+const TICKET: u64 = u64::MAX;
+
+/// Makes one attempt. Returns its refusal, if it gets one at once.
+fn ask(
+    world: &mut World,
+    rank: usize,
+    attempt: (WriteRequest, Option<Duration>),
+) -> Option<Refusal> {
+    let now = world.clock(rank);
+    let replica = world.replica(rank);
+    replica.handle_attempt(TICKET, attempt, now + Duration::from_secs(5), now);
+    std::iter::from_fn(|| replica.poll_output()).find_map(|output| match output {
+        Output::Answer(TICKET, Answer::Refused(refusal)) => Some(refusal),
+        _ => None,
+    })
+}
+
+fn request(client: u128, write: Write) -> WriteRequest {
+    WriteRequest { client, sequence: 1, expires_ms: u64::MAX / 2, writes: vec![write] }
+}
+
+#[test]
+fn an_overdue_flush_erases_nothing_that_another_client_has_stored_since() {
+    // The flush is of client 100, and the write is by then a second old.
+    for (client, write, overdue_ms, refusal) in [
+        (200, Write::set("k", "v"), 1100, Some(Refusal::Overtaken)),
+        (200, Write::set("k", "v"), 900, None),
+        (200, Write::delete("k"), 1100, None),
+        (101, Write::set("k", "v"), 1100, None),
+    ] {
+        for is_leader_lost in [false, true] {
+            let mut world = idle_world();
+            assert_eq!(ask(&mut world, 0, (request(client, write.clone()), None)), None);
+            world.run_ms(100);
+            if is_leader_lost {
+                world.kill(0);
+            }
+            world.run_ms(900);
+            let leader = (0..3).find(|&rank| world.status(rank).is_some_and(|it| it.leads));
+            let flush = request(100, Write::new("*", Change::FlushAll(Duration::ZERO)));
+            let attempt = (flush, Some(Duration::from_millis(overdue_ms)));
+            assert_eq!(ask(&mut world, leader.unwrap(), attempt), refusal, "{client}, {write:?}");
+        }
+    }
+}
+
+#[test]
+fn a_server_that_cannot_judge_an_overdue_flush_still_reads_its_request() {
+    let flush = request(1, Write::new("*", Change::FlushAll(Duration::ZERO)));
+    assert_eq!(flush.encode_attempt(None), encode(&flush));
+    for overdue in [None, Some(Duration::from_secs(2))] {
+        let bytes = flush.encode_attempt(overdue);
+        assert_eq!(decode(&bytes), Ok(flush.clone()));
+        assert_eq!(WriteRequest::decode_attempt(&bytes), Ok((flush.clone(), overdue)));
+    }
+}
+
+#[test]
+fn a_replica_that_is_cut_off_tells_no_client_its_old_time() {
+    let mut world = idle_world();
+    assert_eq!(ask(&mut world, 0, (request(1, Write::set("k", "v")), None)), None);
+    world.run_ms(100);
+    let probe = (WriteRequest { client: 2, sequence: 1, expires_ms: 0, writes: vec![] }, None);
+    assert!(matches!(ask(&mut world, 0, probe.clone()), Some(Refusal::Expired { .. })));
+    world.network.severed.extend([(0, 1), (0, 2), (1, 0), (2, 0)]);
+    world.run_ms(2_000);
+    assert!(matches!(ask(&mut world, 0, probe), Some(Refusal::NotLeader(_))));
+}
