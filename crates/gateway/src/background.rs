@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use oncue::Time;
-use oncue_cache::Reply;
+use oncue_cache::{Reply, shard_of};
 use parking_lot::Mutex;
 
 use crate::memory::{Account, Charge, Pool};
@@ -44,6 +44,7 @@ pub(crate) struct Background {
 #[derive(Default)]
 struct ShardRecord {
     writes: usize,
+    bytes: usize,
     /// When it last saved one, or had none to save.
     moved_at: Time,
 }
@@ -71,6 +72,18 @@ impl Background {
 
     pub(crate) fn is_full(&self) -> bool {
         self.bytes.load(Relaxed) > self.bytes_max
+    }
+
+    /// Whether a large value for `key` may be read. Half as much again as the limit is divided
+    /// among the shards, so that those which are away cannot keep out the others' writes. A value
+    /// that is larger than its shard's part may use it only while the pool is not low.
+    pub(crate) fn has_room_for(&self, key: &[u8], bytes: usize) -> bool {
+        if !self.is_full() {
+            return true;
+        }
+        let waiting = self.shards[shard_of(key, self.shards.len())].lock().bytes;
+        let needed = if self.account.is_pool_low() { bytes } else { 0 };
+        waiting + needed <= self.bytes_max / 2 / self.shards.len()
     }
 
     /// Whether it is of no use to wait for the shard's background writes.
@@ -113,6 +126,7 @@ impl Share {
             record.moved_at = now;
         }
         record.writes += 1;
+        record.bytes += bytes;
         Permit { share: Arc::clone(self), shard, bytes, _charge: charge }
     }
 }
@@ -155,7 +169,9 @@ impl Drop for Permit {
         let Share { all, bytes } = &*self.share;
         bytes.fetch_sub(self.bytes, Relaxed);
         all.bytes.fetch_sub(self.bytes, Relaxed);
-        all.shards[self.shard].lock().writes -= 1;
+        let mut record = all.shards[self.shard].lock();
+        record.writes -= 1;
+        record.bytes -= self.bytes;
     }
 }
 

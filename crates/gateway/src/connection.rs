@@ -190,9 +190,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// wait for memory while holding none, and is never abandoned halfway.
     fn has_room_for_input(&mut self, now: Time) -> bool {
         let has_room = self.socket.has_room_for_input();
-        let Some(bytes) = self.parser.noreply_value_bytes() else { return has_room };
+        let Some((key, bytes)) = self.parser.noreply_value() else { return has_room };
         let has_room = bytes <= SMALL_VALUE_BYTES.max(self.socket.input.capacity())
-            || !self.shared.background.is_full() && self.socket.try_reserve(bytes + REFUSED_BYTES);
+            || self.shared.background.has_room_for(key, bytes)
+                && self.socket.try_reserve(bytes + REFUSED_BYTES);
         let must_wait = !has_room && bytes + REFUSED_BYTES <= self.shared.pool.account_bytes_max();
         self.starved_since = must_wait.then(|| self.starved_since.unwrap_or(now));
         has_room

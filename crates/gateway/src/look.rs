@@ -127,16 +127,22 @@ impl<Session: Store> Visit<Session> {
         let (session, shard, key) = (self.session.clone(), self.shard, self.key.to_vec());
         let permit = self.background.admit(shard, 2 * key.len(), oncue::now());
         tokio::spawn(async move {
-            let release = match result_of(call.await) {
-                Ok(Reply::Stored { cas }) => Change::edit(Some(cas), Edit::Delete),
+            let (cas, edits) = match result_of(call.await) {
+                // A stale refill may have put a value under the lease.
+                Ok(Reply::Stored { cas }) => (cas, vec![Edit::Delete, Edit::Release]),
                 Ok(Reply::Visited { was_claimed: false, old_ttl_s }) if claim.holds(old_ttl_s) => {
-                    Change::edit(Some(cas), Edit::Release)
+                    (cas, vec![Edit::Release])
                 }
                 _ => return,
             };
-            let write = Write::new(key, release);
             // If even this fails, the claim stays until the value expires or is replaced.
-            let _ = session.write_retrying(Time::NEVER, shard, write, Retry::Patiently).await;
+            for edit in edits {
+                let write = Write::new(&key[..], Change::edit(Some(cas), edit));
+                let call = session.write_retrying(Time::NEVER, shard, write, Retry::Patiently);
+                if result_of(call.await) != Ok(Reply::Exists) {
+                    break;
+                }
+            }
             drop(permit);
         });
     }

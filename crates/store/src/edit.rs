@@ -78,7 +78,8 @@ pub enum Edit {
         /// What to store if the key is absent.
         initial: Option<(u64, Ttl)>,
     },
-    /// Makes the value unclaimed, and keeps its version. The reply is `Touched`.
+    /// Makes the value unclaimed, and keeps its version. The reply is `Touched`. It may name the
+    /// version that was claimed, although the value has since been counted.
     Release,
 }
 

@@ -5,12 +5,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_onto, take};
-use crate::{Change, Malformed, Reply, Seen, Write, encode};
+use crate::{Change, Malformed, RETRY_TIME, Reply, Seen, Write, encode};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
 /// How far past the last request time that it heard a client sets a request's expiry.
 pub(crate) const REQUEST_LIFE_MS: u64 = 3_000;
+/// The same for a [shared](crate::Writer::shared) writer, whose retries last longer.
+pub(crate) const SHARED_LIFE_MS: u64 = REQUEST_LIFE_MS + RETRY_TIME.as_millis() as u64;
 /// A client may also write under the next few numbers after its own, and has so many in all.
 pub(crate) const CLIENT_NAMES_MAX: usize = 4;
 
@@ -22,8 +24,8 @@ pub struct WriteRequest {
     /// Rises with each request of the client, and may have gaps.
     pub sequence: u64,
     /// The request time after which the request never runs. The same in every retry, and never less
-    /// than that of the client's earlier requests: so the shard may forget the client once this
-    /// time has passed.
+    /// than that of an earlier request of the client's that may still arrive: so the shard may
+    /// forget the client once this time has passed.
     pub expires_ms: u64,
     /// The writes.
     pub writes: Vec<Write>,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Conditional, Edit};
+use crate::{Claim, Conditional, Edit};
 
 /// The longest key.
 pub const KEY_BYTES_MAX: usize = 250;
@@ -207,6 +207,16 @@ impl Write {
     /// after its delay.
     pub(crate) fn erases(&self) -> bool {
         matches!(self.change, Change::Delete | Change::FlushAll(_))
+    }
+
+    /// Whether it could claim a value that is not stored yet.
+    pub(crate) fn may_claim_a_new_value(&self) -> bool {
+        let Change::Conditional(change) = &self.change else { return false };
+        match change.edit {
+            Edit::Visit { claim, .. } => claim != Claim::Never && change.cas.is_none(),
+            Edit::Lease(_) => true,
+            _ => false,
+        }
     }
 
     /// Its times to live, or its delay.

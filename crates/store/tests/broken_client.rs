@@ -56,6 +56,16 @@ fn endless_clients_that_never_expire_leave_room_for_others() {
 }
 
 #[test]
+fn neither_brief_clients_nor_endless_ones_keep_a_gateway_out() {
+    for (life_ms, count) in [(3000, 15), (u64::MAX, 100)] {
+        let mut shard = Shard::start(Limits { clients: 16, ..Limits::default() });
+        let write = || vec![Write::set("key", "value")];
+        (0..count).for_each(|client| _ = shard.takes(client, life_ms, write()));
+        assert!(shard.takes(100, 63_000, write()), "{life_ms}");
+    }
+}
+
+#[test]
 fn writes_that_no_replica_could_apply_never_reach_the_log() {
     let mut shard = Shard::start(Limits::default());
     let position = shard.replica.progress().position;
@@ -128,4 +138,30 @@ fn at_the_memory_limit_a_write_is_judged_by_what_it_would_add() {
     }
     let add = Write::new("text", Change::Add(value(9)));
     assert!(!shard.takes(100, 3000, vec![Write::delete("text"), add]));
+}
+
+#[test]
+fn a_release_ends_its_own_claim_under_any_version_and_no_other() {
+    let edit = |cas, edit| Write::new("n", Change::edit(cas, edit));
+    let claim = edit(None, Edit::Visit { touch: None, claim: Claim::Always });
+    let count = Write::new("n", Change::Increment(1));
+    for (between, stays) in [
+        (vec![count.clone(), count.clone()], false),
+        (vec![edit(Some(1), Edit::Refill(Value::default()))], false),
+        (vec![count.clone(), Write::set("n", "1"), claim.clone(), count], true),
+        (vec![Write::delete("n"), edit(None, Edit::Lease(None))], true),
+    ] {
+        for applied_for_ms in [0, 10] {
+            let mut shard = Shard::start(Limits::default());
+            assert!(shard.takes(1, 3000, vec![Write::set("n", "50"), claim.clone()]));
+            let cas = shard.replica.view().unwrap().get(b"n").unwrap().cas;
+            let writes = between.clone();
+            let request = WriteRequest { client: 2, sequence: 1, expires_ms: u64::MAX, writes };
+            shard.replica.handle_write(0, request, Time::MAX, shard.now);
+            shard.run_for_ms(applied_for_ms);
+            assert!(shard.takes(3, 3000, vec![edit(Some(cas), Edit::Release)]));
+            let marks = shard.replica.view().unwrap().entry(b"n").unwrap().marks;
+            assert_eq!(marks.is_claimed, stays, "{between:?}, {applied_for_ms}");
+        }
+    }
 }

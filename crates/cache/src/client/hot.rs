@@ -67,7 +67,7 @@ impl Routes {
             let item = outcome.clone().into_result().ok().flatten().filter(|_| keep_ms > 0);
             Fetched { answer: item.map(|it| Arc::new(it.into())), seen: seen.get(), keep_ms }
         });
-        let settled = self.hot(*shard).with(|keys| keys.settle(*id, fetched));
+        let settled = self.hot(*shard).with(|keys| keys.settle(crate::now(), *id, fetched));
         if header.is_some() {
             self.cache.answered_at_caller.fetch_add(settled.ended.len() as u64 - 1, Relaxed);
         }

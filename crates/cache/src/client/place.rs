@@ -3,14 +3,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use oncue_store::gate::Notice;
 use oncue_store::wire::Known;
 use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
+use parking_lot::Mutex;
 
 use crate::wire::Whereabouts;
 
@@ -34,9 +34,8 @@ pub(super) struct ShardPlace {
     pub(super) whereabouts: ArcSwap<Whereabouts>,
     pub(super) replicas: usize,
     pub(super) leader_hint: AtomicUsize,
-    time_hint_ms: AtomicU64,
-    /// Zero for never.
-    time_heard_at_ns: AtomicU64,
+    /// Only its time is used.
+    time_hint: Mutex<Hints>,
 }
 
 impl ShardPlace {
@@ -50,8 +49,7 @@ impl ShardPlace {
             replicas: whereabouts.addresses.len(),
             whereabouts: ArcSwap::from_pointee(whereabouts),
             leader_hint: AtomicUsize::new(0),
-            time_hint_ms: AtomicU64::new(0),
-            time_heard_at_ns: AtomicU64::new(0),
+            time_hint: Mutex::default(),
             read_server,
         }
     }
@@ -146,20 +144,11 @@ impl ShardPlace {
     }
 
     pub(super) fn hints(&self) -> Hints {
-        // Read first and written last, so that a log time is never older than it seems.
-        let heard_at_ns = self.time_heard_at_ns.load(Acquire);
-        let heard_at = (heard_at_ns > 0).then(|| Duration::from_nanos(heard_at_ns));
-        Hints {
-            leader: self.leader_hint.load(Relaxed),
-            time_ms: self.time_hint_ms.load(Relaxed),
-            heard_at,
-        }
+        Hints { leader: self.leader_hint.load(Relaxed), ..*self.time_hint.lock() }
     }
 
     pub(super) fn share(&self, hints: Hints) {
         self.leader_hint.store(hints.leader, Relaxed);
-        self.time_hint_ms.fetch_max(hints.time_ms, Relaxed);
-        self.time_heard_at_ns
-            .fetch_max(hints.heard_at.unwrap_or_default().as_nanos() as u64, Release);
+        self.time_hint.lock().take_time(hints);
     }
 }

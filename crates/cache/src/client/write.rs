@@ -142,8 +142,9 @@ impl ShardWriters {
             })
         };
         match self {
-            Self::Own(owner) => Cow::Owned(owner.get_or(shard, |sequence| {
-                make(Writer::new(owner.client, replicas).after(sequence), Some(Arc::clone(owner)))
+            Self::Own(owner) => Cow::Owned(owner.get_or(shard, |sequence, doubt_ms| {
+                let writer = Writer::new(owner.client, replicas).after(sequence, doubt_ms);
+                make(writer, Some(Arc::clone(owner)))
             })),
             Self::Shared(all) => Cow::Borrowed(
                 all[shard].get_or_init(|| make(Writer::new(unique(), replicas).shared(true), None)),
@@ -209,6 +210,7 @@ impl ShardWriter {
         let crowd = &self.routes.cache.gates.crowd;
         let mut writers = self.writers.lock();
         let (now, mut passed, mut queue) = (crate::now(), None, None);
+        let doubt_ms = writers.writer(0).doubt_ms();
         let number = self.take_input(&mut writers, (number, input), &mut passed);
         let (writer, timeout) = (writers.writer(number), self.timeout());
         writer.pass_over(|rank| self.routes.is_away(self.shard, rank));
@@ -259,7 +261,12 @@ impl ShardWriter {
             Step::Pause => Next::Pause,
             Step::Wait => queue.unwrap_or(Next::Wait),
         };
-        self.owner.iter().for_each(|owner| owner.note_sequence(writer.sequence()));
+        if let Some(owner) = &self.owner {
+            owner.note_sequence(writer.sequence());
+            if writer.doubt_ms() != doubt_ms {
+                owner.note_doubt(self.shard, writer.doubt_ms());
+            }
+        }
         // A bypass has one write, so none waits behind another.
         let review_at = writer.review_at().filter(|_| number == 0);
         let timer_at = review_at
@@ -518,9 +525,12 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
 
 #[cfg(test)]
 mod tests {
-    use oncue::{Config, Host};
+    use futures_lite::future::block_on;
+    use oncue::{Config, Host, Service};
+    use oncue_store::{Progress, WriteRequest, decode, encode};
 
     use super::*;
+    use crate::wire::Methods;
     use crate::{Cache, ServerEntry, ShardMap};
 
     /// Leaves a writer at its gate, for a write whose time is over by `now`. Its only other write
@@ -532,6 +542,35 @@ mod tests {
         writer.handle_answer(Answer::Refused(Refusal::NoRoom));
         writer.push(Write::set("prompt", "v"), now, None);
         assert!(matches!(writer.poll_through(now / 2, |_, _, _| None), Step::Wait));
+    }
+
+    #[test]
+    fn a_write_whose_response_is_replaced_by_an_error_runs_once() {
+        let (methods, ran) = (Methods::of("test"), Arc::new(Mutex::new(Vec::new())));
+        let sequences = Arc::clone(&ran);
+        let service = Service::new(methods.service).handle(methods.write, move |_, payload| {
+            let request: WriteRequest = decode(&payload[size_of::<Addressed>()..]).unwrap();
+            let mut answer = Answer::Refused(Refusal::Expired { time_ms: 1 });
+            if !request.writes.is_empty() {
+                sequences.lock().push(request.sequence);
+                answer = Answer::Done(vec![Reply::Deleted], Progress::default());
+            }
+            let mut response = encode(&answer);
+            Notice::default().add_to(&mut response);
+            if sequences.lock().len() == 1 {
+                response.resize(oncue::MESSAGE_BYTES_MAX + 1, 0);
+            }
+            Ok(response[..].into())
+        });
+        let config =
+            Config { core_wait_max: RETRY_TIME / 3, ..Config::new(([127, 0, 0, 1], 0).into()) };
+        let server = Host::bind(config.clone()).unwrap().service(service).start().unwrap();
+        let caller = Host::bind(config).unwrap().start().unwrap();
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", server.address())], &["test"], 1);
+        let session = Cache::new(&map, "test").unwrap().session(caller.client()).shared_sibling();
+        let outcome = block_on(session.write_retrying(0, Write::delete("k"), Retry::Patiently));
+        ran.lock().dedup();
+        assert_eq!((outcome, ran.lock().len()), (Outcome::Response(Ok(Reply::Deleted)), 1));
     }
 
     #[test]

@@ -258,9 +258,9 @@ impl Parser {
         })
     }
 
-    pub(super) fn quiet_value_bytes(&self) -> Option<usize> {
+    pub(super) fn quiet_value(&self) -> Option<(&[u8], usize)> {
         let Self::Value(storage, frame) = self else { return None };
-        frame.is_quiet.then_some(storage.length)
+        frame.is_quiet.then_some((&storage.key, storage.length))
     }
 
     pub(super) fn missing_bytes(&self, input: &[u8]) -> usize {

@@ -279,11 +279,12 @@ impl Parser {
         }
     }
 
-    /// If the unfinished request is a `noreply` or quiet write, the size of its value and its end.
-    pub(crate) fn noreply_value_bytes(&self) -> Option<usize> {
+    /// If the unfinished request is a `noreply` or quiet write, its key, and the size of its value
+    /// and its end.
+    pub(crate) fn noreply_value(&self) -> Option<(&[u8], usize)> {
         match &self.protocol {
-            Protocol::Text(parser) => parser.noreply_value_bytes(),
-            Protocol::Binary(parser) => parser.quiet_value_bytes(),
+            Protocol::Text(parser) => parser.noreply_value(),
+            Protocol::Binary(parser) => parser.quiet_value(),
         }
     }
 

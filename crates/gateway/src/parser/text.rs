@@ -62,11 +62,12 @@ impl Parser {
         }
     }
 
-    pub(super) fn noreply_value_bytes(&self) -> Option<usize> {
-        let Expecting::Value(Storage { length, noreply, echo, .. }) = &self.expecting else {
+    pub(super) fn noreply_value(&self) -> Option<(&[u8], usize)> {
+        let Expecting::Value(Storage { key, length, noreply, echo, .. }) = &self.expecting else {
             return None;
         };
-        (*noreply || echo.as_ref().is_some_and(|it| it.is_quiet)).then_some(length + END.len())
+        (*noreply || echo.as_ref().is_some_and(|it| it.is_quiet))
+            .then_some((key, length + END.len()))
     }
 
     pub(super) fn abandon(&mut self, input: &[u8]) -> Request {

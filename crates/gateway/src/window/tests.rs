@@ -213,6 +213,21 @@ async fn a_stall_fails_only_the_writes_of_a_bulk_load_that_are_under_way() {
 }
 
 #[tokio::test]
+async fn others_writes_to_a_dead_shard_hold_up_no_connection_that_uses_a_live_one() {
+    let (shared, disk) = gateway(Duration::from_secs(60));
+    let others = crate::background::Share::new(&shared.background);
+    let _waiting = Vec::from_iter((0..100).map(|_| others.admit(0, 1_000_000, oncue::now())));
+    let key_in =
+        |shard| (0..).map(|it| format!("k{it}")).find(|it| shard_of(it.as_bytes(), 2) == shard);
+    let [dead, live] = [0, 1].map(|shard| key_in(shard).unwrap());
+    assert!(!shared.background.has_room_for(dead.as_bytes(), 500_000));
+    let requests =
+        format!("set {live} 0 0 500000 noreply\r\n{}\r\nget {live}\r\n", "v".repeat(500_000));
+    let replies = tokio::time::timeout(20_000 * MS, ask(&shared, &disk, requests)).await;
+    assert_eq!(replies.expect("the connection is not read"), ["END"]);
+}
+
+#[tokio::test]
 #[ignore = "known bug: a-full-backlog-stops-its-connection"]
 async fn a_read_behind_a_full_backlog_of_noreply_writes_is_answered() {
     let (disk, (client, stream)): (Disk, (DuplexStream, _)) = (Disk::default(), duplex(8 << 20));

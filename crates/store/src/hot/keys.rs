@@ -15,6 +15,9 @@ const MEMORY: Duration = Duration::from_secs(1);
 /// Bounds the work of ending one fetch. A further read starts another.
 const WAITERS_MAX: usize = 256;
 
+/// After a failure, a read that has no more time than this makes no call of its own.
+const CALL_TIME_MIN: Duration = Duration::from_millis(1);
+
 /// What a read must be answered from: all that its session knew of the shard as it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Basis {
@@ -182,17 +185,23 @@ impl<Answer: Clone, Waiter> HotKeys<Answer, Waiter> {
     /// Ends a fetch, which has brought an answer or has failed. Its session must have taken the
     /// answer's position first.
     ///
-    /// A failure ends only the reads that had no more time than the fetch. An answer ends only
-    /// those that began while it might be used.
-    pub fn settle(&mut self, id: u64, fetched: Option<Fetched<Answer>>) -> Settled<Waiter> {
+    /// A failure ends only the reads that had no more time than the fetch, or have too little left
+    /// for another. An answer ends only those that began while it might be used.
+    pub fn settle(
+        &mut self,
+        now: Time,
+        id: u64,
+        fetched: Option<Fetched<Answer>>,
+    ) -> Settled<Waiter> {
         let Fetch { key, basis, started_at, deadline, waiters } =
             self.fetches.remove(&id).expect("a fetch ends once");
         let until =
             fetched.as_ref().map(|it| started_at + Duration::from_millis(it.keep_ms.into()));
+        let failed_by = deadline.max(now + CALL_TIME_MIN);
         let mut settled = Settled { ended: Vec::new(), again: Vec::new(), kept_until: None };
         for (waiter, began_at, own_deadline) in waiters {
             let is_ended = settled.ended.is_empty()
-                || until.map_or(own_deadline <= deadline, |until| began_at < until);
+                || until.map_or(own_deadline <= failed_by, |until| began_at < until);
             match is_ended {
                 true => settled.ended.push(waiter),
                 false => settled.again.push(waiter),

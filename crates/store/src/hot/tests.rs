@@ -91,7 +91,7 @@ fn one_fetch_answers_the_reads_of_its_time_and_the_next_says_how_many() {
     let mut keys = hot_keys();
     assert_eq!(read(&mut keys, 100, at(5)), Shared::Fetch { id: 1, stands_for: 1 });
     assert_eq!(read(&mut keys, 200, at(5)), Shared::Joined);
-    let settled = keys.settle(1, fetched(6, 10));
+    let settled = keys.settle(us(10), 1, fetched(6, 10));
     assert_eq!((settled.ended, settled.kept_until), (vec![100, 200], Some(us(10_100))));
     assert_eq!(read(&mut keys, 10_099, at(6)), Shared::Kept("value", 10_099));
     assert_eq!(read(&mut keys, 10_100, at(6)), Shared::Fetch { id: 2, stands_for: 3 });
@@ -106,7 +106,7 @@ fn a_session_that_knows_more_shares_neither_a_fetch_nor_its_answer() {
             let mut keys = hot_keys();
             read(&mut keys, 0, at(5));
             if has_answer {
-                keys.settle(1, fetched(5, 10));
+                keys.settle(us(10), 1, fetched(5, 10));
             }
             assert!(!is_fetch(read(&mut keys, 1, at(5))));
             assert!(is_fetch(read(&mut keys, 2, basis)), "{basis:?}");
@@ -118,7 +118,7 @@ fn a_session_that_knows_more_shares_neither_a_fetch_nor_its_answer() {
 fn a_slow_answer_is_not_given_to_a_read_that_began_after_its_time() {
     let mut keys = hot_keys();
     [0, 9_999, 10_000].into_iter().for_each(|now| _ = read(&mut keys, now, at(5)));
-    let settled = keys.settle(1, fetched(5, 10));
+    let settled = keys.settle(us(10), 1, fetched(5, 10));
     assert_eq!((settled.ended, settled.again), (vec![0, 9_999], vec![10_000]));
 }
 
@@ -127,7 +127,7 @@ fn a_read_neither_outwaits_its_deadline_nor_fails_by_anothers() {
     let mut keys = hot_keys();
     [7, 7, 8].into_iter().for_each(|now| _ = read(&mut keys, now, at(5)));
     assert!(is_fetch(keys.share((us(9), us(5000)), (KEY, at(5)), 9)));
-    let settled = keys.settle(1, None);
+    let settled = keys.settle(us(10), 1, None);
     assert_eq!((settled.ended, settled.again), (vec![7, 7], vec![8]));
 }
 
@@ -135,13 +135,13 @@ fn a_read_neither_outwaits_its_deadline_nor_fails_by_anothers() {
 fn nothing_is_shared_once_a_server_says_that_the_key_has_cooled() {
     let mut keys = hot_keys();
     [0, 1].into_iter().for_each(|now| _ = read(&mut keys, now, at(5)));
-    assert_eq!(keys.settle(1, fetched(5, 0)).again, [1]);
+    assert_eq!(keys.settle(us(10), 1, fetched(5, 0)).again, [1]);
     assert!([2, 3].into_iter().all(|now| is_fetch(read(&mut keys, now, at(5)))));
     keys.expire(us(999_999));
     assert!(keys.has(KEY));
     keys.expire(us(1_000_000));
     assert!(keys.is_empty());
-    assert_eq!(keys.settle(2, fetched(5, 10)).ended, [2]);
+    assert_eq!(keys.settle(us(10), 2, fetched(5, 10)).ended, [2]);
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_repeated_key_is_shared_only_if_its_server_calls_it_hot() {
         keys.suspect(us(0), KEY, 3);
         let reads = [(); 3].map(|()| read(&mut keys, 0, at(5)));
         assert_eq!(reads, [Shared::Fetch { id: 1, stands_for: 3 }, Shared::Joined, Shared::Joined]);
-        assert_eq!(keys.settle(1, fetched(5, keep_ms)).ended.len(), shared);
+        assert_eq!(keys.settle(us(10), 1, fetched(5, keep_ms)).ended.len(), shared);
         keys.suspect(us(1), KEY, 3);
         assert_eq!(is_fetch(read(&mut keys, 1, at(5))), keep_ms == 0);
     }
@@ -175,4 +175,14 @@ fn a_key_is_repeated_only_beyond_what_chance_brings_to_one_shard() {
     };
     assert_eq!([page(1000, 2), page(1000, 3), page(1000, 300)], [false, true, true]);
     assert_eq!([page(8, 14), page(8, 300)], [false, true]);
+}
+
+#[test]
+fn a_failed_fetch_ends_all_the_reads_whose_time_is_up() {
+    let mut keys = hot_keys();
+    for start in (0..250).chain([10_000]) {
+        let now = us(start.into());
+        keys.share((now, now + us(20_000)), (KEY, at(5)), start);
+    }
+    assert_eq!(keys.settle(us(20_000), 1, None).again, [10_000]);
 }

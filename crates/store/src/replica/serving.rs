@@ -1,6 +1,6 @@
 //! Writes, read barriers, ticks, and applying what is committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::ReadState;
@@ -35,6 +35,8 @@ pub(super) struct Serving {
     /// The tickets of the attempts at each request that this leader has taken, and the request's
     /// size.
     writes: BTreeMap<RequestId, (Vec<u64>, usize)>,
+    /// Those of them that may claim a new value.
+    claiming: BTreeSet<RequestId>,
     write_tickets: usize,
     pub(super) write_bytes: usize,
     barriers: BTreeMap<u64, u64>,
@@ -102,7 +104,7 @@ impl Replica {
     pub fn handle_attempt(
         &mut self,
         ticket: u64,
-        (request, overdue): (WriteRequest, Option<Duration>),
+        (mut request, overdue): (WriteRequest, Option<Duration>),
         deadline: Time,
         now: Time,
     ) {
@@ -124,6 +126,7 @@ impl Replica {
         } else if let Err(refusal) = self.check_write(&request, overdue) {
             return self.answer(ticket, Err(refusal));
         } else {
+            self.aim_releases(&mut request);
             let writes = request.writes.len();
             let data = self.encode_entry(Action::Write(request));
             self.serving.write_bytes += data.len();
@@ -132,6 +135,15 @@ impl Replica {
             self.rounds.push(Queued { id, data, weight_bytes }, deadline, now);
         }
         self.serving.write_tickets += 1;
+    }
+
+    fn aim_releases(&mut self, request: &mut WriteRequest) {
+        let may_claim =
+            || !self.serving.claiming.is_empty() || self.state.summary.term != self.term();
+        self.state.aim_releases(&mut request.writes, may_claim);
+        if request.writes.iter().any(Write::may_claim_a_new_value) {
+            self.serving.claiming.insert((request.client, request.sequence));
+        }
     }
 
     /// Asks for a position that covers every write saved so far. A read at that position is
@@ -212,15 +224,10 @@ impl Replica {
         is_alone.then_some(()).ok_or(Refusal::Overtaken)
     }
 
-    /// A client is remembered until its request expires. Requests that outlive the usual get half
-    /// of the table at most, or a broken client could fill it for good. A sound one sends them
-    /// after request time has gone back.
-    fn can_remember(&mut self, request: &WriteRequest) -> bool {
-        if request.expires_ms > self.request_time_ms() + REQUEST_LIFE_MS {
-            return !self.is_crowded();
-        }
-        let results = &self.state.results;
-        results.len() < self.settings.limits.clients || results.get(request.client).is_some()
+    /// A client is remembered until its request expires.
+    fn can_remember(&self, request: &WriteRequest) -> bool {
+        let (time_ms, clients_max) = (self.request_time_ms(), self.settings.limits.clients);
+        self.state.results.has_room((request.client, request.expires_ms), time_ms, clients_max)
     }
 
     fn is_crowded(&self) -> bool {
@@ -280,6 +287,7 @@ impl Replica {
     /// Answers the attempts that wait for a request, if there are any.
     pub(super) fn end_request(&mut self, id: RequestId, result: Result<Vec<Reply>, Refusal>) {
         if let Some((tickets, bytes)) = self.serving.writes.remove(&id) {
+            self.serving.claiming.remove(&id);
             self.serving.write_tickets -= tickets.len();
             self.serving.write_bytes -= bytes;
             tickets.into_iter().for_each(|ticket| self.answer(ticket, result.clone()));
@@ -309,6 +317,7 @@ impl Replica {
         let tickets = writes.chain(std::mem::take(&mut serving.barriers).into_values());
         self.outputs.extend(tickets.map(|ticket| Output::Answer(ticket, Answer::Unknown)));
         (serving.write_tickets, serving.write_bytes) = (0, 0);
+        serving.claiming.clear();
     }
 
     fn answer(&mut self, ticket: u64, result: Result<Vec<Reply>, Refusal>) {

@@ -11,7 +11,9 @@ impl State {
         match (&change.edit, change.cas.filter(|&cas| cas != header.cas)) {
             (Edit::Refill(new), Some(cas)) if cas < header.cas => {
                 let marks = Marks { is_stale: true, ..header.marks };
-                self.put(key, &new.bytes, (new.flags, marks), header.expires_ms)
+                let reply = self.put(key, &new.bytes, (new.flags, marks), header.expires_ms);
+                self.claims.carry(&header, self.summary.last_cas);
+                reply
             }
             (_, Some(_)) => Reply::Exists,
             (Edit::Refill(new), _) => self.store(key, new),
@@ -37,6 +39,7 @@ impl State {
                 Reply::Visited { was_claimed, old_ttl_s }
             }
             (Edit::Release, _) => {
+                self.claims.release(header.cas);
                 let marks = Marks { is_claimed: false, ..header.marks };
                 self.keep(&old.with_header(Header { marks, ..header }));
                 Reply::Touched
@@ -63,6 +66,7 @@ impl State {
         let (header, digits) = (&old.header(), number.to_string());
         let expires_ms = self.expiry_after(header, touch);
         self.put(old.key(), digits.as_bytes(), (header.flags, marks), expires_ms);
+        self.claims.carry(&Header { marks, ..*header }, self.summary.last_cas);
         let old_ttl_s = header.ttl_s(self.summary.time_ms);
         Reply::Counted { number, cas: self.summary.last_cas, old_ttl_s, is_new: false }
     }

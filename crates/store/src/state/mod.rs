@@ -1,6 +1,7 @@
 //! The replicated state: what a shard's log amounts to.
 
 mod authors;
+mod claims;
 mod edits;
 mod eviction;
 mod flush;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use authors::Authors;
 pub(crate) use authors::is_name_of;
+use claims::Claims;
 pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
 pub(crate) use offers::Wants;
@@ -157,6 +159,7 @@ pub(crate) struct State {
     pub(crate) table: Table,
     compaction: Compaction,
     pub(crate) authors: Authors,
+    claims: Claims,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -283,8 +286,8 @@ impl State {
             age: 0,
             evictions: 0,
         };
-        let (results, compaction, authors) = Default::default();
-        Self { summary, results, table, compaction, authors }
+        let (results, compaction, authors, claims) = Default::default();
+        Self { summary, results, table, compaction, authors, claims }
     }
 
     pub(crate) fn view(
@@ -396,7 +399,8 @@ impl State {
         if self.summary.last_cas != cas_before {
             self.authors.note(client, self.summary.time_ms);
         }
-        self.results.insert(Record { client, sequence, expires_ms, replies: replies.clone() });
+        let record = Record { client, sequence, expires_ms, replies: replies.clone() };
+        self.results.insert(record, self.summary.request_time_ms());
         replies
     }
 }

@@ -202,7 +202,9 @@ impl SnapshotReader {
                     (self.snapshot.epoch, self.snapshot.hashes) = (epoch, hashes);
                 }
                 (Piece::Date(date), 1..) => self.snapshot.date = Some(date),
-                (Piece::Record(record), 1..) => state.results.insert(record),
+                (Piece::Record(record), 1..) => {
+                    state.results.insert(record, state.summary.request_time_ms())
+                }
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;
                     self.remains.iter_mut().for_each(|remains| remains.table.put(&item));

@@ -10,6 +10,7 @@
 mod backlog;
 mod expiring;
 mod flight;
+mod hints;
 mod pending;
 mod queue;
 mod set;
@@ -18,11 +19,12 @@ use std::time::Duration;
 
 use self::expiring::Expiring;
 use self::flight::Flight;
+pub use self::hints::Hints;
 use self::pending::{Callers, Due, Ended};
 use self::queue::Queue;
 pub use self::set::WriterSet;
 use crate::gate::Verdict;
-use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
+use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX, SHARED_LIFE_MS};
 use crate::{Answer, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
 
 /// How long a patient write is tried.
@@ -81,17 +83,6 @@ pub enum Ending {
     Overtaken,
 }
 
-/// What a writer has learned of its shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hints {
-    /// The best guess at the leader.
-    pub leader: usize,
-    /// The latest log time heard.
-    pub time_ms: u64,
-    /// When that was.
-    pub heard_at: Option<Time>,
-}
-
 /// One attempt to send. The transport must deliver it at most once.
 #[derive(Debug)]
 pub struct Attempt<'a> {
@@ -140,6 +131,7 @@ pub struct Writer<Tag> {
     client: u128,
     replicas: usize,
     sequence: u64,
+    doubt_ms: u64,
     leader: usize,
     known: Progress,
     time_heard_at: Option<Time>,
@@ -173,6 +165,7 @@ impl<Tag> Writer<Tag> {
             client,
             replicas,
             sequence: 0,
+            doubt_ms: 0,
             leader: 0,
             known,
             time_heard_at: None,
@@ -194,11 +187,10 @@ impl<Tag> Writer<Tag> {
     }
 
     /// Goes on from an idle writer of the same client, which had come as far as this
-    /// [`Writer::sequence`]. It must [learn](Writer::learn) that one's hints before it writes, so
-    /// that none of its requests expires before one of that writer's.
+    /// [`Writer::sequence`], and had this [`Writer::doubt_ms`].
     #[must_use]
-    pub fn after(self, sequence: u64) -> Self {
-        Self { sequence, ..self }
+    pub fn after(self, sequence: u64, doubt_ms: u64) -> Self {
+        Self { sequence, doubt_ms, ..self }
     }
 
     /// Whether it writes for many callers, some of them patient. More of their writes may then
@@ -212,6 +204,12 @@ impl<Tag> Writer<Tag> {
     /// The number of its latest request.
     pub fn sequence(&self) -> u64 {
         self.sequence
+    }
+
+    /// The request time until which an attempt that got no answer could still run, or else zero.
+    /// No later request expires sooner, so the shard remembers the client until then.
+    pub fn doubt_ms(&self) -> u64 {
+        self.doubt_ms
     }
 
     /// Whether a further write would end as `Busy` at once.
@@ -253,11 +251,16 @@ impl<Tag> Writer<Tag> {
 
     /// Takes the hints of another writer.
     pub fn learn(&mut self, hints: Hints) {
-        self.known.time_ms = self.known.time_ms.max(hints.time_ms);
-        self.time_heard_at = self.time_heard_at.max(hints.heard_at);
+        self.take_time(hints);
         if self.flight.is_none() && self.phase == Phase::Ready && hints.leader < self.replicas {
             self.leader = hints.leader;
         }
+    }
+
+    fn take_time(&mut self, other: Hints) {
+        let mut hints = self.hints();
+        hints.take_time(other);
+        (self.known.time_ms, self.time_heard_at) = (hints.time_ms, hints.heard_at);
     }
 
     /// Starts its next request elsewhere, if the replica that it takes for the leader is away. If
@@ -498,17 +501,25 @@ impl<Tag> Writer<Tag> {
                 self.is_settled = true;
                 let seen = self.known.seen().max(progress.seen());
                 (self.known.position, self.known.fingerprint) = (seen.position, seen.fingerprint);
-                self.known.time_ms = self.known.time_ms.max(progress.time_ms);
-                self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
+                // A retry may be answered by a replica that is far behind.
+                let least_ms = if flight.unknown > 0 { self.known.time_ms } else { 0 };
+                let (time_ms, heard_at) = (progress.time_ms.max(least_ms), Some(flight.sent_at));
+                if self.doubt_ms < progress.time_ms {
+                    self.doubt_ms = 0;
+                }
                 flight.request.writes.append(&mut flight.withheld);
                 if replies.len() < flight.callers.len() {
                     self.waiting.put_back(flight.split_off(replies.len()));
                 }
+                self.take_time(Hints { time_ms, heard_at, ..self.hints() });
                 self.end(replies.into_iter().map(Ending::Saved));
             }
             Answer::Done(..) | Answer::Unknown => {
                 self.is_settled = false;
-                flight.unknown += u32::from(flight.probe.is_none());
+                if flight.probe.is_none() {
+                    flight.unknown += 1;
+                    self.doubt_ms = flight.request.expires_ms;
+                }
                 flight.extensions += 1;
                 self.leader = after(self.leader);
             }
@@ -539,7 +550,7 @@ impl<Tag> Writer<Tag> {
                 }
                 self.sequence += 1;
                 flight.request.sequence = self.sequence;
-                flight.request.expires_ms = self.known.time_ms + life_ms;
+                flight.request.expires_ms = self.doubt_ms.max(self.known.time_ms + life_ms);
             }
             Refusal::TooHeavy(count) if flight.unknown == 0 => {
                 self.waiting.put_back(flight.split_off(count.max(1)));
@@ -629,12 +640,12 @@ impl<Tag> Writer<Tag> {
 
     /// A shard forgets a result once its request has expired.
     fn request_life_ms(&self) -> u64 {
-        REQUEST_LIFE_MS + if self.is_shared { RETRY_TIME.as_millis() as u64 } else { 0 }
+        if self.is_shared { SHARED_LIFE_MS } else { REQUEST_LIFE_MS }
     }
 
     fn next_flight(&mut self, now: Time) -> Flight<Tag> {
         self.sequence += 1;
-        let expires_ms = self.known.time_ms + self.request_life_ms();
+        let expires_ms = self.doubt_ms.max(self.known.time_ms + self.request_life_ms());
         let request = WriteRequest {
             client: self.client,
             sequence: self.sequence,

@@ -202,3 +202,28 @@ fn a_shared_writer_that_has_been_idle_for_seconds_probes_only_for_a_write_that_m
     assert!(!probes(20, Retry::Briefly) && probes(40, Retry::Briefly));
     assert!(probes(2, Retry::Patiently) && probes(2, Retry::OnceInDoubt));
 }
+
+#[test]
+fn expiries_follow_a_time_that_has_gone_back_unless_an_attempt_may_still_arrive() {
+    let (week_ms, ms) = (604_800_000, Time::from_millis);
+    let before = Hints { leader: 0, time_ms: week_ms, heard_at: Some(ms(1)) };
+    let done = Answer::Done(vec![Reply::Deleted], Progress { time_ms: 50, ..Progress::default() });
+    let expiry = |writer: &mut Writer<()>, now, answer: &Answer| {
+        writer.push(Write::delete("k"), now + ms(22), ());
+        let Step::Send(attempt) = writer.poll(now) else { panic!("it should send") };
+        let expires_ms = attempt.request.expires_ms;
+        writer.handle_answer(answer.clone());
+        expires_ms
+    };
+    for (first, own_ms) in [(&done, 3_050), (&Answer::Unknown, week_ms + 3_000)] {
+        let mut writer = Writer::new(1, 3);
+        writer.learn(before);
+        assert_eq!(expiry(&mut writer, ms(100), first), week_ms + 3_000);
+        expiry(&mut writer, ms(200), &done);
+        let same_client = Writer::new(1, 3).after(writer.sequence(), writer.doubt_ms());
+        for (mut next, expires_ms) in [(same_client, own_ms), (Writer::new(2, 3), 3_050)] {
+            [before, writer.hints(), before].into_iter().for_each(|hints| next.learn(hints));
+            assert_eq!(expiry(&mut next, ms(300), &done), expires_ms);
+        }
+    }
+}

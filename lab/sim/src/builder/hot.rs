@@ -89,7 +89,8 @@ impl Builder {
             keep_ms: it.keep_ms,
         });
         let event = fetched.as_ref().map(|it| it.answer);
-        let settled = self.hot_keys(pending, read, context).settle(id, fetched);
+        let now = context.store_now();
+        let settled = self.hot_keys(pending, read, context).settle(now, id, fetched);
         for (other, read) in settled.ended.into_iter().skip(1) {
             match event {
                 Some(event) => self.answer_at_caller(other, read, event, context),

@@ -70,7 +70,7 @@ fn settle(routes: &Arc<Routes>, (shard, key, id): (usize, &[u8], u64), outcome: 
     }
     let is_answered = fetched.is_some();
     let Settled { mut ended, mut again, kept_until } =
-        routes.hot_in_batches(shard).with(|keys| keys.settle(id, fetched));
+        routes.hot_in_batches(shard).with(|keys| keys.settle(crate::now(), id, fetched));
     if is_answered {
         routes.cache.answered_at_caller.fetch_add(ended.len() as u64 - 1, Relaxed);
     } else if outcome != Outcome::Timeout {

@@ -1,0 +1,27 @@
+//! What the writers of one process tell each other of a shard.
+
+use crate::Time;
+use crate::request::REQUEST_LIFE_MS;
+
+/// What a writer has learned of its shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hints {
+    /// The best guess at the leader.
+    pub leader: usize,
+    /// The latest log time heard.
+    pub time_ms: u64,
+    /// When that was.
+    pub heard_at: Option<Time>,
+}
+
+impl Hints {
+    /// Takes another's time. Answers can overtake each other, so the higher holds, unless the one
+    /// that was heard later is far lower: a new epoch sets a shard's time back.
+    pub fn take_time(&mut self, other: Self) {
+        let (first, last) =
+            if self.heard_at <= other.heard_at { (*self, other) } else { (other, *self) };
+        let has_gone_back = last.time_ms.saturating_add(REQUEST_LIFE_MS) < first.time_ms;
+        self.time_ms = if has_gone_back { last.time_ms } else { last.time_ms.max(first.time_ms) };
+        self.heard_at = last.heard_at;
+    }
+}
