@@ -20,4 +20,4 @@ The leader refuses the flush as `Overtaken` if another client has stored since i
 
 **Cost.** Where other clients keep writing, a `noreply` flush that waits for over 100 ms fails in that shard, and old values stay until it is sent again.
 
-**What is left.** A flush can be up to 100 ms late unjudged, and the time that the network holds an attempt back is not counted. A leader that runs `0be6ce6b` judges none.
+**What is left.** A flush can be up to 100 ms late unjudged, and neither the time before the gateway starts it nor the time that the network holds an attempt back is counted. A leader that runs `0be6ce6b` judges none.
