@@ -1,13 +1,20 @@
 //! What passes between a client's [`Writer`](crate::Writer) and a replica.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Reply, Seen, Write};
+use crate::codec::{encode_onto, take};
+use crate::{Change, Malformed, RETRY_TIME, Reply, Seen, Write, encode};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
 /// How far past the last request time that it heard a client sets a request's expiry.
 pub(crate) const REQUEST_LIFE_MS: u64 = 3_000;
+/// The same for a [shared](crate::Writer::shared) writer, whose retries last longer.
+pub(crate) const SHARED_LIFE_MS: u64 = REQUEST_LIFE_MS + RETRY_TIME.as_millis() as u64;
+/// A client may also write under the next few numbers after its own, and has so many in all.
+pub(crate) const CLIENT_NAMES_MAX: usize = 4;
 
 /// Writes of one client to one shard, which run together, in order, at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,14 +24,28 @@ pub struct WriteRequest {
     /// Rises with each request of the client, and may have gaps.
     pub sequence: u64,
     /// The request time after which the request never runs. The same in every retry, and never less
-    /// than that of the client's earlier requests: so the shard may forget the client once this
-    /// time has passed.
+    /// than that of an earlier request of the client's that may still arrive: so the shard may
+    /// forget the client once this time has passed.
     pub expires_ms: u64,
     /// The writes.
     pub writes: Vec<Write>,
 }
 
 impl WriteRequest {
+    /// Encodes one attempt at it. How long its flush is `overdue` comes last, where a server that
+    /// cannot judge that does not look.
+    pub fn encode_attempt(&self, overdue: Option<Duration>) -> Vec<u8> {
+        let mut bytes = encode(self);
+        overdue.iter().for_each(|overdue| encode_onto(overdue, &mut bytes));
+        bytes
+    }
+
+    /// The reverse of [`Self::encode_attempt`].
+    pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Option<Duration>), Malformed> {
+        let request = take(&mut bytes)?;
+        Ok((request, (!bytes.is_empty()).then(|| take(&mut bytes)).transpose()?))
+    }
+
     /// Fails if it has a flush, or a write that would pass the quota. That is first made a request
     /// of its own, so that it fails alone.
     pub fn refuse_flushes(self) -> Result<Self, Refusal> {
@@ -94,4 +115,6 @@ pub enum Refusal {
     NoMemory,
     /// It is a flush or a restore, and its client may only write.
     Denied,
+    /// Its flush is overdue, and could erase what another client has stored since it was due.
+    Overtaken,
 }

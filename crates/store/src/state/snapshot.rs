@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::authors::Authors;
 use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
 use super::{State, Summary};
@@ -201,7 +202,9 @@ impl SnapshotReader {
                     (self.snapshot.epoch, self.snapshot.hashes) = (epoch, hashes);
                 }
                 (Piece::Date(date), 1..) => self.snapshot.date = Some(date),
-                (Piece::Record(record), 1..) => state.results.insert(record),
+                (Piece::Record(record), 1..) => {
+                    state.results.insert(record, state.summary.request_time_ms())
+                }
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;
                     self.remains.iter_mut().for_each(|remains| remains.table.put(&item));
@@ -211,6 +214,7 @@ impl SnapshotReader {
                     self.remains.as_mut().ok_or(Malformed)?.take_offer(&offer, &mut state.table);
                 }
                 (Piece::End { pieces }, 1..) if pieces == self.pieces => {
+                    state.authors = Authors::unknown_until(state.summary.time_ms);
                     return Ok(Some(self.snapshot.clone()));
                 }
                 _ => return Err(Malformed),
