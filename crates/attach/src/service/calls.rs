@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_host::{Outcome, Sink, finish_at_once};
-use oncue_proto::{Buffer, Call, Ending, Refusal, Time};
+use oncue_proto::{Buffer, Call, Ending, Refusal, Replicas, Time};
+use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 
 use super::session::Session;
 use super::worker;
 use crate::line::{BUDGET_BYTES, Letter};
-use crate::messages::{Addresses, Content, Outgoing, ToHost};
+use crate::messages::{Addresses, Content, Outgoing, ToHost, ToService, may_be_drawn};
 
 /// The host ends every call by its deadline. If it has not this much later, it is not running.
 const HOST_SLACK: Duration = Duration::from_millis(10);
@@ -26,6 +27,8 @@ pub(super) struct OpenCall {
     token: u64,
     deadline: Time,
     is_timer: bool,
+    /// Its replicas, if the host will say which are silent.
+    drawn: Option<Arc<Replicas>>,
 }
 
 impl Session {
@@ -42,6 +45,7 @@ impl Session {
             return finish_at_once(sink, vec![(token, outcome)]);
         }
         let replicas: Addresses = call.replicas.addresses().collect();
+        let drawn = may_be_drawn(&replicas).then(|| Arc::clone(&call.replicas));
         let mut calls = self.calls.lock();
         if !self.has_room(&calls) {
             drop(calls);
@@ -51,7 +55,7 @@ impl Session {
         }
         let Call { method, is_write, is_traced, deadline, priority, may_hedge, may_retry, .. } =
             *call;
-        calls.insert(id, OpenCall { sink, token, deadline, is_timer: false });
+        calls.insert(id, OpenCall { sink, token, deadline, is_timer: false, drawn });
         drop(calls);
         let (deadline_ns, payload) = (deadline.as_nanos(), &call.payload[..]);
         let content = Content { is_write, is_traced, deadline_ns, priority, payload };
@@ -76,7 +80,7 @@ impl Session {
         if !self.has_room(&calls) {
             return false;
         }
-        calls.insert(id, OpenCall { sink, token, deadline: at, is_timer: true });
+        calls.insert(id, OpenCall { sink, token, deadline: at, is_timer: true, drawn: None });
         drop(calls);
         self.send(&ToHost::Timer { call: id, at_ns: at.as_nanos() }, 0);
         true
@@ -91,25 +95,37 @@ impl Session {
         let Some(is_timer) = is_timer else { return };
         if is_timer {
             // The host will say no more of it.
-            self.end_call(id, Outcome::Busy(Refusal::Declined));
+            let timer = self.calls.lock().remove(&id);
+            timer.into_iter().for_each(|it| it.end(Outcome::Busy(Refusal::Declined)));
         }
         self.send(&ToHost::Cancel { call: id }, 0);
     }
 
-    pub(super) fn end_call(&self, id: u64, outcome: Outcome<Buffer>) {
+    /// Ends a call, if `message` says so.
+    pub(super) fn take_ending(&self, message: ToService<'_>) {
+        let (id, verdict, silent) = match message {
+            ToService::Ended { call, verdict } => (call, verdict, Vec::new()),
+            ToService::EndedAmidSilence { call, verdict, silent } => (call, verdict, silent),
+            _ => return,
+        };
         let call = self.calls.lock().remove(&id);
         if let Some(call) = call {
-            call.end(outcome);
+            call.drawn.as_ref().inspect(|it| it.learn_silent(oncue_host::now(), &silent));
+            call.end(verdict.into());
         }
     }
 
     /// Ends as timeouts the calls that the host should have ended by `now`. A paused worker may
     /// hold the lock, so this leaves them for the next try instead of waiting.
     pub(super) fn end_calls(&self, now: Time) {
-        let Some(mut calls) = self.calls.try_lock_for(HOST_SLACK) else { return };
-        let late: Vec<_> = calls.extract_if(|_, call| call.deadline + HOST_SLACK <= now).collect();
-        drop(calls);
-        late.into_iter().for_each(|(_, call)| call.end(Outcome::Timeout));
+        if let Some(calls) = self.calls.try_lock_for(HOST_SLACK) {
+            end_late(calls, now);
+        }
+    }
+
+    /// The last try, which has to wait. No call starts once the session is over.
+    pub(super) fn end_all_calls(&self) {
+        end_late(self.calls.lock(), Time::NEVER);
     }
 
     /// With the turn, if this thread is in one. That costs no system call and wakes no thread.
@@ -120,10 +136,61 @@ impl Session {
     }
 }
 
+fn end_late(mut calls: MutexGuard<'_, OpenCalls>, now: Time) {
+    let late: Vec<_> = calls.extract_if(|_, call| call.deadline + HOST_SLACK <= now).collect();
+    drop(calls);
+    late.into_iter().for_each(|(_, call)| call.end(Outcome::Timeout));
+}
+
 impl OpenCall {
     fn end(self, outcome: Outcome<Buffer>) {
         // The panic has been printed, and must not take a worker with it.
         let finish = std::panic::AssertUnwindSafe(|| self.sink.finish(self.token, outcome));
         let _ = std::panic::catch_unwind(finish);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue::{AttachConfig, Attachable, Config, Host};
+    use oncue_host::Hosted;
+    use oncue_sched::ServiceSpec;
+    use oncue_testing::wait_until;
+
+    use super::*;
+    use crate::Uplink;
+
+    struct Count(AtomicU64);
+
+    impl Sink for Count {
+        fn finish(&self, _: u64, _: Outcome<Buffer>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn open_calls_end_though_a_stalled_thread_has_their_lock_as_the_host_goes() {
+        let folder = tempfile::tempdir().unwrap();
+        let socket = folder.path().join("socket");
+        let binding = Host::bind(Config::new("127.0.0.1:0".parse().unwrap())).unwrap();
+        let attachments = AttachConfig::new(&socket, [Attachable::new("test")]);
+        let host = binding.attachments(attachments).start().unwrap();
+        let spec = ServiceSpec { name: "test", guaranteed_cores: 0.0, methods: Vec::new() };
+        let service = Hosted { spec, handlers: Vec::new(), guest: None };
+        let (uplink, ended) = (Arc::new(Uplink::new(socket)), Arc::new(Count(0.into())));
+        let serving = Arc::clone(&uplink);
+        let thread = std::thread::spawn(move || serving.serve(service));
+        wait_until("it has attached", || uplink.is_attached());
+        uplink.start_timer(oncue_host::now() + oncue_proto::TIMEOUT_MAX, ended.clone(), 0).unwrap();
+
+        let session = uplink.session.load_full().unwrap();
+        let stalled = session.calls.lock();
+        session.end();
+        wait_until("it is winding up", || uplink.session.load().is_none());
+        std::thread::sleep(30 * HOST_SLACK);
+        drop((stalled, host));
+        uplink.stop();
+        thread.join().unwrap().unwrap();
+        assert_eq!(ended.0.load(Relaxed), 1);
     }
 }
