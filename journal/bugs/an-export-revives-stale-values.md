@@ -10,4 +10,4 @@
 
 **Test.** `an_export_makes_no_valid_value_of_a_stale_one_or_a_lease`.
 
-**Cost.** A restored cache cannot serve a stale value while its next is computed. An empty value with no flags that a client has begun to recache looks like a lease, and is left out too.
+**Cost.** A restored cache cannot serve a stale value while its next is computed. An empty value with no flags that a client has begun to recache looked like a lease, and was left out too, until [that was mended](a-backup-drops-an-empty-value.md).

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, REACH, RESERVE, STATUS, call_error, decompress, undecodable,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, REACH, RESERVE, STATUS, call_error, decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -203,6 +203,13 @@ pub async fn report(
         let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
         Ok((replicas, capacity, caches, nameplate.map_seen))
     })
+}
+
+/// How much of a server's disk its snapshots and more log could take, if it shed all that it has.
+/// An earlier release answers [`ErrorKind::UnknownMethod`].
+pub async fn usable_disk_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
+    let outcome = call(client, server, DISK_ROOM, &[]).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
 async fn ask_status(

@@ -22,6 +22,8 @@ pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare"
 pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");
 /// A [`ScanRequest`]; maybe a `ScanPart`.
 pub(crate) const SCAN: RawMethod = Method::raw_read(STORE_SERVICE, "scan");
+/// Nothing; a number of bytes.
+pub(crate) const DISK_ROOM: RawMethod = Method::raw_read(STORE_SERVICE, "disk-room");
 pub(crate) const RESERVE: RawMethod = Method::raw_write(STORE_SERVICE, "reserve");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 

@@ -11,6 +11,9 @@
 //! a snapshot, gigabytes. Here the next writer takes the last one's place. In return, the writers
 //! of one path must take turns, or each use a [`Turn`].
 //!
+//! Beside a file that a user has named, `PATH.new` may be that user's, and nothing makes commands
+//! take turns. [`replace_shared`], [`replace_private`] and [`replace_for_owner`] are for those.
+//!
 //! ```
 //! use std::io::Write;
 //!
@@ -21,17 +24,20 @@
 //! # std::io::Result::Ok(())
 //! ```
 
+mod drafts;
 mod owners;
 mod private;
+mod readers;
 mod rivals;
 
-use std::fs::{self, File, Metadata, OpenOptions, Permissions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use readers::{Keep, Readers};
 
 pub use owners::{check_way, check_whole_way};
-pub use private::{claim_folder, create, open_lock, open_secret};
+pub use private::{claim_folder, create, open_lock, open_secret, share_folder};
 pub use rivals::Turn;
 
 /// Replaces the file at `path`, or makes it, with what `write` writes. If that fails, the old file
@@ -40,51 +46,65 @@ pub use rivals::Turn;
 /// A new file is its owner's alone. Any other keeps its readers and, if this process may give it
 /// away, its owner, so that a service can still read a file that root has replaced.
 pub fn replace(path: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-    replace_within_mode(path, 0o644, write)
+    replace_by(path, drafts::only, Keep::All, write)
 }
 
-/// As [`replace`], but of the old file's other readers only its group is kept.
+/// As [`replace`], for a file that a user has named. It fails if another process is writing it.
+pub fn replace_shared(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    replace_by(path, drafts::own, Keep::All, write)
+}
+
+/// As [`replace_shared`], but it keeps only the old file's group and access list, or else fails.
 pub fn replace_private(
     path: &Path,
     write: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
-    replace_within_mode(path, 0o640, write)
+    replace_by(path, drafts::own, Keep::Chosen, write)
 }
 
-fn inherit(file: &File, old: &Metadata, mode_max: u32) {
-    // Each fails only for want of a right or of modes, and leaves the file more closed.
-    let _ = fchown(file, Some(old.uid()), None);
-    let readers = if fchown(file, None, Some(old.gid())).is_ok() { 0o044 } else { 0o004 };
-    let _ = file.set_permissions(Permissions::from_mode(0o600 | old.mode() & mode_max & readers));
-}
-
-fn replace_within_mode(
+/// As [`replace_shared`], but only its owner may read the new file.
+pub fn replace_for_owner(
     path: &Path,
-    mode_max: u32,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    replace_by(path, drafts::own, Keep::Owner, write)
+}
+
+fn replace_by(
+    path: &Path,
+    make_draft: fn(&Path) -> io::Result<(PathBuf, File)>,
+    keep: Keep,
     write: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {
     // Looked at first, so that no file can be laid there after the check and be given this one.
-    let old = fs::metadata(path);
+    let old = Readers::of(path);
     let path = &owners::home_of(path)?;
-    let draft = path.with_added_extension("new");
-    // An old draft may have another mode, or be a link. If it stays, the next line says so.
-    let _ = fs::remove_file(&draft);
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-    if let Ok(old) = old {
-        inherit(&file, &old, mode_max);
-    }
-    if let Err(error) = write(&mut file).and_then(|()| file.sync_all()) {
+    let old = match old {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        old => Some(old?),
+    };
+    let (draft, mut file) = make_draft(path)?;
+    let finish = || {
+        old.map_or(Ok(()), |old| old.pass_to(&file, keep))?;
+        write(&mut file)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    if let Err(error) = finish() {
         // The disk may be full, so its room is given back now.
         let _ = fs::remove_file(&draft);
         return Err(error);
     }
-    fs::rename(&draft, path)?;
     File::open(path.with_file_name("."))?.sync_all()
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::os::unix::fs::MetadataExt;
 
     use super::*;
 
@@ -106,7 +126,8 @@ mod tests {
     fn a_private_file_takes_nothing_from_the_draft_that_a_crash_left() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("secret");
-        fs::write(folder.path().join("secret.new"), "longer, and open to others").unwrap();
+        fs::write(folder.path().join("secret.new.0123456789abcdef"), "longer, and open to others")
+            .unwrap();
         replace_private(&path, |file| file.write_all(b"key")).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"key");
         assert_eq!(fs::metadata(&path).unwrap().mode() & 0o777, 0o600);

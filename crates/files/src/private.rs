@@ -17,6 +17,15 @@ use crate::owners::{
 /// It is refused if it, or anything directly in it, is another user's, or if anyone can write to
 /// it. One that has only the modes of a usual `mkdir` is closed to others.
 pub fn claim_folder(path: &Path) -> io::Result<File> {
+    open_folder(path, 0o700)
+}
+
+/// As [`claim_folder`], but one that exists keeps its readers. Only this user may write to it.
+pub fn share_folder(path: &Path) -> io::Result<File> {
+    open_folder(path, 0o2755)
+}
+
+fn open_folder(path: &Path, mode_max: u32) -> io::Result<File> {
     if let Err(error) = check_way(path)
         && error.kind() != ErrorKind::NotFound
     {
@@ -36,8 +45,8 @@ pub fn claim_folder(path: &Path) -> io::Result<File> {
             "anyone can write to {name}; name a new folder inside it, or run `chmod 700 {name}`"
         )));
     }
-    if status.mode() & 0o077 != 0 {
-        folder.set_permissions(Permissions::from_mode(0o700))?;
+    if status.mode() & 0o077 & !mode_max != 0 {
+        folder.set_permissions(Permissions::from_mode(0o700 | status.mode() & mode_max))?;
     }
     for entry in fs::read_dir(path)? {
         let entry = entry?;

@@ -5,13 +5,14 @@
 //! writers that overlap, at least one sees the other's draft, so at most one rename succeeds. The
 //! loser starts again. That they first wait for each other's drafts only saves work.
 
-use std::fs::{self, File, OpenOptions};
-use std::hash::{BuildHasher, RandomState};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind::NotFound, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+
+use crate::drafts::{all_tagged, random, tagged};
+use crate::readers::{Keep, Readers};
 
 /// On average.
 const POLL: Duration = Duration::from_millis(10);
@@ -31,12 +32,11 @@ impl Turn {
     pub fn begin(path: &Path, patience: Duration, latest: Instant) -> io::Result<Self> {
         let path = &crate::owners::home_of(path)?;
         await_turn(path, patience, latest)?;
-        let old = fs::metadata(path)?;
+        let old = Readers::of(path)?;
         crate::owners::check_way(path)?;
-        let draft = path.with_added_extension(format!("draft.{:016x}", random()));
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-        crate::inherit(&file, &old, 0o644);
+        let (draft, file) = tagged(path, "draft")?;
         let turn = Self { target: path.into(), draft, file };
+        old.pass_to(&turn.file, Keep::All)?;
         for other in drafts(path)?.iter().filter(|other| **other != turn.draft) {
             unless_gone(fs::remove_file(other))?;
         }
@@ -74,21 +74,7 @@ fn await_turn(path: &Path, patience: Duration, give_up_at: Instant) -> io::Resul
 }
 
 fn drafts(path: &Path) -> io::Result<Vec<PathBuf>> {
-    let stem = path.with_added_extension("draft");
-    let mut drafts = Vec::new();
-    for entry in fs::read_dir(path.with_file_name("."))? {
-        let other = path.with_file_name(entry?.file_name());
-        // A person may name a file `.draft.2`, and that is not ours to delete.
-        let tag = other.extension().unwrap_or_default().as_encoded_bytes();
-        let is_random = tag.len() == 16 && tag.iter().all(u8::is_ascii_hexdigit);
-        drafts.extend((is_random && other.file_stem() == stem.file_name()).then_some(other));
-    }
-    drafts.sort_unstable();
-    Ok(drafts)
-}
-
-fn random() -> u64 {
-    RandomState::new().hash_one(())
+    all_tagged(path, "draft")
 }
 
 /// Whether the file was there.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use oncue_files::{
     Turn, check_way, check_whole_way, claim_folder, create, open_lock, open_secret, replace,
-    replace_private,
+    replace_for_owner, replace_private, replace_shared,
 };
 use oncue_testing::{Need, require};
 use tempfile::tempdir;
@@ -201,4 +201,72 @@ fn another_users_link_leads_a_change_only_to_that_users_file() {
     give_away(&at("file"));
     replace(&at("link"), |file| file.write_all(b"theirs")).unwrap();
     assert_eq!(fs::read_to_string(at("file")).unwrap(), "theirs");
+}
+
+#[test]
+fn a_named_file_spares_its_neighbour_and_refuses_a_second_writer() {
+    let folder = tempdir().unwrap();
+    let (path, neighbour) = (folder.path().join("notes"), folder.path().join("notes.new"));
+    fs::write(&neighbour, "the user's").unwrap();
+    replace_shared(&path, |_| Ok(())).and(replace_private(&path, |_| Ok(()))).unwrap();
+    let first = |file: &mut fs::File| {
+        assert_advises(replace_for_owner(&path, |it| it.write_all(b"second")), "wait");
+        file.write_all(b"first")
+    };
+    replace_for_owner(&path, first).unwrap();
+    assert_eq!(
+        [path, neighbour].map(|it| fs::read_to_string(it).unwrap()),
+        ["first", "the user's"]
+    );
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
+}
+
+#[test]
+fn a_file_keeps_its_access_list_and_gains_none_from_its_folder() {
+    let folder = tempdir().unwrap();
+    let [listed, plain] = ["listed", "plain"].map(|name| folder.path().join(name));
+    create(&listed).and(create(&plain)).unwrap();
+    chmod(&plain, 0o640);
+    // The version, and then the owner, one more reader, the group, the mask and the others.
+    let words = [2, 0x6_0001, !0, 0x4_0002, STRANGER, 0x4, !0, 0x4_0010, !0, 0x20, !0];
+    let (list, flags) = (words.map(u32::to_le_bytes).concat(), rustix::fs::XattrFlags::empty());
+    rustix::fs::setxattr(&listed, "system.posix_acl_access", &list, flags).unwrap();
+    let list_of = |path: &Path| {
+        let mut bytes = [0; 64];
+        let length = rustix::fs::getxattr(path, "system.posix_acl_access", &mut bytes).ok()?;
+        Some(bytes[..length].to_vec())
+    };
+    replace_private(&listed, |_| Ok(())).unwrap();
+    assert!(Turn::begin(&listed, Duration::ZERO, Instant::now()).unwrap().finish(b"").unwrap());
+    rustix::fs::setxattr(folder.path(), "system.posix_acl_default", &list, flags).unwrap();
+    replace_private(&plain, |_| Ok(())).unwrap();
+    assert_eq!((list_of(&listed), list_of(&plain), mode(&plain)), (Some(list), None, 0o640));
+}
+
+/// Runs `work` as the user and the group that have this number.
+fn as_user<T: Send>(id: u32, work: impl FnOnce() -> T + Send) -> T {
+    let become_and_work = || {
+        rustix::thread::set_thread_gid(rustix::thread::Gid::from_raw(id)).unwrap();
+        rustix::thread::set_thread_uid(rustix::thread::Uid::from_raw(id)).unwrap();
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(become_and_work).join().unwrap())
+}
+
+#[test]
+fn a_file_keeps_a_reading_group_that_its_writer_is_not_in() {
+    if !require(Need::OtherUsers) {
+        return;
+    }
+    let folder = tempdir().unwrap();
+    let (path, [reader, outsider]) = (folder.path().join("map"), [STRANGER - 1, STRANGER - 2]);
+    create(&path).and_then(|_| lchown(&path, Some(STRANGER), Some(reader))).unwrap();
+    chmod(&path, 0o640);
+    chmod(folder.path(), 0o755);
+    give_away(folder.path());
+    for _ in 0..2 {
+        as_user(STRANGER, || replace_shared(&path, |_| Ok(()))).unwrap();
+        let can_read = |id| as_user(id, || fs::read(&path).is_ok());
+        assert_eq!([STRANGER, reader, outsider].map(can_read), [true, true, false]);
+    }
 }

@@ -82,7 +82,7 @@ impl Policy {
         let failed =
             |error| Error::Invalid(format!("cannot write in {}: {error}", folder.display()));
         let roots = authority.expose()?;
-        let _folder = oncue_files::claim_folder(folder).map_err(failed)?;
+        let _folder = oncue_files::share_folder(folder).map_err(failed)?;
         let mut texts = BTreeMap::<String, String>::new();
         // A server whose last caller has been removed must get a new file too.
         for file in folder.read_dir().map_err(failed)? {

@@ -45,7 +45,7 @@ pub use replica::{
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
 pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
-pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table};
+pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };

@@ -120,7 +120,8 @@ impl ShardMap {
     /// Writes a TOML file, so that a reader sees either all of it or the one before.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let text = self.to_toml()?;
-        oncue_files::replace(path, |file| file.write_all(text.as_bytes())).map_err(Error::at(path))
+        oncue_files::replace_shared(path, |file| file.write_all(text.as_bytes()))
+            .map_err(Error::at(path))
     }
 
     /// How long a thread that keeps a file up to date rests after a save that took this long. While

@@ -24,8 +24,8 @@ use super::turned_away::Bound;
 use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS, STORE_SERVICE,
-    ScanRequest, compress, join,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS,
+    STORE_SERVICE, ScanRequest, compress, join,
 };
 
 /// More than the end of the largest request.
@@ -96,6 +96,7 @@ pub(super) fn store_service(
     config: &ServerConfig,
 ) -> Service {
     let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
+    let for_room = Arc::clone(shared);
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
     let for_scans = Arc::clone(shared);
@@ -126,6 +127,11 @@ pub(super) fn store_service(
                 }
             })
         })
+        .handle(DISK_ROOM, move |_, _| {
+            let usable_bytes = for_room.disk_verdict.load().usable_bytes;
+            Ok(encode(&if for_room.is_log_blocked() { 0 } else { usable_bytes }).into())
+        })
+        .requiring(DISK_ROOM, Access::Read)
         .requiring(STATUS, Access::Read)
         .requiring(SCAN, Access::Read)
         .handle(SCAN, move |context, request| {

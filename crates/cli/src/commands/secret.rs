@@ -32,7 +32,7 @@ pub(crate) enum Command {
         /// A TOML file of tables like [WORKLOAD.SERVICE], with the lists `read`, `write` and
         /// `admin`.
         policy: PathBuf,
-        /// Where each NAME.credential goes. It is closed to other users.
+        /// Where each NAME.credential goes. A new one is closed to other users.
         folder: PathBuf,
     },
 }

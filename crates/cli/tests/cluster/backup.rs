@@ -1,14 +1,17 @@
 //! Backups of a running cluster, restored into another.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use nix::sys::signal::Signal::SIGKILL;
-use oncue_testing::wait_until;
+use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, oncue, printed, signal};
+use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
 
 fn run(cluster: &Cluster, words: &str) -> std::process::Output {
     oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
@@ -125,4 +128,134 @@ fn a_flush_that_was_pending_takes_no_restored_keys() {
     printed(run(&cluster, &format!("restore {path}")));
     std::thread::sleep(Duration::from_secs(5));
     client.expect(&get, &values);
+}
+
+fn fill_mib(cluster: &Cluster, mib: usize) {
+    let (mut client, value) = (cluster.connect(0), "v".repeat(1 << 18));
+    for key in 0..4 * mib {
+        let set = format!("set large{key} 0 0 {}\r\n{value}\r\n", value.len());
+        wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
+    }
+}
+
+#[test]
+fn a_backup_is_private_spares_other_files_and_has_every_cache_or_fails() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name| folder.path().join(name).display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    fs::copy(&cluster.map, at("up/old.toml")).unwrap();
+    let with_old_map = || oncue(&["backup", &at("notes"), "--map", &at("up/old.toml")]);
+    fs::write(at("notes"), "").and(fs::write(at("notes.new"), "mine")).unwrap();
+    fs::set_permissions(at("notes"), fs::Permissions::from_mode(0o644)).unwrap();
+    printed(run(&cluster, "cache add pages --volatile --shards 1"));
+    printed(with_old_map());
+    assert_eq!(fs::metadata(at("notes")).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(fs::read(at("notes.new")).unwrap(), b"mine");
+
+    printed(run(&cluster, "cache add orders --shards 1"));
+    printed(run(&cluster, &format!("backup {}", at("notes"))));
+    let whole = fs::read(at("notes")).unwrap();
+    expect_refusal(with_old_map(), "the cache orders, which this map lacks");
+    assert_eq!(fs::read(at("notes")).unwrap(), whole);
+}
+
+#[test]
+fn a_restore_notices_a_key_that_was_just_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--shards", "3"]);
+    let (mut client, restore) = (cluster.connect(0), format!("restore {path}"));
+    client.expect("set k 0 0 3\r\nold\r\n", "STORED\r\n");
+    printed(run(&cluster, &format!("backup {path}")));
+    for _ in 0..20 {
+        client.expect("flush_all\r\n", "OK\r\n");
+        wait_until("it is empty", || run(&cluster, &format!("{restore} --check")).status.success());
+        client.expect("set k 0 0 3\r\nnew\r\n", "STORED\r\n");
+        expect_refusal(run(&cluster, &restore), "add --replace");
+    }
+}
+
+#[test]
+fn a_restore_that_a_volatile_cache_cannot_hold_deletes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    fill_mib(&cluster, 3);
+    printed(run(&cluster, &format!("backup {path}")));
+    printed(run(&cluster, "cache add small --volatile --shards 1 --quota-mib 2"));
+    printed(run(&cluster, "cache add ample --volatile --shards 1 --quota-mib 20"));
+    printed(run(&cluster, "set k kept --cache small --timeout-ms 5000"));
+    let restore = format!("restore {path} --replace --cache default --into");
+    expect_refusal(run(&cluster, &format!("{restore} small")), "raise its quota");
+    assert!(printed(run(&cluster, "get k --cache small --timeout-ms 5000")).contains("kept"));
+    assert!(printed(run(&cluster, &format!("{restore} ample"))).starts_with("restored 12 keys"));
+}
+
+#[test]
+fn a_cluster_that_is_nearly_full_of_small_keys_takes_its_own_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    // They take 51 bytes each, and would not fit at 63.
+    let (get, values) = cluster.connect(0).fill(1);
+    cluster.connect(0).fill(18_000);
+    let server = &cluster.nodes.servers[0];
+    signal(server.pid, SIGKILL);
+    wait_until("it is gone", || is_gone(server.pid));
+    let _server = respawn(&[&server.command[..], &["--memory-limit-mib=1".into()]].concat());
+    printed(run(&cluster, &format!("backup {path}")));
+    let said = printed(run(&cluster, &format!("restore {path} --replace")));
+    assert!(said.starts_with("restored 18000 keys"), "{said}");
+    cluster.connect(0).expect(&get, &values);
+}
+
+struct SmallDisk<'a>(&'a Path);
+
+impl SmallDisk<'_> {
+    fn mount(&self, options: &str) {
+        let mut mount = Command::new("mount");
+        printed(mount.args(["-t", "tmpfs", "-o", options, "none"]).arg(self.0).output().unwrap());
+    }
+}
+
+impl Drop for SmallDisk<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0).status();
+    }
+}
+
+#[test]
+fn a_restore_that_the_disk_cannot_hold_deletes_nothing() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let [folder, small] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let path = folder.path().join("backup").display().to_string();
+    let flags = ["--servers", "1", "--shards", "4"];
+    let from = Cluster::start(&folder.path().join("from"), &flags);
+    fill_mib(&from, 60);
+    printed(run(&from, &format!("backup {path}")));
+    drop(from);
+
+    let disk = SmallDisk(small.path());
+    disk.mount("size=150m,mode=700");
+    let (to, restore) = (Cluster::start(disk.0, &flags), format!("restore {path} --replace"));
+    let (get, values) = to.connect(0).fill(10);
+    printed(run(&to, &format!("backup {path}.small")));
+    expect_refusal(run(&to, &restore), "room on disk");
+    to.connect(0).expect(&get, &values);
+
+    // About the smallest disk that passes the check is enough.
+    let passes = |mib: &u32| {
+        disk.mount(&format!("remount,size={mib}m"));
+        run(&to, &format!("{restore} --check")).status.success()
+    };
+    let least_mib = (150..450).step_by(4).find(passes).unwrap();
+    assert!(printed(run(&to, &restore)).starts_with("restored 240 keys"));
+
+    // A disk that is full of the keys to be replaced takes a smaller backup.
+    disk.mount(&format!("remount,size={}m", least_mib - 36));
+    wait_until("it is full", || !to.http(0, "/ready").contains(" 200 "));
+    printed(run(&to, &format!("restore {path}.small --replace")));
+    to.connect(0).expect(&get, &values);
 }

@@ -213,3 +213,20 @@ fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_f
     expect_refusal("web", &["restore", &backup], "no key was changed");
     printed(run("store", &["restore", &backup]));
 }
+
+#[test]
+fn issuing_again_keeps_the_readers_of_the_folder() {
+    let office = Scratch::new().unwrap();
+    let path = |name: &str| office.path().join(name).display().to_string();
+    fs::write(path("policy"), "store.'*'.admin = ['store']").unwrap();
+    printed(oncue(&["secret", "new", &path("authority")]));
+    let mode_after_issue = || {
+        printed(oncue(&["secret", "issue", &path("authority"), &path("policy"), &path("out")]));
+        fs::metadata(path("out")).unwrap().permissions().mode() & 0o777
+    };
+    assert_eq!(mode_after_issue(), 0o700);
+    for mode in [0o750, 0o770] {
+        fs::set_permissions(path("out"), fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(mode_after_issue(), 0o750);
+    }
+}

@@ -33,7 +33,9 @@ impl State {
                 let is_claimed = was_claimed || claim.holds(old_ttl_s);
                 let marks = Marks { is_claimed, ..header.marks };
                 let expires_ms = self.expiry_after(&header, touch);
-                self.keep(&old.with_header(Header { marks, expires_ms, ..header }));
+                let is_no_lease =
+                    header.is_no_lease || value.is_empty() && is_claimed && !was_claimed;
+                self.keep(&old.with_header(Header { marks, expires_ms, is_no_lease, ..header }));
                 Reply::Visited { was_claimed, old_ttl_s }
             }
             (Edit::Release, _) => {

@@ -307,3 +307,16 @@ fn a_released_claim_can_be_won_again() {
     assert_eq!(run(state, "old", Change::edit(cas, Edit::Release)), Reply::Touched);
     assert_eq!(run(state, "old", claim), visited(false));
 }
+
+#[test]
+fn an_empty_value_that_is_claimed_is_told_from_a_lease() {
+    let state = &mut State::new(Table::new(1));
+    run(state, "value", Change::Set(Value { flags: 0, ..value("", None) }));
+    run(state, "lease", Change::edit(None, Edit::Lease(None)));
+    for key in ["value", "lease", "value"] {
+        run(state, key, Change::edit(None, Edit::Visit { touch: None, claim: Claim::Always }));
+        run(state, key, Change::Touch(None));
+    }
+    let settled = through_snapshot(state).table.items().filter(|item| item.is_settled());
+    assert_eq!(Vec::from_iter(settled.map(|item| item.key().to_vec())), [b"value"]);
+}

@@ -19,7 +19,8 @@ pub(crate) struct Fingerprint {
 
 impl Fingerprint {
     pub(crate) fn of(item: &Item, seed: u64) -> Self {
-        let Header { cas, expires_ms, flags, key_bytes, marks } = item.header();
+        // The version already tells a lease from a value, and not every release has that bit.
+        let Header { cas, expires_ms, flags, key_bytes, marks, is_no_lease: _ } = item.header();
         let rest = u64::from(flags) << 16 | u64::from(key_bytes) << 8 | u64::from(marks.to_bits());
         let header = [cas, expires_ms, rest].map(u64::to_le_bytes);
         let hash = xxh3_64_with_seed(item.body(), xxh3_64_with_seed(header.as_flattened(), seed));

@@ -14,13 +14,21 @@ pub(crate) const NEVER_MS: u64 = u64::MAX;
 /// of header, a share of the trie, and what an allocator adds to a small allocation.
 const KEY_OVERHEAD_BYTES: u64 = 40;
 /// What a key that has flags and an expiry counts for, besides its own bytes and its value's.
-pub const KEY_OVERHEAD_BYTES_MAX: u64 = KEY_OVERHEAD_BYTES + 12;
+pub const KEY_OVERHEAD_BYTES_MAX: u64 = key_overhead_bytes(true, true);
+
+/// What a key counts for in a quota or a memory limit, besides its own bytes and its value's.
+pub const fn key_overhead_bytes(has_flags: bool, has_expiry: bool) -> u64 {
+    KEY_OVERHEAD_BYTES + 4 * has_flags as u64 + 8 * has_expiry as u64
+}
 
 // The first word has the key's length in its low byte, then the marks, then these.
 const HAS_FLAGS: u64 = 1 << 10;
 const HAS_EXPIRY: u64 = 1 << 11;
-/// That leaves a shard room for a million versions a second for over a century.
-const CAS_SHIFT: u32 = 12;
+const IS_NO_LEASE: u64 = 1 << 12;
+/// That leaves a shard room for a million versions a second for seventy years.
+const CAS_SHIFT: u32 = 13;
+/// Above the marks, where a release that does not know it ignores it.
+const SAVED_IS_NO_LEASE: u64 = 1 << (u32::BITS + 2);
 
 /// All of an item but its key and its value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,6 +39,8 @@ pub(crate) struct Header {
     pub(crate) flags: u32,
     pub(crate) key_bytes: u8,
     pub(crate) marks: Marks,
+    /// It is an empty value that was stored, and claimed only later. A lease looks the same.
+    pub(crate) is_no_lease: bool,
 }
 
 impl Header {
@@ -52,8 +62,10 @@ struct SavedHeader {
 }
 
 impl From<Header> for SavedHeader {
-    fn from(Header { cas, expires_ms, flags, key_bytes, marks }: Header) -> Self {
-        let marks_and_flags = u64::from(marks.to_bits()) << u32::BITS | u64::from(flags);
+    fn from(Header { cas, expires_ms, flags, key_bytes, marks, is_no_lease }: Header) -> Self {
+        let marks_and_flags = u64::from(marks.to_bits()) << u32::BITS
+            | (u64::from(is_no_lease) * SAVED_IS_NO_LEASE)
+            | u64::from(flags);
         Self { cas, expires_ms, marks_and_flags, key_bytes }
     }
 }
@@ -61,7 +73,8 @@ impl From<Header> for SavedHeader {
 impl From<SavedHeader> for Header {
     fn from(SavedHeader { cas, expires_ms, marks_and_flags, key_bytes }: SavedHeader) -> Self {
         let marks = Marks::from_bits((marks_and_flags >> u32::BITS) as u8);
-        Self { cas, expires_ms, flags: marks_and_flags as u32, key_bytes, marks }
+        let is_no_lease = marks_and_flags & SAVED_IS_NO_LEASE != 0;
+        Self { cas, expires_ms, flags: marks_and_flags as u32, key_bytes, marks, is_no_lease }
     }
 }
 
@@ -88,7 +101,8 @@ impl Item {
 
     pub(crate) fn marked(key: &[u8], value: ItemRef<'_>, expires_ms: u64, marks: Marks) -> Self {
         let ItemRef { value, flags, cas } = value;
-        let header = Header { cas, expires_ms, flags, key_bytes: length(key), marks };
+        let header =
+            Header { cas, expires_ms, flags, key_bytes: length(key), marks, is_no_lease: false };
         Self::pack(header, key, value)
     }
 
@@ -105,7 +119,7 @@ impl Item {
     }
 
     fn pack(
-        Header { cas, expires_ms, flags, key_bytes, marks }: Header,
+        Header { cas, expires_ms, flags, key_bytes, marks, is_no_lease }: Header,
         a: &[u8],
         b: &[u8],
     ) -> Self {
@@ -113,6 +127,7 @@ impl Item {
         let word = cas << CAS_SHIFT
             | (u64::from(has_expiry) * HAS_EXPIRY)
             | (u64::from(has_flags) * HAS_FLAGS)
+            | (u64::from(is_no_lease) * IS_NO_LEASE)
             | u64::from(marks.to_bits()) << u8::BITS
             | u64::from(key_bytes);
         let expiry = if has_expiry { &expires_ms.to_le_bytes()[..] } else { &[] };
@@ -137,6 +152,7 @@ impl Item {
             flags: flags.unwrap_or(0),
             key_bytes: word as u8,
             marks: Marks::from_bits((word >> u8::BITS) as u8),
+            is_no_lease: word & IS_NO_LEASE != 0,
         };
         (header, rest)
     }
@@ -166,8 +182,9 @@ impl Item {
 
     /// Whether it is neither stale nor a lease, and so means the same without its marks.
     pub(crate) fn is_settled(&self) -> bool {
-        let (Header { marks, flags, .. }, value) = (self.header(), self.as_ref().value);
-        !(marks.is_stale || marks.is_claimed && flags == 0 && value.is_empty())
+        let (Header { marks, flags, is_no_lease, .. }, value) =
+            (self.header(), self.as_ref().value);
+        !(marks.is_stale || marks.is_claimed && flags == 0 && value.is_empty() && !is_no_lease)
     }
 
     /// Its length is behind the pointer too, so the caller guesses.

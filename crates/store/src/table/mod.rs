@@ -14,7 +14,7 @@ pub(crate) use fingerprint::Fingerprint;
 pub(crate) use holes::Compaction;
 use holes::Holes;
 pub(crate) use item::{Header, Item, NEVER_MS};
-pub use item::{ItemRef, KEY_OVERHEAD_BYTES_MAX};
+pub use item::{ItemRef, KEY_OVERHEAD_BYTES_MAX, key_overhead_bytes};
 pub(crate) use trie::Items;
 use trie::Trie;
 pub(crate) use usage::{Age, Hand, Hits};

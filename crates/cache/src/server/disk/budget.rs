@@ -48,11 +48,19 @@ pub(in crate::server) struct Verdict {
     pub(in crate::server) excess_bytes: u64,
     /// Writes are refused for want of snapshots, or soon will be.
     pub(in crate::server) is_urgent: bool,
+    /// What snapshots and more log could take, if all that can be shed were gone.
+    pub(in crate::server) usable_bytes: u64,
 }
 
 impl Verdict {
-    pub(in crate::server) const AMPLE: Self =
-        Self { has_room: true, intake: Intake::All, excess_bytes: 0, is_urgent: false };
+    pub(in crate::server) const AMPLE: Self = Self {
+        has_room: true,
+        intake: Intake::All,
+        excess_bytes: 0,
+        is_urgent: false,
+        // Nothing may be deleted on the strength of a disk that has not been looked at.
+        usable_bytes: 0,
+    };
 }
 
 impl Usage<'_> {
@@ -80,7 +88,17 @@ impl Usage<'_> {
         // On a disk that is smaller than its allowance, the log should go before it fills that.
         let left = self.free_bytes.saturating_sub(held_back + self.reserve_bytes);
         let excess_bytes = waste.saturating_sub(left.min(waste_max / 2));
-        Verdict { has_room, intake, excess_bytes, is_urgent: excess_bytes > waste_max / 8 }
+        let closed_log_bytes = self.log_bytes.saturating_sub(super::LOG_FILE_BYTES);
+        let own_bytes = closed_log_bytes + self.draft_bytes + sum(|it| it.snapshot_bytes);
+        let usable_bytes =
+            self.free_bytes.saturating_add(own_bytes).saturating_sub(self.reserve_bytes);
+        Verdict {
+            has_room,
+            intake,
+            excess_bytes,
+            is_urgent: excess_bytes > waste_max / 8,
+            usable_bytes,
+        }
     }
 }
 

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
+use oncue_cache::key_overhead_bytes;
+
 use super::archive::Saved;
 
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -13,16 +15,21 @@ const BURST: Duration = Duration::from_millis(2);
 pub(super) struct Amount {
     pub(super) keys: u64,
     pub(super) bytes: u64,
+    /// What they count for in a quota.
+    pub(super) memory_bytes: u64,
 }
 
 impl Amount {
     pub(super) fn of(keys: &[Saved]) -> Self {
-        let bytes = keys.iter().map(|it| (it.key.len() + it.value.len()) as u64).sum();
-        Self { keys: keys.len() as u64, bytes }
+        let bytes: u64 = keys.iter().map(|it| (it.key.len() + it.value.len()) as u64).sum();
+        let overhead = |it: &Saved| key_overhead_bytes(it.flags != 0, it.expires_unix_ms.is_some());
+        let memory_bytes = bytes + keys.iter().map(overhead).sum::<u64>();
+        Self { keys: keys.len() as u64, bytes, memory_bytes }
     }
 
     pub(super) fn add(&mut self, more: Self) {
         (self.keys, self.bytes) = (self.keys + more.keys, self.bytes + more.bytes);
+        self.memory_bytes += more.memory_bytes;
     }
 }
 
@@ -66,7 +73,7 @@ impl Pace {
         Self { bytes_per_second, key_bytes, due_at: Instant::now() }
     }
 
-    pub(super) fn wait_after(&mut self, Amount { keys, bytes }: Amount) {
+    pub(super) fn wait_after(&mut self, Amount { keys, bytes, .. }: Amount) {
         let seconds = (bytes + keys * self.key_bytes) as f64 / self.bytes_per_second;
         self.due_at = self.due_at.max(Instant::now() - BURST) + Duration::from_secs_f64(seconds);
         std::thread::sleep(self.due_at.saturating_duration_since(Instant::now()));

@@ -9,16 +9,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use oncue::{Client, Config, Outcome};
-use oncue_cache::{
-    Cache, Change, KEY_OVERHEAD_BYTES_MAX, Reply, Retry, Session, ShardMap, Value, Write, shard_of,
-};
+use oncue_cache::{Cache, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of};
 use pollster::block_on;
 
 use super::archive::{self, DAMAGED, Frame, Saved};
 use super::progress::{Amount, Pace, Progress, unix_ms};
+use super::reader::Reader;
+use super::room::Needs;
 use crate::flags::MapFlag;
 use crate::node;
 
+const HAS_KEYS: &str = "has keys; add --replace to delete them all, or use --into";
 const WRITE_TIME: Duration = Duration::from_secs(2);
 const OPEN_WRITES_MAX: usize = 4096;
 const OPEN_BYTES_MAX: u64 = 8 << 20;
@@ -82,16 +83,27 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let (mut sessions, mut total) = (BTreeMap::new(), Amount::default());
     let target_of = |name| arguments.into.as_ref().unwrap_or(name).as_str();
-    let targets = BTreeMap::from_iter(caches.iter().map(|(name, it)| (target_of(name), it)));
+    let needs = caches.iter().flat_map(|(name, spread)| {
+        let (target, need) =
+            (target_of(name), |shard| spread.get(&shard).map_or(0, |it| it.memory_bytes));
+        (0..shards_of(name)).map(move |shard| ((target, shard), need(shard)))
+    });
+    let (needs, reader) = (Needs(needs.collect()), Reader::new(&source, &host.client()));
+    let mut targets = Vec::new();
     for (name, spread) in &caches {
         let target = target_of(name);
         let old_quota_mib = quotas_mib.get(name).copied();
-        check_target(&map, &host.client(), (target, &targets), old_quota_mib, arguments.replace)
+        check_target(&map, &host.client(), (target, &needs), old_quota_mib, arguments.replace)
             .context("nothing was changed")?;
         let cache = Cache::new(&map, target)?.with_timeouts(WRITE_TIME, WRITE_TIME);
         sessions.insert(name, cache.session(host.client()).shared_sibling());
+        targets.push((name, target, cache.clone()));
         source.follow(move |map| cache.follow(map))?;
         spread.values().for_each(|&amount| total.add(amount));
+    }
+    for (_, target, cache) in targets.iter().filter(|_| !arguments.replace) {
+        let keys = reader.count(target, cache, 1).context("nothing was changed")?;
+        ensure!(keys == 0, "nothing was changed: {target} {HAS_KEYS}");
     }
     if arguments.check {
         println!("{shown} is sound, and its {total} can be restored");
@@ -108,6 +120,20 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         write_all(&file, |scan| sessions.get(scans.get(&scan)?), pace, total)
     };
     let done = restore().context("the restore is not complete; run it again with --replace")?;
+    for (name, target, cache) in &targets {
+        if map.cache(target)?.is_volatile() {
+            let kept = reader.count(target, cache, u64::MAX)?;
+            // Counted afterwards, so that no key which expired meanwhile is missed.
+            file.rewind()?;
+            let due: u64 =
+                examine(&file, shards_of)?.caches[*name].values().map(|it| it.keys).sum();
+            ensure!(
+                kept >= due,
+                "the volatile cache {target} has kept only {kept} of {due} keys; raise its quota \
+                 or its servers' memory limits, and run this again with --replace"
+            );
+        }
+    }
     println!("restored {done}");
     Ok(())
 }
@@ -158,11 +184,10 @@ fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
     Ok(contents)
 }
 
-/// `targets` has every cache that is restored, since they share their servers' memory.
 fn check_target(
     map: &ShardMap,
     client: &Client,
-    (name, targets): (&str, &BTreeMap<&str, &Spread>),
+    (name, needs): (&str, &Needs),
     old_quota_mib: Option<NonZeroU32>,
     replaces: bool,
 ) -> Result<()> {
@@ -170,39 +195,10 @@ fn check_target(
     let survey = crate::commands::cache::survey_once_serving(map, client, cache)
         .with_context(|| format!("a shard of {name} is down; see `oncue shard status`"))?;
     let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
-    ensure!(
-        replaces || ready.clone().all(|it| it.keys == 0),
-        "{name} has keys; add --replace to delete them all, or use --into"
-    );
-    if cache.is_volatile() {
-        return Ok(());
-    }
-    let need_of = |name: &str, shard| {
-        let amount = targets.get(name)?.get(&shard).copied().unwrap_or_default();
-        Some(amount.bytes + amount.keys * KEY_OVERHEAD_BYTES_MAX)
-    };
-    let shards = cache.shards.len();
-    let fullest = (0..shards).filter_map(|shard| need_of(name, shard)).fold(0, u64::max);
-    let needed_mib = (fullest * shards as u64).div_ceil(1 << 20);
-    // A full cache has a little more than its quota, and must still take its own backup.
-    let suffices = |mib: NonZeroU32| {
-        needed_mib <= mib.get().into() || old_quota_mib.is_some_and(|old| old <= mib)
-    };
-    ensure!(
-        cache.quota_mib.is_none_or(suffices),
-        "{name} needs up to {needed_mib} MiB; raise its quota with `oncue cache quota`"
-    );
-    for (server, capacity) in &survey.capacities {
-        let held = survey.servers[server].iter().filter(|it| !it.is_volatile);
-        let bytes: u64 =
-            held.map(|it| need_of(&it.cache, it.shard).unwrap_or(it.memory_bytes)).sum();
-        ensure!(
-            bytes <= capacity.memory_limit_bytes,
-            "{server} would need up to {} MiB; raise its memory limit, or add servers",
-            bytes.div_ceil(1 << 20)
-        );
-    }
-    Ok(())
+    // This count may lag, but has the stale values and leases that a scan leaves out.
+    ensure!(replaces || ready.clone().all(|it| it.keys == 0), "{name} {HAS_KEYS}");
+    needs.check_memory(&survey, cache, old_quota_mib)?;
+    if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
 }
 
 fn flush_after(delay: Duration, session: &Session) -> Result<()> {

@@ -5,26 +5,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use oncue::{Client, Config, ErrorKind, Outcome, Unanswered};
-use oncue_cache::{Cache, Scan, Value};
-use oncue_fleet::MapSource;
+use oncue::Config;
+use oncue_cache::Cache;
 use parking_lot::Mutex;
-use pollster::block_on;
 
-use super::archive::{self, Frame, Saved, SavedCache, Writer};
-use super::progress::{Amount, Pace, Progress, unix_ms};
+use super::archive::{self, Frame, SavedCache, Writer};
+use super::coverage;
+use super::progress::{Amount, Pace, Progress};
+use super::reader::{Patience, Reader};
 use crate::flags::MapFlag;
 use crate::node;
 
 const STREAMS_MAX: usize = 8;
-const CALL_TIME: Duration = Duration::from_secs(1);
-/// A replica that gives nothing for this long is left for another.
-const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
-const SHARD_PATIENCE: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(5);
 /// Reading a key costs a server about as much as sending this many bytes.
 const KEY_COST_BYTES: u64 = 64;
 
@@ -45,8 +39,7 @@ pub(crate) struct Arguments {
 
 /// What the threads of one backup share.
 struct Backup<'a> {
-    source: MapSource,
-    client: Client,
+    reader: Reader,
     caches: Vec<(String, Cache)>,
     output: Mutex<Output<'a>>,
     last_scan: AtomicU64,
@@ -82,25 +75,30 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let (names, followers) = (Vec::from_iter(caches.iter().map(|it| it.0.clone())), caches.clone());
     source.follow(move |map| followers.iter().try_for_each(|(_, cache)| cache.follow(map)))?;
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
-    let client = host.client().with_timeout(CALL_TIME);
+    let (client, file) = (host.client(), arguments.file.display());
+    let unwritten = || format!("no backup was written to {file}");
+    let has_every_cache = !arguments.cache.is_empty()
+        || coverage::check(&map, &source, &client).with_context(unwritten)?;
     let mut saved = Amount::default();
     let write = |file: &mut File| {
-        file.try_lock()?;
         let shards_left = list.iter().map(|it| it.shards).sum();
         let mut writer = Writer::new(file)?;
         writer.put(&Frame::Caches(list))?;
         let output = Output { writer, progress: Progress::new(), saved, shards_left }.into();
         let (last_scan, has_failed) = Default::default();
-        let backup = Backup { source, client, caches, output, last_scan, has_failed };
+        let backup =
+            Backup { reader: Reader::new(&source, &client), caches, output, last_scan, has_failed };
         let streams = map.servers.len().min(STREAMS_MAX).min(arguments.rate_mib as usize);
         backup.read_all(streams.min(shards_left), arguments.rate_mib)?;
+        // Only now, since a shard that cannot be read says better what is wrong.
+        if !has_every_cache {
+            coverage::insist(&map, &source, &client).map_err(io::Error::other)?;
+        }
         let mut output = backup.output.into_inner();
         saved = output.saved;
         output.writer.put(&Frame::End)
     };
-    let file = arguments.file.display();
-    oncue_files::replace_private(&arguments.file, write)
-        .with_context(|| format!("no backup was written to {file}"))?;
+    oncue_files::replace_for_owner(&arguments.file, write).with_context(unwritten)?;
     println!("saved {saved} of {} in {file}", names.join(", "));
     Ok(())
 }
@@ -110,9 +108,6 @@ fn check_path(path: &Path) -> Result<()> {
         !path.exists() || path.is_file() && archive::is_backup(File::open(path)?)?,
         "it exists, and is not a backup; name another file"
     );
-    // Or the first to end would put the other's unfinished draft in place.
-    let draft = File::open(path.with_added_extension("new"));
-    ensure!(!draft.is_ok_and(|it| it.try_lock().is_err()), "another backup is writing it; wait");
     Ok(())
 }
 
@@ -134,21 +129,13 @@ impl Backup<'_> {
         })
     }
 
-    /// Tries each replica in turn, the usual leader last.
     fn read_shard(&self, (cache, shard): (usize, usize), pace: &mut Pace) -> io::Result<()> {
-        let mut failing_since = None;
+        let mut patience = Patience::default();
         for attempt in (0..).take_while(|_| !self.has_failed.load(Relaxed)) {
-            let Err(why) = self.scan((cache, shard), attempt, pace)? else { break };
-            let is_denied = matches!(why.downcast_ref(), Some(Unanswered::Error(it)) if it.kind == ErrorKind::Denied);
-            if is_denied
-                || failing_since.get_or_insert_with(Instant::now).elapsed() > SHARD_PATIENCE
-            {
-                let (name, advice) = (&self.caches[cache].0, "see `oncue shard status`");
-                return Err(io::Error::other(format!(
-                    "cannot read {name}/{shard} ({why}); {advice}"
-                )));
-            }
-            std::thread::sleep(RETRY_PAUSE);
+            let Err(why) = self.scan((cache, shard), attempt, (pace, &mut patience))? else {
+                break;
+            };
+            patience.bear(&why, &self.caches[cache].0, shard).map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -158,19 +145,24 @@ impl Backup<'_> {
         &self,
         (cache, shard): (usize, usize),
         attempt: usize,
-        pace: &mut Pace,
+        (pace, patience): (&mut Pace, &mut Patience),
     ) -> io::Result<Result<()>> {
         let (number, mut amount) = (self.last_scan.fetch_add(1, Relaxed), Amount::default());
-        let mut scan = match self.begin((cache, shard), attempt) {
+        let (name, handle) = &self.caches[cache];
+        let mut scan = match self.reader.begin((name, handle), shard, attempt) {
             Ok(scan) => scan,
             Err(why) => return Ok(Err(why)),
         };
         self.output.lock().writer.put(&Frame::Begun { scan: number, cache, shard })?;
         while !scan.is_done() {
-            let keys = match self.next_keys(&mut scan) {
+            if self.has_failed.load(Relaxed) {
+                return Ok(Err(anyhow!("another shard has failed")));
+            }
+            let keys = match self.reader.next_keys(&mut scan) {
                 Ok(keys) => keys,
                 Err(why) => return Ok(Err(why)),
             };
+            patience.renew();
             let (more, mut output) = (Amount::of(&keys), self.output.lock());
             let left = output.shards_left;
             output.writer.put(&Frame::Keys(number, keys))?;
@@ -183,37 +175,5 @@ impl Backup<'_> {
         output.shards_left -= 1;
         output.saved.add(amount);
         output.writer.put(&Frame::Finished(number)).map(Ok)
-    }
-
-    fn begin(&self, (cache, shard): (usize, usize), attempt: usize) -> Result<Scan> {
-        let (name, cache) = &self.caches[cache];
-        let session =
-            cache.clone().with_timeouts(CALL_TIME, CALL_TIME).session(self.client.clone());
-        let key = (0u64..).map(u64::to_le_bytes).find(|key| cache.shard_of(key) == shard);
-        block_on(session.get_linearizable(&key.expect("keys never run out"))).into_result()?;
-        let map = self.source.latest();
-        let cache = map.cache(name)?;
-        let server = cache.shards[shard].iter().rev().cycle().nth(attempt).expect("it has some");
-        Ok(Scan::new(&map, (cache, shard), map.servers[*server].address, &session.position()))
-    }
-
-    fn next_keys(&self, scan: &mut Scan) -> Result<Vec<Saved>> {
-        let started = Instant::now();
-        let values = loop {
-            ensure!(!self.has_failed.load(Relaxed), "another shard has failed");
-            match block_on(scan.next(&self.client)) {
-                Outcome::Busy(oncue::Refusal::Unreachable) => break None,
-                Outcome::Busy(_) | Outcome::Timeout if started.elapsed() < REPLICA_PATIENCE => {
-                    std::thread::sleep(RETRY_PAUSE)
-                }
-                outcome => break outcome.into_result()?,
-            }
-        };
-        let now_ms = unix_ms();
-        let save = |(key, Value { bytes, flags, ttl })| {
-            let expires_unix_ms = ttl.map(|ttl| now_ms.saturating_add(ttl.as_millis() as u64));
-            Saved { key, value: bytes, flags, expires_unix_ms }
-        };
-        Ok(values.ok_or(anyhow!("its replicas are not ready"))?.into_iter().map(save).collect())
     }
 }

@@ -1,0 +1,110 @@
+//! Whether a cluster can hold what a restore would write, asked before any key is deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+
+use anyhow::{Result, ensure};
+use oncue::{Client, ErrorKind, Unanswered};
+use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, admin};
+use oncue_fleet::steward::Survey;
+use pollster::block_on;
+
+use super::reader::CALL_TIME;
+
+/// A server gives its log back by whole files, so about two of them stay beside the snapshots.
+const LOG_BYTES_KEPT: u64 = 32 << 20;
+
+/// By cache and shard, the memory that the restored keys take. Caches share their servers.
+pub(super) struct Needs<'a>(pub(super) BTreeMap<(&'a str, usize), u64>);
+
+impl Needs<'_> {
+    fn of(&self, replica: &ReplicaStatus) -> Option<u64> {
+        self.0.get(&(replica.cache.as_str(), replica.shard)).copied()
+    }
+
+    pub(super) fn check_memory(
+        &self,
+        survey: &Survey,
+        cache: &CacheEntry,
+        old_quota_mib: Option<NonZeroU32>,
+    ) -> Result<()> {
+        let (name, shards) = (cache.name.as_str(), cache.shards.len());
+        let fullest = (0..shards).map(|shard| self.0[&(name, shard)]).fold(0, u64::max);
+        let needed_mib = (fullest * shards as u64).div_ceil(1 << 20);
+        // A full cache has a little more than its quota, and must still take its own backup.
+        let suffices = |mib: NonZeroU32| {
+            needed_mib <= mib.get().into() || old_quota_mib.is_some_and(|old| old <= mib)
+        };
+        ensure!(
+            cache.quota_mib.is_none_or(suffices),
+            "{name} needs up to {needed_mib} MiB; raise its quota with `oncue cache quota`"
+        );
+        let part =
+            cache.quota_mib.map_or(u64::MAX, |mib| (u64::from(mib.get()) << 20) / shards as u64);
+        for (server, capacity) in &survey.capacities {
+            let held = survey.servers[server].iter();
+            let durable = held.clone().filter(|it| !it.is_volatile);
+            let mut bytes: u64 = durable.map(|it| self.of(it).unwrap_or(it.memory_bytes)).sum();
+            for replica in held.filter(|it| it.is_volatile) {
+                let need = self.of(replica).unwrap_or(0);
+                bytes += need;
+                ensure!(
+                    replica.cache != name
+                        || replica.quota_bytes.is_none_or(|it| need.min(part) <= it),
+                    "{server} would evict keys of {name}; raise its memory limit, or add servers"
+                );
+            }
+            ensure!(
+                bytes <= capacity.memory_limit_bytes,
+                "{server} would need up to {} MiB; raise its memory limit, or add servers",
+                bytes.div_ceil(1 << 20)
+            );
+        }
+        Ok(())
+    }
+
+    /// A full disk still takes the flush, but then no key.
+    pub(super) fn check_disks(
+        &self,
+        survey: &Survey,
+        cache: &CacheEntry,
+        map: &ShardMap,
+        client: &Client,
+    ) -> Result<()> {
+        let (client, mut roomy) = (client.with_timeout(CALL_TIME), BTreeSet::new());
+        for (server, capacity) in &survey.capacities {
+            let held = survey.servers[server].iter().filter(|it| !it.is_volatile);
+            let written: u64 = held.clone().filter_map(|it| self.of(it)).sum();
+            let sizes = held.map(|it| self.of(it).unwrap_or(it.memory_bytes));
+            // A disk that is full now may be full of the keys to be replaced, or of that log.
+            let log = LOG_BYTES_KEPT.min(if capacity.has_disk_room { written } else { u64::MAX });
+            // The largest snapshot is there twice while it is being replaced.
+            let need = sizes.clone().sum::<u64>() + sizes.fold(0, u64::max) + log;
+            let index = map.server_index(server)?;
+            let ask = || {
+                block_on(admin::usable_disk_bytes(&client, map.servers[index].address))
+                    .into_result()
+            };
+            let fits = match ask().or_else(|_| ask()) {
+                // An earlier release says only whether its disk is full now.
+                Err(Unanswered::Error(error)) if error.kind == ErrorKind::UnknownMethod => {
+                    capacity.has_disk_room
+                }
+                answer => answer.is_ok_and(|usable_bytes| need <= usable_bytes),
+            };
+            roomy.extend(fits.then_some(index));
+        }
+        for (shard, servers) in cache.shards.iter().enumerate() {
+            let others = servers.iter().filter(|it| !roomy.contains(*it));
+            let others = Vec::from_iter(others.map(|&it| map.servers[it].name.as_str()));
+            ensure!(
+                2 * others.len() < servers.len(),
+                "{}/{shard} has too few servers that answer and have room on disk; start or free \
+                 space on {}",
+                cache.name,
+                others.join(", ")
+            );
+        }
+        Ok(())
+    }
+}
