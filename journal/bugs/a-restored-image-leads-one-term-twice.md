@@ -12,9 +12,9 @@ Then the machine was restored from the later image. That disk was seen to be bad
 **Fix.** A replica saves its peers' latest term as its start is confirmed, and neither counts nor casts a vote for that term or an earlier one. Recovery elections already refused a second vote.
 
 A model that read the first fix found two holes, and both then lost writes in a test. The replica could still vote for another in that term. And the term was kept only in memory, so one more restart forgot it.
-The replica does not wait for that flush before it goes on. The test restarts it at each of a hundred milliseconds, and found no loss in that gap, but that is no proof.
+It also [went on before that flush](a-start-is-confirmed-before-its-flush.md).
 
 **Test.** `a_restored_image_that_restarts_still_shuns_the_term_of_a_forgotten_life` is the restart, and `a_restored_image_elects_no_other_in_the_term_of_a_life_that_it_has_forgotten` is the vote.
-`a_restored_image_does_not_lead_the_term_of_a_life_that_it_has_forgotten` is that seed, so a change to the messages can make it miss the case. The rule is not in the model.
+`a_restored_image_does_not_lead_the_term_of_a_life_that_it_has_forgotten` is that seed, and later changes have made it miss the case. `random_restores_just_after_elections_have_no_term_led_twice` finds it in several of the default seeds. The rule is not in the model.
 
 **Cost.** A restarted replica that is a term behind may need one more election to lead.

@@ -39,8 +39,8 @@ pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{
-    Disk, Envelope, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises, Recovery,
-    Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WRITE_WEIGHT_BYTES,
+    Disk, Envelope, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
+    Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WRITE_WEIGHT_BYTES,
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};

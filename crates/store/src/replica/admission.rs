@@ -220,7 +220,6 @@ impl Replica {
 
     fn stand_down(&mut self, incarnation: Incarnation) {
         self.life = Life::new(incarnation, None);
-        self.save_promises();
         self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         self.serving.stop_reads();
     }

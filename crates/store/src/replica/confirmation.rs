@@ -32,7 +32,7 @@ use super::forks::Verdict;
 use super::message::{Addressee, Body, LogEnd, Standing};
 use super::recovery_election::Attendance;
 use super::starts::{HeardStart, LastStarts, Starts};
-use crate::{Member, REPLICAS_MAX, Time};
+use crate::{REPLICAS_MAX, Time};
 
 /// A replica that crashes as a peer dies must be back in this time, and then waits as long again.
 const LEASE: Duration = Duration::from_secs(2);
@@ -54,6 +54,8 @@ struct Contact {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Confirmation {
     pub(super) is_given: bool,
+    /// All that it had learned by then has been flushed.
+    is_flushed: bool,
     awaits_witnesses: bool,
     pub(super) has_new_disk: bool,
     /// How many envelopes it had sent when its disk listed this start.
@@ -109,7 +111,6 @@ impl Replica {
         let terms = peers.filter(|it| self.shares_log_with(it)).map(|it| it.term);
         if let Some(term) = terms.max().filter(|&it| it > self.term() && !self.may_have_led(it)) {
             self.promises.missed_term = Some((self.promises.epoch, term));
-            self.save_promises();
         }
     }
 
@@ -140,6 +141,13 @@ impl Replica {
             let is_over = has_new_disk || lease_ends_at <= self.now || self.is_heard_by_all();
             self.promises.outwaits_lease = !is_over;
         }
+        self.confirmation.is_flushed = self.is_confirmation_flushed();
+    }
+
+    /// Whether it may say that it is confirmed. A peer that hears so vouches for its next start,
+    /// which then has only the disk's word for what the other peer knew.
+    pub(super) fn is_confirmation_flushed(&self) -> bool {
+        self.confirmation.is_flushed || self.confirmation.is_given && self.are_promises_flushed()
     }
 
     /// Marks lag behind the log, so a peer may hold a write that a forgotten life helped to save,
@@ -151,9 +159,6 @@ impl Replica {
             self.promises.log_end_min = self.promises.log_end_min.max(best);
             self.note_earlier_term();
             self.confirm_for_good();
-            if !self.may_support(self.log_end()) {
-                self.save_promises();
-            }
         }
     }
 
@@ -267,7 +272,7 @@ impl Replica {
         let here = |rank: usize| Some((rank, self.peers[rank].present(self.now)?));
         let mut heard = self.peer_ranks().filter(|&it| !self.peers[it].is_silent).filter_map(here);
         let named = self.promises.only_peer;
-        let member = match (heard.next(), heard.next()) {
+        self.promises.only_peer = match (heard.next(), heard.next()) {
             _ if self.stopping && named.is_some() => named,
             (None, _) => named,
             // Followers say nothing to each other, so they go by their leader.
@@ -275,7 +280,6 @@ impl Replica {
             (Some((_, it)), None) => Some(it.member),
             (Some(_), Some(_)) => None,
         };
-        self.name_only_peer(member);
     }
 
     /// Tells the replica that its host is about to stop, so that another should lead.
@@ -299,13 +303,7 @@ impl Replica {
             && addressee.is_vouched_for
             && addressee.echo > self.confirmation.sent_before_stop
         {
-            self.name_only_peer(Some(sender.member));
-        }
-    }
-
-    fn name_only_peer(&mut self, only_peer: Option<Member>) {
-        if std::mem::replace(&mut self.promises.only_peer, only_peer) != only_peer {
-            self.save_promises();
+            self.promises.only_peer = Some(sender.member);
         }
     }
 }

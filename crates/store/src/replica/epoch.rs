@@ -93,7 +93,6 @@ impl Replica {
     pub(super) fn hear_of_epoch(&mut self, epoch: Epoch) {
         if epoch > self.promises.heard_epoch && !epoch.is_foreign_to(self.latest_epoch()) {
             self.promises.heard_epoch = epoch;
-            self.save_promises();
             self.stop_if_overruled();
         }
     }
@@ -135,7 +134,6 @@ impl Replica {
         }
         if self.promises.awaited_epoch != epoch {
             (self.promises.awaited_epoch, self.copied_index) = (epoch, 0);
-            self.save_promises();
         }
         self.handle_epoch(epoch);
         self.drain_library();

@@ -13,9 +13,9 @@ use crate::{Member, Time};
 /// A body, bound to the incarnation that it was made for.
 #[derive(Clone)]
 pub(super) struct Letter {
-    to: usize,
-    addressee: Option<Addressee>,
-    body: Body,
+    pub(super) to: usize,
+    pub(super) addressee: Option<Addressee>,
+    pub(super) body: Body,
 }
 
 impl Replica {
@@ -287,16 +287,7 @@ impl Replica {
         self.post(self.letter(to, body));
     }
 
-    pub(super) fn post(&mut self, letter: Letter) {
-        if let Body::Raft(RaftMessage { kind: Kind::Vote, term, .. }) = letter.body {
-            self.peers[letter.to].vote_request = Some((term, letter.clone()));
-        }
-        let Letter { to, addressee, body } = letter;
-        if let Some(member) = self.member_at(to) {
-            self.post_to(member, addressee, body);
-        }
-    }
-
+    /// Sends at once. A vote or an acknowledgement must go through [`Replica::post`].
     pub(super) fn post_to(&mut self, to: Member, addressee: Option<Addressee>, body: Body) {
         if self.unsaved_identities == 0 {
             self.envelopes_sent += 1;
@@ -350,7 +341,7 @@ impl Replica {
             stands_in: self.stands_in(),
             is_joint: self.is_joint(),
             awaited_newcomer: self.awaited_newcomer(),
-            confirmed: self.confirmation.is_given && self.is_in_current_epoch(),
+            confirmed: self.is_confirmation_flushed() && self.is_in_current_epoch(),
             only_peer: self.promises.only_peer,
             starts: (!self.is_past_leases()).then_some(self.promises.starts),
             last_starts: self.last_starts(),

@@ -198,7 +198,6 @@ impl Replica {
             || has_all == [true; 2] && !has_admissions(sender.replaced_at, &self.promises.marks);
         if !is_its_fault && !self.promises.has_forked {
             self.promises.has_forked = true;
-            self.save_promises();
             self.stop_if_old();
         }
     }

@@ -112,7 +112,7 @@ impl Replica {
         if self.raise_offer(rank) {
             self.save_promises();
         }
-        if self.saving.saved_marks[rank].reach() < applied {
+        if self.saving.flushed.marks[rank].reach() < applied {
             return;
         }
         let own_hash = self.node.store().hash_at(index).filter(|_| index <= applied);

@@ -189,6 +189,19 @@ pub(super) enum Body {
     Usage(UsageReport),
 }
 
+impl Body {
+    /// Whether it casts a vote or acknowledges entries. A request for votes comes with the
+    /// sender's own.
+    pub(super) fn is_binding(&self) -> bool {
+        match self {
+            Self::Raft(RaftMessage { kind, reject, .. }) => {
+                matches!(kind, Kind::Vote | Kind::VoteResponse | Kind::AppendResponse) && !reject
+            }
+            _ => matches!(self, Self::RecoveryVoteRequest { .. } | Self::RecoveryVote { .. }),
+        }
+    }
+}
+
 /// Names one sending of a snapshot. A later one is greater, and replaces an earlier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TransferId {
@@ -264,6 +277,11 @@ impl RaftMessage {
     /// In an append, the entry that its own follow.
     pub(super) fn before(&self) -> LogEnd {
         LogEnd { term: self.log_term, index: self.index }
+    }
+
+    /// The index up to which it says that its sender has the leader's log.
+    pub(super) fn acknowledged(&self) -> Option<u64> {
+        (self.kind == Kind::AppendResponse && !self.reject).then_some(self.index)
     }
 
     pub(super) fn from_library(message: Message) -> Option<Self> {

@@ -37,6 +37,7 @@
 //! | `volatile` | what a replica that keeps no keys on disk does in place of saving them |
 //! | `renewal` | beginning a volatile shard again, empty, where a durable one would stop |
 //! | `eviction` | keeping a volatile shard within its quota |
+//! | `inspection` | what a simulation holds against the rules |
 
 mod admission;
 mod ancestry;
@@ -53,6 +54,7 @@ mod failover;
 mod forks;
 mod headroom;
 mod incoming;
+mod inspection;
 mod joining;
 mod joint;
 mod last_entries;
@@ -89,6 +91,7 @@ use std::collections::VecDeque;
 pub(crate) use admission::{Admissions, Admitted, Seated};
 pub use epoch::{NewEpoch, ReplicaChanged};
 pub use headroom::Headroom;
+pub use inspection::Glance;
 pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};

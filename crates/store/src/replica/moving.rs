@@ -75,7 +75,6 @@ impl Replica {
             return;
         }
         self.promises.roster = roster;
-        self.save_promises();
         self.stop_if_overruled();
         // A candidate may hold a vote that no longer counts.
         if !self.leads() && self.node.raft.state != StateRole::Follower || !self.is_member() {

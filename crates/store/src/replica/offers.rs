@@ -79,6 +79,6 @@ impl Replica {
             MessageType::MsgSnapshot => self.state.summary.index,
             _ => message.entries.last().map_or(0, |entry| entry.index),
         };
-        to == LEARNER || last <= self.saving.saved_marks[to].reach()
+        to == LEARNER || last <= self.saving.flushed.marks[to].reach()
     }
 }

@@ -86,6 +86,14 @@ pub struct Promises {
 }
 
 impl Promises {
+    /// Those that a vote or an acknowledgement may rest on, which is any that is not left out here.
+    /// The library asks for the flush of a term, a vote or an entry, and the rest may lag.
+    pub(super) fn binding(&self) -> Self {
+        let (term, vote, commit, last_index) = Default::default();
+        let (marks, log_kept_after, date) = Default::default();
+        Self { term, vote, commit, last_index, marks, log_kept_after, date, ..*self }
+    }
+
     /// The incarnation that `state` admits for this replica's rank, unless that is void.
     pub(super) fn admitted(&self, state: &State, rank: usize) -> Option<Incarnation> {
         let is_valid = state.summary.admission_terms[rank] >= self.admission_term_min;

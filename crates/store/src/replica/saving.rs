@@ -1,4 +1,8 @@
 //! Flushes, what waits for them, and compaction.
+//!
+//! No other module need remember to flush. Any change to the [binding](Promises::binding) promises
+//! is saved, and [`Replica::post`] holds every vote and acknowledgement until all that came before
+//! it is on disk.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -8,9 +12,9 @@ use raft::eraftpb::{Entry, MessageType};
 
 use super::exchange::Letter;
 use super::log::entry_bytes;
-use super::marks::Marks;
+use super::message::{Body, Kind, RaftMessage};
 use super::settings::FLUSH_STALL;
-use super::{Output, Recovery, Replica, Room, Save};
+use super::{Output, Promises, Recovery, Replica, Room, Save};
 use crate::{Epoch, Snapshot, Time};
 
 /// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the
@@ -37,7 +41,7 @@ pub(super) enum AfterFlush {
 struct Flush {
     number: u64,
     started_at: Time,
-    marks: Marks,
+    promises: Promises,
     then: Vec<AfterFlush>,
 }
 
@@ -62,7 +66,7 @@ pub(super) struct Saving {
     /// The last entry that the library has named as both committed and flushed here.
     flushed_commit: u64,
     /// As of the last flush that has ended.
-    pub(super) saved_marks: Marks,
+    pub(super) flushed: Promises,
     pub(super) bytes_since_snapshot: u64,
     pub(super) snapshot_job: Option<SnapshotJob>,
     snapshot_after: Time,
@@ -77,15 +81,8 @@ impl Saving {
     pub(super) fn new(recovery: &Recovery) -> Self {
         let &Recovery { log_is_void: clear, bytes_since_snapshot, .. } = recovery;
         let sets_aside = clear && recovery.promises.disk == super::Disk::Damaged;
-        let saved_marks = recovery.promises.marks;
-        Self {
-            needed: true,
-            sets_aside,
-            clear,
-            bytes_since_snapshot,
-            saved_marks,
-            ..Self::default()
-        }
+        let flushed = recovery.promises;
+        Self { needed: true, sets_aside, clear, bytes_since_snapshot, flushed, ..Self::default() }
     }
 
     /// Clears any log, and makes sure that nothing comes of the host's work that is under way.
@@ -104,7 +101,7 @@ impl Replica {
         // What the library did since must be handed over before it hears of the flush.
         self.pass_on_decisions();
         while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
-            self.saving.saved_marks = flush.marks;
+            self.saving.flushed = flush.promises;
             flush.then.into_iter().for_each(|step| self.after_flush(step));
         }
     }
@@ -146,7 +143,7 @@ impl Replica {
         self.saving.is_snapshot_wanted = true;
     }
 
-    /// Saves the promises as they are now, before any later vote or acknowledgement is sent.
+    /// Saves the promises, even if nothing that is binding has changed.
     pub(super) fn save_promises(&mut self) {
         self.saving.needed = true;
     }
@@ -155,6 +152,34 @@ impl Replica {
     pub(super) fn save_then(&mut self, step: AfterFlush) {
         self.saving.needed = true;
         self.saving.then.push(step);
+    }
+
+    /// Sends a letter. One that votes or acknowledges first waits for all that it may rest on.
+    pub(super) fn post(&mut self, letter: Letter) {
+        if letter.body.is_binding() {
+            self.saving.then.push(AfterFlush::Post(letter));
+        } else {
+            self.release(letter);
+        }
+    }
+
+    fn release(&mut self, letter: Letter) {
+        if let Body::Raft(RaftMessage { kind: Kind::Vote, term, .. }) = letter.body {
+            self.peers[letter.to].vote_request = Some((term, letter.clone()));
+        }
+        let Letter { to, addressee, body } = letter;
+        if let Some(member) = self.member_at(to) {
+            self.post_to(member, addressee, body);
+        }
+    }
+
+    fn needs_save(&self) -> bool {
+        let last = self.saving.flushes.back().map_or(&self.saving.flushed, |it| &it.promises);
+        self.saving.needed || last.binding() != self.promises.binding()
+    }
+
+    pub(super) fn are_promises_flushed(&self) -> bool {
+        self.saving.flushed.binding() == self.promises.binding()
     }
 
     /// Has the host keep a copy of the data, which stays in use.
@@ -178,7 +203,7 @@ impl Replica {
         self.log_gap();
         self.mark_progress();
         self.last_hashed = None;
-        while self.node.has_ready() || self.saving.needed {
+        while self.node.has_ready() || self.needs_save() || !self.saving.then.is_empty() {
             let mut ready = self.node.ready();
             let entries = ready.take_entries();
             entries.iter().for_each(|entry| self.node.mut_store().append(entry.clone()));
@@ -197,7 +222,7 @@ impl Replica {
             }
             then.append(&mut self.saving.then);
             let (committed, barriers) = (ready.take_committed_entries(), ready.take_read_states());
-            if ready.must_sync() || self.saving.needed {
+            if ready.must_sync() || self.needs_save() {
                 self.save(entries);
             }
             self.node.advance_append_async(ready);
@@ -227,27 +252,28 @@ impl Replica {
             (hard_state.term, hard_state.vote, hard_state.commit);
         let saving = &mut self.saving;
         saving.needed = false;
-        let (number, started_at, marks) = (saving.last_number + 1, self.now, promises.marks);
+        let (number, started_at, promises) = (saving.last_number + 1, self.now, *promises);
         let mut save = Save {
             number,
             sets_aside: std::mem::take(&mut saving.sets_aside),
             clear: std::mem::take(&mut saving.clear),
             entries,
             compact_before: saving.compact_before.take(),
-            promises: *promises,
+            promises,
         };
         if self.volatile.as_mut().is_some_and(|volatile| !volatile.pare_down(&mut save)) {
-            *saving.flushes.back_mut().map_or(&mut saving.saved_marks, |it| &mut it.marks) = marks;
+            *saving.flushes.back_mut().map_or(&mut saving.flushed, |it| &mut it.promises) =
+                promises;
             return;
         }
         saving.last_number = number;
-        saving.flushes.push_back(Flush { number, started_at, marks, then: Vec::new() });
+        saving.flushes.push_back(Flush { number, started_at, promises, then: Vec::new() });
         self.outputs.push_back(Output::Save(save));
     }
 
     fn after_flush(&mut self, step: AfterFlush) {
         match step {
-            AfterFlush::Post(letter) => self.post(letter),
+            AfterFlush::Post(letter) => self.release(letter),
             AfterFlush::Persisted(number) => {
                 self.node.on_persist_ready(number);
                 self.report_applied();

@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader};
 use rand::prelude::*;
 
+use crate::rules::Ledger;
+
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
-    promises: Option<Promises>,
+    pub(crate) promises: Option<Promises>,
     pub(crate) entries: BTreeMap<u64, Entry>,
     pub(crate) snapshot: Option<Vec<Vec<u8>>>,
     /// How many times its log and snapshot were set aside.
@@ -17,7 +19,13 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub(crate) fn flush(&mut self, save: Save) {
+    pub(crate) fn save_snapshot(&mut self, snapshot: Snapshot, ledger: &mut Ledger) {
+        ledger.note_snapshot(&snapshot);
+        self.snapshot = Some(snapshot.into_chunks().collect());
+    }
+
+    pub(crate) fn flush(&mut self, save: Save, ledger: &mut Ledger) {
+        ledger.note_save(&save, self);
         self.set_aside += usize::from(save.sets_aside);
         if save.clear {
             self.entries.clear();

@@ -43,6 +43,8 @@ fn a_replica_that_was_chosen_earlier_takes_nothing_from_a_later_choice() {
         }
         world.crash(0);
         if is_map_set_back {
+            // All of a world's epochs have one nonce, so the next has the name of an earlier one.
+            world.rules = None;
             world.servers.iter_mut().for_each(|server| server.epoch = Epoch::FIRST);
         }
         empty(&mut world, 1);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use oncue_store::wire::{EXACTLY, Get, GetRequest, GetResponse, Known, Place};
 use oncue_store::{Heard, Holds, Problem, Reading, Seen};
-use rand::SeedableRng;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::forks::{
@@ -41,7 +40,7 @@ pub(crate) fn without_the_third() -> World {
 fn lose_entries(past: fn() -> World, count: u64) -> (Seen, World) {
     let [mut real, mut world] = [past(), past()];
     write_entries(&mut real, count);
-    world.random = SeedableRng::seed_from_u64(!0);
+    world.fork(0);
     world.servers[2].process = None;
     (seen(&mut real, 0), world)
 }
@@ -170,7 +169,7 @@ fn restored_images_notice_the_loss_of_a_third_that_had_only_just_come_back() {
         world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
         world.run_ms(300);
     }
-    world.random = SeedableRng::seed_from_u64(!0);
+    world.fork(0);
     write_entries(&mut real, 3);
     write_entries(&mut world, FORGOTTEN);
     assert_eq!(held_by_pair(&mut world, seen(&mut real, 0)), [Holds::Never; 2]);
@@ -299,7 +298,7 @@ pub(crate) fn restore_and_lose_one() -> (World, World) {
     let [mut real, mut world] = [(); 2].map(|()| far_ahead_of_the_third());
     write_entries(&mut real, 30);
     send_the_third_a_snapshot(&mut real);
-    world.random = SeedableRng::seed_from_u64(!0);
+    world.fork(0);
     write_entries(&mut world, FORGOTTEN);
     world.kill(1);
     (real, world)
@@ -317,7 +316,7 @@ pub(crate) fn restore_in_the_midst_of_a_catch_up() -> (World, World) {
     });
     write_entries(&mut real, 30);
     send_the_third_a_snapshot(&mut real);
-    world.random = SeedableRng::seed_from_u64(!0);
+    world.fork(0);
     world.servers[2].process = None;
     world.network.severed.extend(AROUND_THE_THIRD);
     // Later pins take the room of those that its loss made.

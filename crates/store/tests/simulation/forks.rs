@@ -55,7 +55,7 @@ pub(crate) fn restore_pair_after(
 ) -> World {
     let [mut real, mut world] = [past(), past()];
     write_entries(&mut real, true_entries);
-    world.random = SeedableRng::seed_from_u64(!seed);
+    world.fork(seed);
     world.servers[2].process = None;
     world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
     write_entries(&mut world, false_entries);
@@ -155,7 +155,7 @@ pub(crate) fn restore_pair_beside_a_straggler(
     real.start(2);
     real.run_until("it has a snapshot", |real| real.status(2).unwrap().applied > FAR);
     real.kill(2);
-    world.random = SeedableRng::seed_from_u64(!seed);
+    world.fork(seed);
     write_entries(&mut world, false_entries);
     world.servers[2].disk = real.servers[2].disk.clone();
     world.clients.reading = false;
@@ -384,7 +384,7 @@ fn a_whole_disk_that_is_behind_two_logs_does_not_vouch_for_either() {
         let [mut real, mut world, mut image] = [(); 3].map(|()| past(seed, 0));
         real.servers[1].process = None;
         write_entries(&mut real, 30);
-        world.random = SeedableRng::seed_from_u64(!seed);
+        world.fork(seed);
         world.servers[2].process = None;
         write_entries(&mut world, 1_000);
         world.run_ms(real.now.saturating_sub(world.now).as_millis() as u64 + 100);

@@ -23,6 +23,7 @@ fn haunts(seed: u64, doubts: bool) -> bool {
         mover.await_settled(&mut world);
         world.settle();
     }
+    world.rules.take_if(|_| !doubts);
     let forgetful = usize::from(frozen.is_some())..3;
     world.servers[0].process = frozen;
     // It takes a moment to find that it no longer leads.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use oncue_store::{Epoch, Problem, Status};
-use rand::SeedableRng;
 
 use crate::clients::Clients;
 use crate::disk::Disk;
@@ -29,7 +28,7 @@ fn steward_of(world: &mut World) -> Steward {
 fn lose_three_entries(past: fn() -> World) -> (Steward, World) {
     let [mut real, mut world] = [past(), past()];
     write_entries(&mut real, 3);
-    world.random = SeedableRng::seed_from_u64(!0);
+    world.fork(0);
     world.servers[2].process = None;
     (steward_of(&mut real), world)
 }

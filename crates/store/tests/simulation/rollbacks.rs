@@ -36,6 +36,7 @@ pub(crate) fn put_back(world: &mut World, disks: [Disk; 2]) {
 /// The pair has just started, and would wait for the third. A stand-in with an empty disk, which
 /// knows no better, answers for it and is gone again before the pair has a leader.
 pub(crate) fn mislead_pair(world: &mut World) {
+    world.rules = None;
     let own_disk = std::mem::take(&mut world.servers[2].disk);
     let has_proof = world.servers[2].has_proof;
     world.start(2);

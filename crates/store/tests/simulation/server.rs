@@ -11,6 +11,7 @@ use rand::prelude::*;
 
 use crate::disk::Disk;
 use crate::network::{CLIENTS, Network, Packet};
+use crate::rules::Ledger;
 
 /// Small, so that every run compacts its logs and sends snapshots.
 const LIMITS: Limits = Limits {
@@ -47,6 +48,7 @@ pub(crate) struct Server {
     pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
     pub(crate) disk: Disk,
+    pub(crate) ledger: Ledger,
     pub(crate) clock_offset: Duration,
     /// A start without a proof follows a reboot, which gives the monotonic clock a new origin.
     pub(crate) boot: u64,
@@ -78,6 +80,7 @@ impl Server {
             has_proof: false,
             process: None,
             disk,
+            ledger: Ledger::default(),
             clock_offset,
             boot: 0,
             // No two machines' wall clocks agree.
@@ -155,7 +158,7 @@ impl Server {
     /// The file is in place, and the replica has yet to hear of that. A crash must follow.
     pub(crate) fn finish_snapshot_unnoticed(&mut self) {
         if let Some(snapshot) = self.process.as_mut().and_then(|it| it.unsaved_snapshot.take()) {
-            self.disk.snapshot = Some(snapshot.into_chunks().collect());
+            self.disk.save_snapshot(*snapshot, &mut self.ledger);
         }
     }
 
@@ -163,11 +166,15 @@ impl Server {
     pub(crate) fn crash(&mut self, random: &mut StdRng) {
         let Some(process) = self.process.take() else { return };
         let reached = random.random_range(0..=process.unflushed.len());
-        process.unflushed.into_iter().take(reached).for_each(|save| self.disk.flush(save));
+        process
+            .unflushed
+            .into_iter()
+            .take(reached)
+            .for_each(|save| self.disk.flush(save, &mut self.ledger));
         if let Some(snapshot) =
             process.unsaved_snapshot.filter(|_| random.random() && !self.fails_snapshots)
         {
-            self.disk.snapshot = Some(snapshot.into_chunks().collect());
+            self.disk.save_snapshot(*snapshot, &mut self.ledger);
         }
     }
 
@@ -208,7 +215,7 @@ impl Server {
         {
             replica.handle_saved(save.number, clock);
             self.snapshots_installed += u64::from(save.clear && save.number > 1);
-            self.disk.flush(save);
+            self.disk.flush(save, &mut self.ledger);
             stirred = true;
         }
         let is_written = disk_works && now >= self.snapshot_saved_at;
@@ -217,7 +224,7 @@ impl Server {
         {
             let saved = !random.random_bool(network.harm) && !self.fails_snapshots;
             if saved {
-                self.disk.snapshot = Some(snapshot.into_chunks().collect());
+                self.disk.save_snapshot(*snapshot, &mut self.ledger);
             }
             replica.handle_snapshot_saved(saved, clock);
             stirred = true;
@@ -231,6 +238,9 @@ impl Server {
             let from = self.rank;
             match output {
                 Output::Send(to, envelope) => {
+                    let is_backed = self.quota_bytes.is_some()
+                        || envelope.is_backed_by(&self.disk.promises.unwrap_or_default());
+                    assert!(is_backed, "this left before its flush: {envelope:?}");
                     let (to, bytes) = (to.server as usize, encode(&envelope));
                     let now = network.pace(to, &envelope, bytes.len(), now);
                     let packet = Packet::Envelope { from, to, bytes };

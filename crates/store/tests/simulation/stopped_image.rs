@@ -3,6 +3,7 @@
 use oncue_store::{Problem, Time};
 use rand::prelude::*;
 
+use crate::disk::Disk;
 use crate::network::Packet;
 use crate::scenarios::{leader, problem};
 use crate::world::World;
@@ -252,15 +253,27 @@ fn a_restored_image_does_not_lead_the_term_of_a_life_that_it_has_forgotten() {
 /// The same, but in between it helps the replica that missed that term to win it.
 #[test]
 fn a_restored_image_elects_no_other_in_the_term_of_a_life_that_it_has_forgotten() {
-    restore_twice(false);
+    restore_twice(Between::Nothing);
 }
 
 #[test]
 fn a_restored_image_that_restarts_still_shuns_the_term_of_a_forgotten_life() {
-    restore_twice(true);
+    restore_twice(Between::Restart);
 }
 
-fn restore_twice(restarts_between: bool) {
+#[test]
+fn a_restored_image_shuns_that_term_even_if_its_disk_hung_as_it_heard_of_it() {
+    restore_twice(Between::HangAndRestart);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Between {
+    Nothing,
+    Restart,
+    HangAndRestart,
+}
+
+fn restore_twice(between: Between) {
     let [imaged, voter, absent] = [0, 2, 1];
     let leads = |world: &World, rank| world.status(rank).is_some_and(|it| it.leads);
     for seed in 0..100 {
@@ -268,7 +281,8 @@ fn restore_twice(restarts_between: bool) {
         world.clients.writing = false;
         world.run_ms(500);
         cut_off(&mut world, absent);
-        world.run_ms(1_000);
+        // Given time, the disk names the voter as the only peer that may vouch for it.
+        world.run_ms(if between == Between::HangAndRestart { 0 } else { 1_000 });
         world.kill(imaged);
         let earlier = world.servers[imaged].disk.clone();
         world.start(imaged);
@@ -281,10 +295,20 @@ fn restore_twice(restarts_between: bool) {
 
         world.network.severed.clear();
         [imaged, voter].into_iter().for_each(|rank| world.start(rank));
-        world.run_ms(5 + seed);
+        let mut hung_disk = None;
+        if between == Between::HangAndRestart {
+            world.network.severed.extend([(voter, absent), (absent, voter)]);
+            world.run_until("it has heard", |it| problem(it, imaged) == Some(Problem::CatchingUp));
+            world.servers[imaged].disk_hangs_until = world.now + Time::from_millis(201);
+            world.run_ms(200);
+            hung_disk = Some(world.servers[imaged].disk.clone());
+        } else {
+            world.run_ms(5 + seed);
+        }
         cut_off(&mut world, voter);
-        if restarts_between {
+        if between != Between::Nothing {
             world.kill(imaged);
+            hung_disk.into_iter().for_each(|disk| world.servers[imaged].disk = disk);
             world.start(imaged);
         }
         let (first, give_up_at) = (world.saved_since(0), world.now + 2 * LEASE);
@@ -304,6 +328,30 @@ fn restore_twice(restarts_between: bool) {
 /// One machine keeps being restored from any of its images, amid crashes, reboots, pauses and
 /// partitions. Returns how many restores there were, and how many writes were saved.
 pub(crate) fn run(seed: u64) -> [u64; 2] {
+    run_with(seed, |world, _, gap_ms| world.run_ms(gap_ms))
+}
+
+/// The same, but the machine is also restored just as an election is won, when its disk has the
+/// most to forget and its peers have the least to tell by.
+pub(crate) fn run_aimed(seed: u64) -> [u64; 2] {
+    run_with(seed, |world, images, gap_ms| {
+        let imaged = seed as usize % 3;
+        for _ in 0..gap_ms {
+            let before = leader(world);
+            world.run_ms(1);
+            let is_won = leader(world).is_some_and(|it| Some(it) != before);
+            if let Some(image) = images.last().filter(|_| is_won && world.random.random_bool(0.3)) {
+                world.swap_disk(imaged, image.clone());
+                world.servers[imaged].has_proof = true;
+                world.network.lose_all_in_flight();
+                world.start(imaged);
+            }
+        }
+    })
+}
+
+/// `pass_time` gets the images so far, and the milliseconds until the next fault.
+fn run_with(seed: u64, pass_time: impl Fn(&mut World, &[Disk], u64)) -> [u64; 2] {
     let (mut world, imaged) = (World::new(seed, 3), seed as usize % 3);
     let (mut images, mut restores) = (Vec::new(), 0);
     world.proof_odds = 0.8;
@@ -338,7 +386,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
             _ => (0..3).for_each(|rank| world.start(rank)),
         }
         let gap_ms = world.random.random_range(0..[60, 400][seed as usize % 2]);
-        world.run_ms(gap_ms);
+        pass_time(&mut world, &images, gap_ms);
     }
     world.network.severed.clear();
     (0..3).for_each(|rank| world.start(rank));

@@ -19,6 +19,7 @@ fn write(world: &mut World) -> BTreeSet<u64> {
 }
 
 fn go_back_to(world: &mut World, disks: &[Disk; 3]) {
+    world.rules = Some(Default::default());
     (0..3).for_each(|rank| world.swap_disk(rank, disks[rank].clone()));
     world.run_ms(1);
     world.clients = Clients::new(3, &mut world.random);

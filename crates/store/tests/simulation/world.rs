@@ -8,6 +8,7 @@ use rand::prelude::*;
 use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::network::{Network, Packet};
+use crate::rules::Rules;
 use crate::server::Server;
 use crate::steward::Steward;
 
@@ -17,6 +18,8 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) servers: Vec<Server>,
     pub(crate) clients: Clients,
+    /// `None` once a test has gone beyond the promises, to make two logs.
+    pub(crate) rules: Option<Rules>,
     /// Those that can reach the shard.
     pub(crate) stewards: Vec<Steward>,
     /// The one in the map.
@@ -67,6 +70,7 @@ impl World {
             network,
             servers,
             clients,
+            rules: Some(Rules::default()),
             stewards: Vec::new(),
             roster,
             proof_odds: 0.0,
@@ -77,6 +81,11 @@ impl World {
         (0..replicas).for_each(|rank| world.start(rank));
         world.force(0);
         world
+    }
+
+    /// Gives this world another future than its twin's, whose servers it may then be given.
+    pub(crate) fn fork(&mut self, seed: u64) {
+        (self.random, self.rules) = (StdRng::seed_from_u64(!seed), None);
     }
 
     pub(crate) fn start(&mut self, rank: usize) {
@@ -159,8 +168,9 @@ impl World {
                 }
             }
             self.stewards.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
-            for server in &mut self.servers {
-                server.step(self.now, &mut self.network, &mut self.random);
+            for index in 0..self.servers.len() {
+                self.servers[index].step(self.now, &mut self.network, &mut self.random);
+                self.rules.iter_mut().for_each(|rules| rules.check(&self.servers, index));
             }
             self.clients.step(self.now, &self.servers, &mut self.network, &mut self.random);
         }
