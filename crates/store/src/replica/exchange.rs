@@ -86,6 +86,9 @@ impl Replica {
             Body::RecoveryVoteRequest { term, log_end, formers, .. } => {
                 self.handle_recovery_vote_request(from, term, log_end, formers)
             }
+            Body::RecoveryVote { .. }
+                if self.recovery_election.forced_quorum.is_some()
+                    && self.declines_renewal(from) => {}
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::Usage(report) => self.handle_usage(from, &report),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),

@@ -135,6 +135,9 @@ impl Replica {
     /// data that it has.
     pub(super) fn start_over_in(&mut self, epoch: Epoch, snapshot: Option<Snapshot>) {
         self.abandon_waiting();
+        if self.is_volatile() {
+            self.remember_move();
+        }
         let (has_data, is_replaced) = (self.log_end().index > 0, snapshot.is_some());
         let promises = Promises {
             term: self.term(),

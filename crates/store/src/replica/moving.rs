@@ -28,6 +28,8 @@ pub(super) struct Moving {
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,
+    /// One that was in a volatile log when that was dropped. It may have been committed.
+    dropped: Option<Roster>,
     /// The last that was invited, likewise.
     pub(super) invited: Roster,
     /// An entry that must be flushed before this roster is proposed.
@@ -66,6 +68,25 @@ impl Replica {
     /// False for a newcomer until its move is committed, and for a replica that has been replaced.
     pub(super) fn is_member(&self) -> bool {
         self.roster().members[self.settings.rank] == self.settings.member
+    }
+
+    /// No disk has a volatile log, so a leader that has committed a move flushes the roster before
+    /// it tells anyone. Otherwise only the newcomer might be left to know of it.
+    pub(super) fn save_committed_move(&mut self) {
+        if !self.is_volatile() || !self.leads() || self.moving.proposed.is_none() {
+            return;
+        }
+        let committed = self.node.raft.raft_log.committed;
+        if let Some((_, roster)) = self.seat_in_log().filter(|(index, _)| *index <= committed) {
+            self.save_identity();
+            self.adopt(roster);
+        }
+    }
+
+    /// The latest roster that its host may tell others of.
+    pub(super) fn roster_to_tell(&self) -> Roster {
+        let is_unsaved = self.is_volatile() && self.unsaved_identities > 0;
+        if is_unsaved { self.saving.flushed.roster } else { self.roster() }
     }
 
     /// Takes a roster that is known to be committed, as is any that a map or another replica has.
@@ -135,8 +156,15 @@ impl Replica {
     /// A roster in the log that is not known to be committed. There is at most one, since a leader
     /// proposes the next only under the last.
     fn roster_in_log(&self) -> Option<Roster> {
-        self.unapplied_actions().find_map(|(_, action)| match action {
-            Action::Seat(roster, _) if roster.version > self.roster().version => Some(roster),
+        self.seat_in_log().map(|(_, roster)| roster)
+    }
+
+    /// The same, after the index of its entry.
+    fn seat_in_log(&self) -> Option<(u64, Roster)> {
+        self.unapplied_actions().find_map(|(index, action)| match action {
+            Action::Seat(roster, _) if roster.version > self.roster().version => {
+                Some((index, roster))
+            }
             _ => None,
         })
     }
@@ -183,10 +211,18 @@ impl Replica {
         self.replaces(next, rank)
     }
 
-    /// Whether the map or the log has a move of this rank, whose end the replica has not heard of.
+    /// Comes before a volatile replica drops its log.
+    pub(super) fn remember_move(&mut self) {
+        self.moving.dropped = self.roster_in_log().or(self.moving.dropped);
+    }
+
+    /// Whether the map or a log has had a move of this rank, whose end the replica has not heard of.
     pub(super) fn may_have_left(&self, rank: usize) -> bool {
         let is_open = |wish: Move| wish.rank == rank && wish.to.since > self.roster().version;
-        rank >= REPLICAS_MAX || self.moving.wish.is_some_and(is_open) || self.is_leaving(rank)
+        rank >= REPLICAS_MAX
+            || self.moving.wish.is_some_and(is_open)
+            || self.is_leaving(rank)
+            || self.replaces(self.moving.dropped, rank)
     }
 
     /// As leader, the map's wish and the roster that settles it, if that could be committed now.

@@ -3,6 +3,7 @@
 //! A lone survivor may lack a delete, so nothing is kept. A replica makes up the next epoch, and
 //! any that hears of it drops its keys and joins. An epoch serves only while a majority have been
 //! in it since they last started. So at most one does, and one that has stopped never serves again.
+//! In a move, that must be a majority of both rosters. `lab/model` checks the rule.
 
 use std::time::Duration;
 

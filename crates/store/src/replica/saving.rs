@@ -90,7 +90,8 @@ impl Saving {
         let Self { last_number, sets_aside, clear, .. } = self;
         let (sets_aside, clear) = (sets_aside || keeps_copy, clear || has_log);
         let snapshot_job = self.snapshot_job.map(|_| SnapshotJob::Void);
-        Self { last_number, snapshot_job, sets_aside, clear, ..Self::default() }
+        let flushed = Promises { roster: self.flushed.roster, ..Promises::default() };
+        Self { last_number, snapshot_job, sets_aside, clear, flushed, ..Self::default() }
     }
 }
 
@@ -200,6 +201,7 @@ impl Replica {
     /// its messages and saves.
     pub(super) fn pass_on_decisions(&mut self) {
         self.notice_role();
+        self.save_committed_move();
         self.log_gap();
         self.mark_progress();
         self.last_hashed = None;

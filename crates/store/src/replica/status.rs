@@ -148,7 +148,7 @@ impl Replica {
             memory_bytes: self.memory_bytes(),
             quota_bytes: Some(self.quota_bytes).filter(|&bytes| bytes < u64::MAX),
             evictions: self.state.summary.evictions,
-            roster: self.roster(),
+            roster: self.roster_to_tell(),
             unheard: self.peer_ranks().filter(is_unheard).collect(),
             is_filling: self.is_filling(),
             problem: match is_full && is_in_shard {

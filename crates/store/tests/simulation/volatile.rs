@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_history::{self as history, Event, Record, check_volatile};
 use oncue_store::wire::Known;
 use oncue_store::{
-    Answer, Ending, Epoch, Holds, Latest, Problem, Reply, Seen, Step, Time, Write, Writer,
+    Answer, Ending, Epoch, Holds, Latest, NewEpoch, Problem, Reply, Seen, Step, Time, Write, Writer,
 };
 use rand::prelude::*;
 
@@ -230,6 +230,102 @@ pub(crate) fn run(seed: u64) -> [u64; 4] {
     trial.await_ready(replicas);
     let [saved, hits] = trial.finish();
     [saved, hits, evictions.values().sum(), evictions.len() as u64]
+}
+
+impl Trial {
+    /// Cuts these two of the four servers off from the other two, and nothing else.
+    fn split(&mut self, side: [usize; 2]) {
+        let pairs = (0..4).flat_map(|from| (0..4).map(move |to| (from, to)));
+        let crossing = pairs.filter(|(from, to)| side.contains(from) != side.contains(to));
+        self.world.network.severed = crossing.collect();
+    }
+
+    /// A shard whose rank 2 is to move to server 3. Of the members, only the leader has that map.
+    fn moving(seed: u64) -> (Self, Mover) {
+        let mut trial = Self::new(seed, 3, QUOTA_BYTES);
+        trial.await_ready(3);
+        let mut mover = Mover::new(&trial.world);
+        mover.begin(&mut trial.world, 2);
+        trial.world.servers[0].take_map(mover.map());
+        (trial, mover)
+    }
+
+    fn finish_move(mut self, mut mover: Mover) -> [u64; 2] {
+        mover.finish(&mut self.world);
+        self.run_ms(1_000);
+        self.await_ready(3);
+        self.finish()
+    }
+}
+
+/// The four servers are split in two as a move commits, and then again and again, while some
+/// restart. Only those read the map. Returns the writes saved, and the hits.
+pub(crate) fn run_splits(seed: u64) -> [u64; 2] {
+    let (mut trial, mover) = Trial::moving(seed);
+    if seed.is_multiple_of(2) {
+        trial.world.network.severed.insert((0, 2));
+    }
+    while trial.world.replica(0).roster().version == 0 {
+        trial.run_ms(1);
+    }
+    if trial.world.random.random() {
+        trial.world.network.lose_all_in_flight();
+    }
+    for _ in 0..4 {
+        let partner = trial.world.random.random_range(1..4);
+        trial.split([0, partner]);
+        for index in 0..4 {
+            if trial.world.random.random_bool(0.2) {
+                trial.world.crash(index);
+                trial.world.servers[index].map = mover.map();
+                trial.world.start(index);
+            }
+        }
+        let span_ms = trial.world.random.random_range(1_500..4_000);
+        trial.run_ms(span_ms);
+    }
+    trial.finish_move(mover)
+}
+
+/// The leader commits the move, and restarts before it has flushed that. If the newcomer had heard,
+/// those two could begin again while the other two went on under the old roster.
+#[test]
+fn a_move_that_its_leader_forgets_was_known_to_nobody() {
+    for seed in 0..10 {
+        let (mut trial, mover) = Trial::moving(seed);
+        let disk = trial.world.servers[0].disk.clone();
+        trial.world.servers[0].disk_hangs_until = Time::MAX;
+        while trial.world.replica(0).roster().version == 0 {
+            trial.run_ms(1);
+        }
+        (0..3).for_each(|index| trial.world.crash(index));
+        trial.run_ms(5);
+        (trial.world.servers[0].disk, trial.world.servers[0].disk_hangs_until) = (disk, Time::ZERO);
+        trial.world.network.severed.extend((0..3).flat_map(|it| [(it, 3), (3, it)]));
+        mover.tell_all(&mut trial.world);
+        (0..3).for_each(|index| trial.world.start(index));
+        trial.run_ms(4_000);
+        trial.split([0, 3]);
+        trial.run_ms(5_000);
+        trial.finish_move(mover);
+    }
+}
+
+#[test]
+fn a_stayer_begins_no_epoch_on_the_vote_of_a_leaver_that_knows_of_no_move() {
+    for seed in 0..10 {
+        let (mut trial, mover) = Trial::moving(seed);
+        trial.world.crash(3);
+        trial.world.servers[1].take_map(mover.map());
+        let epoch = Epoch { number: 9, ..Epoch::FIRST };
+        trial.split([1, 2]);
+        let (seen, clock) = (trial.world.status(1).unwrap().log_end(), trial.world.clock(1));
+        let order = NewEpoch { epoch, roster: None, seen };
+        assert!(trial.world.replica(1).begin_epoch(order, clock).is_ready());
+        trial.run_ms(3_000);
+        assert_eq!(trial.ready().count(), 0, "seed {seed}");
+        trial.finish_move(mover);
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod marks;
 mod moves;
 mod offers;
 mod properties;
+mod renewal;
 mod replica;
 mod rule;
 mod shard;
