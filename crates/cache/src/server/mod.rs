@@ -194,10 +194,9 @@ impl Server {
         }
         let host = links::messenger_of(&self.client)?;
         let worker = Worker { shared: Arc::clone(&shared), disk };
-        let [flusher, stamper, snapshotter, tidier] = [(); 4].map(|()| worker.clone());
+        let [flusher, snapshotter, tidier] = [(); 3].map(|()| worker.clone());
         self.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
         self.spawn("store-log", move || flusher.flush_log(&save_queue, &host))?;
-        self.spawn("store-stamp", move || stamper.keep_stamping())?;
         self.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         self.spawn("store-tidy", move || tidier.tidy(&retired_queue))
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use oncue::Messenger;
 use oncue_store::{Replica, Save, Snapshot, Table, View};
 
-use super::disk::{Disk, STAMP_INTERVAL};
+use super::disk::Disk;
 use super::fatal::exit_if_disk_failed;
 use super::inbox::Order;
 use super::shared::Shared;
@@ -70,14 +70,6 @@ impl Worker {
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
             self.shared.order_all(saves.iter().map(saved));
             self.disk.fill_ahead();
-        }
-    }
-
-    pub(super) fn keep_stamping(self) {
-        while !self.shared.is_stopping() {
-            // After any other failure, the log's thread saves the stamp itself.
-            self.disk.catch_up_stamp().unwrap_or_else(|error| exit_if_disk_failed(&error));
-            thread::park_timeout(STAMP_INTERVAL);
         }
     }
 

@@ -154,12 +154,8 @@ impl Log {
         })
     }
 
-    /// Sees to it that the loss of a batch that is flushed by now cannot pass for a tear. Most
-    /// often the filler does that, and this does nothing.
+    /// Sees to it that the loss of a batch that is flushed by now cannot go unnoticed.
     pub(super) fn secure_end(&self) -> io::Result<()> {
-        if self.tail.stamper.is_open_and_recent() {
-            return Ok(());
-        }
         let _still = self.written.lock();
         self.tail.stamper.save(self.tail.has_filler())
     }

@@ -61,4 +61,3 @@ pub use self::log::Log;
 pub(super) use self::log_file::LOG_FILE_BYTES;
 pub(super) use self::open::{Change, Disk, OTHER_FOUNDING, SavedMap};
 pub(super) use self::pins::COPIES;
-pub(super) use self::stamp::STAMP_INTERVAL;

@@ -145,11 +145,6 @@ impl Disk {
         self.log.fill_ahead();
     }
 
-    /// Due every [`STAMP_INTERVAL`](super::STAMP_INTERVAL). No write waits for it.
-    pub(in crate::server) fn catch_up_stamp(&self) -> io::Result<()> {
-        self.log.tail.stamper.catch_up()
-    }
-
     /// Closes the stamp at the log's count, as [`Disk::secure_end`] does where there is no filler.
     #[cfg(test)]
     pub(super) fn stamp(&self) -> io::Result<()> {

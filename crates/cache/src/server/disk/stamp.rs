@@ -4,17 +4,16 @@
 //! writes were flushed, since a log that has lost its end can look just like one that a power cut
 //! tore. The count is written after the log's flush, so it is never too high.
 //!
-//! A *closed* stamp is flushed before anything is acknowledged, so it covers all that anyone relies
-//! on. An *open* one may lag, and says that the log's [tail](super::tail) must show the rest.
+//! It is flushed before anything is acknowledged, since only its count shows a flush that the disk
+//! has undone. An *open* stamp adds that the log's [tail](super::tail) must show where it ends. An
+//! earlier release let the count of such a stamp lag, so a start goes by both.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
 
-use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 
 use super::format::{self, FORMAT};
@@ -24,12 +23,6 @@ use crate::Error;
 const OPEN: u64 = 10_u64.pow(19);
 /// More flushes than any log has had.
 pub(super) const BEYOND_ALL: u64 = OPEN - 1;
-
-/// A disk that undoes a flush leaves filler behind, so only the count shows that. No flush is
-/// reported while an open stamp lacks one that is older than this.
-const LAG_MAX: Duration = Duration::from_millis(100);
-/// How often [`Stamper::catch_up`] is due, so that no write has to wait for it.
-pub(in crate::server) const STAMP_INTERVAL: Duration = Duration::from_millis(40);
 
 /// What a sound stamp says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,9 +55,6 @@ pub(super) struct Stamper {
     kept: Mutex<Option<Kept>>,
     /// The log's own count.
     flushes: AtomicU64,
-    /// While the stamp is surely open, a time before which it has every flush. A write reads only
-    /// this, since the lock may be held for a whole flush.
-    complete_at: AtomicCell<Option<Instant>>,
 }
 
 struct Kept {
@@ -89,13 +79,9 @@ impl Stamper {
         // It is read under the lock, since a read may see half of a write.
         let mut kept = self.kept.lock();
         let (stamp, found) = Stamp::open(folder).map_err(io::Error::other)?;
+        let is_open = kept.as_ref().and_then(|it| it.saved).is_some_and(|it| it.is_open);
         let kept = kept.insert(Kept { stamp, saved: None, may_be_open: true });
-        self.save_in(kept, self.complete_at.load().is_some()).map(|()| found.is_some())
-    }
-
-    /// Whether a flush that has just ended may be reported with no more ado.
-    pub(super) fn is_open_and_recent(&self) -> bool {
-        self.complete_at.load().is_some_and(|at| at.elapsed() < LAG_MAX)
+        self.save_in(kept, is_open).map(|()| found.is_some())
     }
 
     /// To open it, the log must have flushed filler ahead, and no write may be under way.
@@ -108,22 +94,13 @@ impl Stamper {
         kept.as_mut().filter(|it| it.may_be_open).map_or(Ok(()), |kept| self.save_in(kept, false))
     }
 
-    /// Brings an open stamp up to date.
-    pub(super) fn catch_up(&self) -> io::Result<()> {
-        let mut kept = self.kept.lock();
-        let kept = kept.as_mut().filter(|_| self.complete_at.load().is_some());
-        kept.map_or(Ok(()), |kept| self.save_in(kept, true))
-    }
-
     fn save_in(&self, kept: &mut Kept, is_open: bool) -> io::Result<()> {
-        let began_at = Instant::now();
         let stamped = Stamped { flushes: self.flushes.load(Ordering::Acquire), is_open };
         if kept.saved.take() != Some(stamped) {
             kept.may_be_open |= is_open;
-            kept.stamp.save(stamped).inspect_err(|_| self.complete_at.store(None))?;
+            kept.stamp.save(stamped)?;
         }
         (kept.saved, kept.may_be_open) = (Some(stamped), is_open);
-        self.complete_at.store(is_open.then_some(began_at));
         Ok(())
     }
 }

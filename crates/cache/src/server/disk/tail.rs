@@ -1,9 +1,8 @@
-//! The end of the log's open file: what keeps a write down to one flush.
+//! The end of the log's open file.
 //!
-//! Before a flush is reported, something on the disk must be able to show that the batch was not
-//! torn. While batches land on flushed [filler](super::filler), the filler does, and the stamp is
-//! *open*. Before anything that the filler would not show, the stamp is closed, and it is then
-//! flushed after each batch until there is filler again.
+//! While batches land on flushed [filler](super::filler), the log itself shows whether its last one
+//! was torn, and the stamp is *open*. Before anything that the filler would not show, the stamp is
+//! closed, and only its count then tells a tear from damage.
 //!
 //! Filler also saves time. The first flush of a block must flush the file system's record of it,
 //! which with a journal waits for everyone else's writes. One such flush now pays for hundreds.

@@ -189,29 +189,18 @@ fn a_crash_in_the_start_after_a_loss_does_not_hide_it() {
 }
 
 #[test]
-fn a_flush_that_the_disk_undoes_is_noticed_once_the_stamp_has_caught_up() {
+fn a_flush_that_the_disk_undoes_is_noticed_as_soon_as_it_is_reported() {
     let folder = Folder::new();
     let disk = folder.open();
     save_and_report(&disk, 1, b"first");
     let before = fs::read(folder.path(LOG)).unwrap();
     save_and_report(&disk, 2, b"undone");
-    disk.catch_up_stamp().unwrap();
     let stamp = fs::read(folder.path("stamp")).unwrap();
     assert_eq!(stamped(&folder), Stamped { flushes: disk.log.flushes(), is_open: true });
     drop(disk);
     fs::write(folder.path("stamp"), stamp).unwrap();
     fs::write(folder.path(LOG), before).unwrap();
     assert!(folder.open().log_was_damaged);
-}
-
-#[test]
-fn no_flush_is_reported_while_the_stamp_is_over_100_ms_behind() {
-    let folder = Folder::new();
-    let disk = folder.open();
-    (1..=2).for_each(|index| save_and_report(&disk, index, b"early"));
-    std::thread::sleep(Duration::from_millis(100));
-    save_and_report(&disk, 3, b"late");
-    assert_eq!(stamped(&folder), Stamped { flushes: disk.log.flushes(), is_open: true });
 }
 
 /// Batches of all sizes cross the ends of the filler and of files, and the log is rebuilt.
@@ -244,14 +233,11 @@ fn after_every_report_a_kill_is_no_damage_and_the_loss_of_the_last_batch_is() {
 }
 
 #[test]
-fn small_batches_leave_the_stamp_alone() {
+fn no_flush_is_reported_before_the_stamp_has_it() {
     let folder = Folder(tempfile::tempdir_in("/dev/shm").unwrap());
-    let (disk, started) = (folder.open(), Instant::now());
-    let stamps = (1..=5_000).map(|index| {
+    let disk = folder.open();
+    for index in 1..=5_000 {
         save_and_report(&disk, index, &[7; 1000]);
-        stamped(&folder).flushes
-    });
-    // This test has no thread to keep the stamp from falling behind.
-    let saves = BTreeSet::from_iter(stamps).len();
-    assert!(saves as u128 <= 1 + started.elapsed().as_millis() / 100, "{saves}");
+        assert_eq!(stamped(&folder).flushes, disk.log.flushes());
+    }
 }
