@@ -1,5 +1,7 @@
 # Starting without every server
 
+The rule here [gave old values](bugs/the-only-witness-is-passed-over.md). A server whose machine has rebooted no longer speaks for the absent, and no recorder is passed over. The rest still holds.
+
 ## The problem
 
 Three former servers of a shard, with old disks and an old map, look like that shard after a power cut. Since etcd can be restored too, `67ca83f` had each start wait for every active server, any of which might know better.

@@ -1,5 +1,7 @@
 # Somebody outside a shard remembers how far it got
 
+[Five holes](bugs/the-stewards-record-has-holes.md) in this design were found and closed later.
+
 **Problem.** Two restored images of memory, two old disks, a replaced pair and an overruled pair [all gave wrong answers](bugs/only-a-shards-own-replicas-remember-it.md) while the third replica was away or knew no better.
 Three replicas [cannot close that](restored-images.md#what-no-replica-can-tell) by themselves. But a fleet has other servers.
 

@@ -1,13 +1,23 @@
 # One absent server stops the fleet
 
+This is open again, on purpose.
+
 **How it showed.** After a power cut, one machine did not boot. Fifteen seconds later none of the others was ready, with 10, 30 and 100 servers alike, and none would be until an operator drained it.
+At `0be6ce6b` the same still happened if another server had a new disk, or had been added meanwhile.
 
-**Who found it.** A measurement of real processes at `67ca83f`. The wait was documented.
+**Who found it.** A measurement of real processes at `67ca83f`. The wait was documented. A model that tested `0be6ce6b` found the second form.
 
-**Cause.** Nothing bounded where a shard could have moved, so a start [waited for every active server](silent-witnesses-are-given-up.md). It also called each itself, which is a million calls for 1,000 servers.
+**Cause.** A start [waits for every active server](silent-witnesses-are-given-up.md), since any of them may know that the shard has moved.
 
-**Fix.** The stewards ask for a shard's next move only once nearly every server has saved its last. A start then does without a tenth of the servers, shard by shard, and the stewards make its calls for it. [The design](../absent-servers.md) has the options and the limits.
+**What was tried.** `0be6ce6b` [did without a tenth of the servers](../absent-servers.md), if the others had saved maps. That [gave old values](the-only-witness-is-passed-over.md), and was withdrawn for servers whose machines have rebooted.
 
-**Test.** `shards_that_have_their_replicas_serve_although_a_few_servers_do_not_boot`, the other tests in its file, and `lab/model/tests/power_cut_model`.
+**Why no rule does both.** Take any number of servers, one of which is X.
 
-**Cost.** A shard that has moved cannot move again while over a tenth of the active servers are down and not drained. If the absent servers are the only ones that know of a move, they are no longer waited for.
+1. The power fails at noon. All boot but X.
+2. Every disk but X's, and the map, are copied at noon. The shard then moves, and saves writes. The power fails, the copies are put back, and all boot but X.
+
+Every running server has the same bytes and hears the same messages in both. To serve in the first is to give old values in the second. A new disk among them only takes evidence away, so the second form is no easier.
+
+**What holds.** The status names the server to start or drain, and draining it lets every shard go on with no new epoch. Servers whose machines have stayed up still speak for a few absent ones.
+
+**Tests.** `shards_that_have_their_replicas_serve_although_a_few_servers_do_not_boot` is expected to fail. `after_a_power_cut_the_status_names_the_absent_server_and_draining_it_ends_the_wait` and `servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent` pass.

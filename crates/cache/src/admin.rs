@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{
-    Checkpoint, Disk, Epoch, Latest, NewEpoch, ReportReceipt, Roster, decode, encode,
+    Checkpoint, Disk, Epoch, Latest, NewEpoch, ReportReceipt, Roster, decode, decode_record, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -253,7 +253,8 @@ pub(crate) struct Exchange {
     pub(crate) roll_call: Option<roll_call::Question>,
 }
 
-/// The answer to an [`Exchange`]. Both of its lists are by shard id.
+/// The answer to an [`Exchange`]. Its lists are by shard id. An earlier release sends
+/// fewer fields, and ignores those that it does not know.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Exchanged {
     /// The records that are news to the caller.
@@ -261,6 +262,9 @@ pub(crate) struct Exchanged {
     /// A receipt, and the last entry of each ready replica whose log continues the caller's record.
     pub(crate) report: Option<(ReportReceipt, Vec<(u64, Checkpoint)>)>,
     pub(crate) roll_call: Option<roll_call::Answer>,
+    /// For a roll call, the ids of the caller's shards whose records the answering server has lost.
+    #[serde(default)]
+    pub(crate) lost_records: Vec<u64>,
 }
 
 /// [`compare`], with the entries that stewards record too.
@@ -272,7 +276,7 @@ pub(crate) async fn exchange(
 ) -> Outcome<Exchanged> {
     let request = encode(&((cluster, &server.name), request));
     let outcome = call(client, server.address, COMPARE, &request).await;
-    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+    outcome.and_then(|response| decode_record(&response).map_err(|_| undecodable()))
 }
 
 /// Has a server of `cluster` call the servers with these names, and returns those that answered it

@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Epoch, Holds, Seen, View, encode};
 
-/// Four recorders that each take a new receipt every second use these up in a quarter of an hour.
-const RECEIPTS_KEPT: usize = 4096;
+/// Six recorders that each take a new receipt every second use these up in a quarter of an hour.
+const RECEIPTS_KEPT: usize = 6144;
 
 /// A committed entry of a shard's log. The greater of two is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,13 +27,6 @@ pub struct Checkpoint {
     pub(crate) fingerprint: u64,
 }
 
-impl Checkpoint {
-    /// As [`Replica::lineage`](crate::Replica::lineage).
-    pub(crate) fn lineage(self) -> (Epoch, u32) {
-        (self.epoch, self.roster_version)
-    }
-}
-
 impl View {
     /// Its last entry.
     pub fn checkpoint(&self) -> Checkpoint {
@@ -43,11 +36,12 @@ impl View {
     }
 
     /// Whether its own checkpoint may take the place of the `recorded` one: its log has that entry,
-    /// or it has a later epoch or roster. A server that [is
+    /// or a later epoch or roster. A server that [is
     /// restored](Receipts::shows_restore) must remember the very entry.
     pub fn continues(&self, recorded: Checkpoint, is_restored: bool) -> bool {
         let Checkpoint { epoch, index, fingerprint, .. } = recorded;
-        if recorded.lineage() != (self.epoch, self.roster_version) {
+        let rosters = self.applied_roster_version..=self.roster_version;
+        if epoch != self.epoch || !rosters.contains(&recorded.roster_version) {
             return recorded < self.checkpoint() || epoch.is_foreign_to(self.epoch);
         }
         let seen = Seen { position: epoch.position(index), fingerprint };

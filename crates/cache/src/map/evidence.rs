@@ -1,5 +1,5 @@
 //! A copy of the map as evidence of where the shards are. Every server saves one, so the servers
-//! that come back from a power cut can speak for a few that do not.
+//! whose machines have stayed up can speak for a few that are absent.
 
 use oncue_store::encode;
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +31,11 @@ impl ShardMap {
             }
         }
         digest
+    }
+
+    /// Whether it names an epoch of any shard.
+    pub(crate) fn is_founded(&self) -> bool {
+        self.caches.iter().flat_map(|cache| &cache.epochs).any(|epoch| epoch.number > 0)
     }
 
     /// The servers that hold replicas and are to keep them.

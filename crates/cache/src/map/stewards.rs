@@ -27,17 +27,17 @@ impl ShardMap {
         chosen
     }
 
-    /// The server that records the shards which these `stewards` hold themselves: the first other
-    /// one that takes shards.
-    pub(crate) fn deputy(&self, stewards: &[usize]) -> Option<usize> {
-        let mut others = (0..self.servers.len()).filter(|index| !stewards.contains(index));
-        others.find(|&index| self.servers[index].state.takes_shards())
+    /// The servers that record the shards which these `stewards` hold themselves: the first others
+    /// that take shards. There are as many, so that every shard has three recorders.
+    pub(crate) fn deputies(&self, stewards: &[usize]) -> Vec<usize> {
+        let others = (0..self.servers.len()).filter(|index| !stewards.contains(index));
+        others.filter(|&index| self.servers[index].state.takes_shards()).take(STEWARDS).collect()
     }
 
-    /// The servers that record how far shards have come: the stewards, and then their deputy.
+    /// The servers that record how far shards have come: the stewards, and then their deputies.
     pub fn recorders(&self) -> Vec<usize> {
         let mut recorders = self.stewards();
-        recorders.extend(self.deputy(&recorders));
+        recorders.extend(self.deputies(&recorders));
         recorders
     }
 }

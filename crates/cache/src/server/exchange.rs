@@ -4,11 +4,14 @@
 //! Even the map's home may have been set back. But each of those is a fact, so one server's word is
 //! enough. A server that starts begins the exchange, and so does a steward in each round.
 
+use std::sync::atomic::Ordering;
+
 use oncue::Failure;
 use oncue_store::Checkpoint;
 
 use super::inbox::Input;
 use super::shared::Shared;
+use super::status;
 use crate::admin::{Exchange, Exchanged, ShardRecord};
 
 /// What a server that starts says of the shards that it holds.
@@ -23,15 +26,23 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let roll_call = roll_call.map(|question| question.answer(shared));
     let is_restored = receipt.is_some_and(|it| shared.receipts.lock().shows_restore(it));
     let reached = check(shared, &shards, is_restored)?;
+    let has_lost = roll_call.is_some() && shared.has_lost_records.load(Ordering::Acquire);
     let records = shared.records.load();
+    let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let slot = shared.slot(shared.find(shard_id)?);
-        let own = records.of_shard(shard_id, slot.latest(), slot.is_held());
+        let own =
+            records.of_shard(shard_id, slot.latest(), slot.is_held() && status::is_member(&slot));
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
     });
     let report = receipt.map(|last| (shared.receipts.lock().issue(last, &reached), reached));
-    Ok(Exchanged { news: news.collect(), report, roll_call: roll_call.map(|answer| answer()) })
+    Ok(Exchanged {
+        news: news.collect(),
+        report,
+        roll_call: roll_call.map(|answer| answer()),
+        lost_records: lost_records.collect(),
+    })
 }
 
 /// Gives the replicas the news that another server has answered with.

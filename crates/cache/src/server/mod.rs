@@ -137,12 +137,13 @@ impl Server {
         check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
+        shared.records.store(Arc::new(disk.load_records(&config.map)?));
+        shared.has_lost_records.store(disk.has_lost_records(), Ordering::Release);
         let had_kept_map = disk.has_last_map_from_etcd();
         let first = Unsaved { map: shared.map.load_full(), is_confirmed: had_kept_map, change };
         let saver = Arc::new(MapSaver::start_with(Arc::clone(&disk), first)?);
         disk.keep_owner();
         disk.remove_drafts()?;
-        shared.records.store(Arc::new(disk.read_records()));
         load_all(&disk, &held, &shared)?;
         if !config.allows_huge_pages {
             turn_huge_pages_off();
@@ -247,7 +248,12 @@ impl Server {
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
     /// part in no recovery election.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
-        exit_on_panic("following the map", || self.keeper.lock().follow(map))
+        exit_on_panic("following the map", || self.keeper.lock().follow(map))?;
+        if map.etcd.is_some() && !map.is_founded() {
+            // Its folder was empty because the cluster is new.
+            self.shared.has_lost_records.store(false, Ordering::Release);
+        }
+        Ok(())
     }
 
     /// Where a server keeps the last map that it used.

@@ -1,9 +1,10 @@
 //! A steward's rounds: it shows each server the records of its shards, and records how far those
-//! have come since. The stewards' deputy does the same for the shards that stewards hold. On every
+//! have come since. Their deputies do the same for the shards that stewards hold. On every
 //! other server both threads only sleep.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::park_timeout;
 use std::time::{Duration, Instant};
 
@@ -22,8 +23,8 @@ use crate::{ServerEntry, ShardMap};
 /// A pair that has gone back stops within two seconds, even if one call to it is lost.
 const ROUND: Duration = Duration::from_millis(800);
 const CALL_TIME: Duration = Duration::from_millis(200);
-/// The file is written whole, so a large one is written less often than once a round.
-const SAVED_BYTES_PER_SECOND: f64 = 256e3;
+/// The files are written whole, so large ones are written less often than once a round.
+const SAVED_BYTES_PER_SECOND: f64 = 512e3;
 
 /// A server, and those of its shards that this one records: their ids, and what the map says.
 type Charge = (ServerEntry, Vec<(u64, Latest)>);
@@ -65,6 +66,10 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         if !duty.is_empty() && records != **shared.records.load() {
             shared.records.store(Arc::new(records.clone()));
         }
+        let mut charged = duty.iter().flat_map(|(_, shards)| shards);
+        if !duty.is_empty() && charged.all(|&(id, _)| records.has(id)) {
+            shared.has_lost_records.store(false, Ordering::Release);
+        }
         rest(shared, started_at + ROUND);
     }
 }
@@ -72,10 +77,16 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
 /// Blocks until the server stops. It has a thread of its own, so a slow disk delays no round.
 pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
     let (mut saved, mut pause, mut has_failed) = (shared.records.load_full(), ROUND, false);
+    let mut is_loss_noted = disk.has_lost_records();
     while !shared.is_stopping() {
         rest(shared, Instant::now() + std::mem::replace(&mut pause, ROUND / 4));
+        // In this order, since a loss ends only after the records that end it are there.
+        let has_lost = shared.has_lost_records.load(Ordering::Acquire);
         let records = shared.records.load_full();
         if Arc::ptr_eq(&records, &saved) {
+            if !has_lost && std::mem::take(&mut is_loss_noted) {
+                disk.forget_loss_of_records();
+            }
             continue;
         }
         match disk.save_records(&records) {
@@ -104,7 +115,7 @@ fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
     let stewards = map.stewards();
     let Ok(own) = map.server_index(name) else { return Vec::new() };
     let is_steward = stewards.contains(&own);
-    if !is_steward && map.deputy(&stewards) != Some(own) {
+    if !is_steward && !map.deputies(&stewards).contains(&own) {
         return Vec::new();
     }
     let mut by_server = BTreeMap::<usize, Vec<_>>::new();
@@ -134,21 +145,24 @@ mod tests {
     }
 
     #[test]
-    fn four_servers_record_every_shard_from_outside_however_large_the_fleet_is() {
+    fn six_servers_give_every_shard_three_recorders_however_large_the_fleet_is() {
         assert!((0..3).all(|server| charges(&fleet(3), &format!("s{server}")).is_empty()));
-        for map in [4, 1_000].map(fleet) {
+        for map in [4, 5, 6, 1_000].map(fleet) {
             let duties = Vec::from_iter(map.servers.iter().map(|it| charges(&map, &it.name)));
-            assert!(duties[4..].iter().all(Vec::is_empty));
-            assert!(duties[3].len() <= 6, "the deputy calls only the stewards and their peers");
+            assert!(duties.iter().skip(6).all(Vec::is_empty));
+            let calls_few = duties[3..].iter().all(|duty| duty.len() <= 7);
+            assert!(calls_few, "a deputy calls only the stewards and their four peers");
             let ids = |duty: &Vec<Charge>| {
                 BTreeSet::from_iter(duty.iter().flat_map(|(_, shards)| shards).map(|it| it.0))
             };
-            let recorded = Vec::from_iter(duties[..4].iter().map(ids));
+            let recorded = Vec::from_iter(duties.iter().take(6).map(ids));
             for cache in &map.caches {
                 for (shard, members) in cache.shards.iter().enumerate() {
                     let id = map.shard_id(cache, shard);
-                    let recorders = Vec::from_iter((0..4).filter(|&it| recorded[it].contains(&id)));
-                    assert!(!recorders.is_empty());
+                    let recorders = Vec::from_iter(
+                        (0..recorded.len()).filter(|&it| recorded[it].contains(&id)),
+                    );
+                    assert!(recorders.len() >= recorded.len() - 3);
                     assert!(recorders.iter().all(|recorder| !members.contains(recorder)));
                 }
             }

@@ -1,6 +1,6 @@
-//! What a steward, or the stewards' deputy, remembers of how far each shard has come.
+//! What a steward, or one of their deputies, remembers of how far each shard has come.
 //!
-//! All of it is fact, so a record that is old, or lost, can only fail to stop a replica.
+//! All of it is fact, so a record that is old can only fail to stop a replica.
 
 use std::collections::BTreeMap;
 
@@ -20,17 +20,21 @@ pub(super) struct Records {
 impl Records {
     /// The record of a shard, of which this server otherwise knows the `latest`.
     ///
-    /// A server that holds the shard names no entry. It may be one of a pair that was replaced and
+    /// A member of the shard names no entry. It may be one of a pair that was replaced and
     /// runs on, and only the replicas' own rules can tell which of two logs must then stop.
-    pub(super) fn of_shard(&self, shard_id: u64, latest: Latest, is_held: bool) -> ShardRecord {
+    pub(super) fn of_shard(&self, shard_id: u64, latest: Latest, is_member: bool) -> ShardRecord {
         let committed = self.committed.get(&shard_id).copied();
         let committed = committed.filter(|it| !it.epoch.is_foreign_to(latest.epoch));
         // A map that names no founding could not show that the record is of an earlier one.
         let epoch = committed.filter(|_| latest.epoch.number > 0).map(|it| it.epoch);
         ShardRecord {
             latest: Latest { epoch: latest.epoch.max(epoch.unwrap_or_default()), ..latest },
-            committed: committed.filter(|_| !is_held),
+            committed: committed.filter(|_| !is_member),
         }
+    }
+
+    pub(super) fn has(&self, shard_id: u64) -> bool {
+        self.committed.contains_key(&shard_id)
     }
 
     pub(super) fn receipt_of(&self, server: u32) -> ReportReceipt {

@@ -34,6 +34,8 @@ pub(super) struct Shared {
     pub(super) map: Arc<ArcSwap<ShardMap>>,
     /// Of other servers' shards, as of the recorder's last round.
     pub(super) records: ArcSwap<Records>,
+    /// Some were lost, so the lack of a record says nothing of its shard.
+    pub(super) has_lost_records: AtomicBool,
     /// Of the reports that this process has made to recorders.
     pub(super) receipts: Mutex<Receipts>,
     pub(super) stopping: AtomicBool,
@@ -71,6 +73,7 @@ impl Shared {
             directory: ArcSwap::from_pointee(directory(map)),
             map: latest_map,
             records: ArcSwap::default(),
+            has_lost_records: AtomicBool::new(false),
             receipts: Receipts::new(crate::unique::unique()).into(),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),

@@ -134,7 +134,17 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     }
 }
 
-fn explain_wait_for_map(shared: &Shared) -> String {
+fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
+    if let Some(recorders) = shared.roll_call.unrecorded.lock().get(&slot.id) {
+        return format!(
+            "the record of how far the shard had come is lost on {}, so its own disks could be old \
+             copies unnoticed; put a disk with that record back, or, if the shard's disks were not \
+             restored, run `oncue cluster drain {} --no-wait --map FILE`, and undo that with \
+             `oncue cluster add` once the shard serves",
+            recorders.join(" and "),
+            recorders.join(" ")
+        );
+    }
     let what_next = match &shared.roll_call.silent.lock()[..] {
         [] => "if that takes over five seconds, see what the others wait for".into(),
         silent @ [first, ..] => format!(
@@ -178,7 +188,7 @@ fn explain(
         {
             NEEDS_ETCD.into()
         }
-        Problem::WaitingForMap => explain_wait_for_map(shared),
+        Problem::WaitingForMap => explain_wait_for_map(shared, slot),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
              bring that back, or accept the loss with {trust}",

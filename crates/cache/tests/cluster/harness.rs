@@ -159,6 +159,20 @@ impl Cluster {
         std::fs::remove_dir_all(self.folder(server)).unwrap();
     }
 
+    /// Stops a server and its machine, and copies its folder.
+    pub(crate) fn back_up(&mut self, server: usize) {
+        self.stop(server);
+        let folders = [self.folder(server), self.folder(server).with_extension("old")];
+        let copy = std::process::Command::new("cp").arg("-r").args(folders).status();
+        assert!(copy.unwrap().success());
+    }
+
+    /// Stops a server and its machine, and gives it the folder that was backed up.
+    pub(crate) fn put_back(&mut self, server: usize) {
+        self.empty(server);
+        std::fs::rename(self.folder(server).with_extension("old"), self.folder(server)).unwrap();
+    }
+
     pub(crate) fn server(&self, server: usize) -> &Server {
         &self.nodes[server].as_ref().expect("it runs").1
     }

@@ -7,8 +7,9 @@
 //! Until it has applied the entry, a replica puts the record on every envelope. So a candidate
 //! hears of it before it counts that replica's vote, and a steward need reach only one of a pair.
 //!
-//! A record of another epoch says nothing of this log. Nor does one of an earlier roster, since it
-//! may be of a second shard that former servers have made.
+//! A record of another epoch says nothing of this log. Nor does one of an earlier roster than the
+//! log has applied, since it may be of a second shard that former servers have made. A roster that
+//! is only known from a map voids nothing: an old disk is given the latest map too.
 
 use raft::StateRole;
 
@@ -21,8 +22,7 @@ impl Replica {
     /// restored](crate::Receipts::shows_restore), a log that can no longer be checked against that
     /// very entry stops too.
     pub fn hear_of_record(&mut self, recorded: Checkpoint, is_restored: bool) {
-        let is_void = recorded.epoch != self.promises.epoch || recorded.lineage() < self.lineage();
-        if is_void || self.promises.has_forked {
+        if self.is_void(recorded) || self.promises.has_forked {
             return;
         }
         let summary = &self.state.summary;
@@ -49,6 +49,9 @@ impl Replica {
 
     /// Comes after entries are applied, and before readers are shown them.
     pub(super) fn heed_record(&mut self) {
+        if self.lacked_record.is_some_and(|it| self.is_void(it)) {
+            (self.lacked_record, self.promises.lacked_record) = (None, None);
+        }
         let Some(recorded) = self.lacked_record().filter(|_| !self.promises.has_forked) else {
             return;
         };
@@ -69,7 +72,12 @@ impl Replica {
 
     /// The latest recorded entry of its epoch that it has not applied.
     pub(super) fn lacked_record(&self) -> Option<Checkpoint> {
-        self.lacked_record.filter(|it| it.epoch == self.promises.epoch)
+        self.lacked_record.filter(|&it| !self.is_void(it))
+    }
+
+    fn is_void(&self, recorded: Checkpoint) -> bool {
+        recorded.epoch != self.promises.epoch
+            || recorded.roster_version < self.state.summary.roster.version
     }
 
     pub(super) fn ends_before_record(&self) -> bool {

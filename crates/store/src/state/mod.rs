@@ -169,6 +169,8 @@ pub struct View {
     made_ms: u64,
     pub(crate) epoch: Epoch,
     pub(crate) roster_version: u32,
+    /// That of the last roster in its log. The other may be only a map's word.
+    pub(crate) applied_roster_version: u32,
     age: Age,
     /// Set if its shard evicts, and so counts reads.
     pub(crate) hits: Option<Arc<Hits>>,
@@ -302,6 +304,7 @@ impl State {
             made_ms,
             epoch,
             roster_version,
+            applied_roster_version: self.summary.roster.version,
             age: self.summary.age,
             hits: None,
         }

@@ -36,8 +36,10 @@ pub(crate) enum Rule {
     TrustsUpgradedFolders,
     /// The shard's own servers suffice, if few enough are absent.
     NeedsNoOutsider,
-    /// Any number may be absent.
-    PassesOverAnyNumber,
+    /// One server speaks for the absent, although it may be the one that missed the move.
+    NeedsOneOutsider,
+    /// A copy stays complete across a reboot.
+    TrustsRebootedDisks,
     /// The server to which a move is under way may be absent like any other.
     PassesOverNewcomer,
 }
@@ -160,10 +162,15 @@ impl Fleet {
                 && (state.disks[group].is_complete || self.rule == Rule::CountsAnyCopy)
         };
         let are_few = outsiders(&|group| !speaks(group)) <= self.absences_max(step);
+        let witnesses_min = match self.rule {
+            Rule::NeedsNoOutsider => 0,
+            Rule::NeedsOneOutsider => 1,
+            _ => self.absences_max(step) + 1,
+        };
         outsiders(&is_absent) == 0
             || self.rule == Rule::BelievesEtcd
-            || (are_few || self.rule == Rule::PassesOverAnyNumber)
-                && (outsiders(&speaks) > 0 || self.rule == Rule::NeedsNoOutsider)
+            || are_few
+                && outsiders(&speaks) >= witnesses_min
                 && (step == 0 || !is_absent(1) || self.rule == Rule::PassesOverNewcomer)
     }
 
@@ -264,7 +271,7 @@ impl Model for Fleet {
             Action::EmptyDisk { group } => next.disks[group] = Disk::default(),
             Action::OldDisk { group } => {
                 next.was_old[group] = true;
-                let is_complete = !state.is_old_release;
+                let is_complete = self.rule == Rule::TrustsRebootedDisks;
                 next.disks[group] = Disk { is_complete, ..Disk::default() };
             }
         }

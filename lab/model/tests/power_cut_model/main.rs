@@ -12,6 +12,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 const FIVE: Bounds = Bounds { moves: 2, others: &[], added: 0, old_disks: 0, is_upgraded: false };
 const FOUR_THAT_GROW: Bounds = Bounds { moves: 3, added: 2, ..FIVE };
+const FIVE_THAT_GROW: Bounds = Bounds { others: &[1], ..FOUR_THAT_GROW };
 const SIX: Bounds = Bounds { moves: 3, ..FIVE };
 const SIX_THAT_GROW: Bounds = Bounds { others: &[1, 1], added: 1, ..FIVE };
 const SEVEN: Bounds = Bounds { others: &[1, 1], old_disks: 1, ..FIVE };
@@ -36,7 +37,7 @@ fn assert_fails(rule: Rule, bounds: Bounds) {
 
 #[test]
 fn a_small_cluster_starts_safely_without_one_server() {
-    for bounds in [FIVE, SIX, SIX_THAT_GROW, SEVEN] {
+    for bounds in [SIX, SIX_THAT_GROW, SEVEN] {
         search(Rule::Shipped, bounds).assert_properties();
     }
 }
@@ -61,11 +62,13 @@ fn an_upgraded_fleet_starts_safely() {
 }
 
 #[test]
-fn four_servers_wait_for_the_fourth() {
-    let checker = search(Rule::Shipped, FOUR_THAT_GROW);
-    checker.assert_no_discovery(SAFETY);
-    checker.assert_no_discovery(GAIN);
-    checker.assert_any_discovery(MOVES);
+fn four_or_five_servers_wait_for_all() {
+    for bounds in [FOUR_THAT_GROW, FIVE_THAT_GROW, Bounds { old_disks: 2, ..FIVE }] {
+        let checker = search(Rule::Shipped, bounds);
+        checker.assert_no_discovery(SAFETY);
+        checker.assert_no_discovery(GAIN);
+        checker.assert_any_discovery(MOVES);
+    }
 }
 
 /// Each fails within bounds in which the shipped rule is checked.
@@ -75,22 +78,23 @@ fn each_weaker_rule_lets_former_servers_answer() {
     assert_fails(Rule::MovesAtOnce, TWENTY);
     assert_fails(Rule::MovesAtOnce, SIX_THAT_GROW);
     assert_fails(Rule::AwaitsOnlyTheRequest, TWENTY);
-    assert_fails(Rule::CountsAnyCopy, FIVE);
+    assert_fails(Rule::CountsAnyCopy, SIX);
     assert_fails(Rule::StaysCompleteWhenSetBack, TWENTY);
     assert_fails(Rule::AgreesDespiteReplica, UPGRADED);
     assert_fails(Rule::CompletesWithoutAll, TWENTY);
     assert_fails(Rule::TrustsUpgradedFolders, UPGRADED);
     assert_fails(Rule::NeedsNoOutsider, FOUR_THAT_GROW);
-    assert_fails(Rule::PassesOverAnyNumber, SIX);
-    assert_fails(Rule::PassesOverNewcomer, FIVE);
+    assert_fails(Rule::NeedsOneOutsider, FIVE_THAT_GROW);
+    assert_fails(Rule::PassesOverNewcomer, SIX);
 }
 
 /// If every server that answers is as it was before the moves, nothing tells this from a power cut
-/// at that time. So these are the limits of any rule that does without a server.
+/// at that time. So no rule is safe that does without a server after a power cut of all.
 #[test]
-fn the_rule_fails_if_all_that_answer_have_gone_back_or_missed_the_moves() {
-    for bounds in [FIVE, SEVEN, TWENTY] {
-        assert_fails(Rule::Shipped, Bounds { old_disks: bounds.old_disks + 1, ..bounds });
+fn any_number_of_disks_may_be_old_only_if_rebooted_servers_speak_for_nobody() {
+    for bounds in [SIX, SEVEN, TWENTY, THOUSAND] {
+        let bounds = Bounds { old_disks: usize::MAX, ..bounds };
+        search(Rule::Shipped, bounds).assert_properties();
+        assert_fails(Rule::TrustsRebootedDisks, bounds);
     }
-    assert_fails(Rule::Shipped, Bounds { others: &[1], ..FOUR_THAT_GROW });
 }

@@ -1,16 +1,26 @@
 //! Whether the folder's copy of the map can speak for servers that are absent.
 //!
 //! A copy is *complete* once every active server has been heard to know no more, and for as long as
-//! nothing in it is lost or replaced by something earlier. An empty file records that. A folder
-//! that is new, or comes from a release whose stewards did not wait for the copies, lacks it.
+//! nothing in it is lost or replaced by something earlier. An empty file records that. An old copy
+//! of the folder has that file too, so a start that cannot prove its disk current removes it.
 
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
 
 use super::folder::MAP_FILE;
 use super::open::{Disk, SavedMap};
 use crate::{Error, ShardMap};
 
 const COMPLETE_FILE: &str = "complete";
+
+/// Comes before the proof is renewed, or a crash would leave the mark on a disk that seems current.
+pub(super) fn forget(folder: &Path) -> io::Result<()> {
+    match fs::remove_file(folder.join(COMPLETE_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| File::open(folder)?.sync_all()),
+    }
+}
 
 impl Disk {
     pub(in crate::server) fn saved_map(&self) -> SavedMap {

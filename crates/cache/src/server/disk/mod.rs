@@ -9,7 +9,7 @@
 //! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
 //! confirmed    empty, and there if etcd has confirmed that map
 //! complete     empty, and there if that map can speak for absent servers; see `completeness`
-//! records      on a steward: how far other servers' shards have come
+//! records      on a recorder: how far other servers' shards have come; see `records`
 //! damaged/     the logs and snapshots that were found corrupt; see `export`
 //! set-aside/   a folder like this one for each replica that gave up its data; see `export`
 //! ```

@@ -12,7 +12,7 @@ use super::identity::{self, Identity};
 use super::log::Log;
 use super::proof::Proof;
 use super::stamp::{Stamp, Stamped};
-use super::{owner, rescue, snapshots, spare};
+use super::{completeness, owner, rescue, snapshots, spare};
 use crate::server::config::ServerConfig;
 use crate::server::holding::Holding;
 use crate::{Error, ShardMap};
@@ -347,6 +347,9 @@ fn compare_with_records(
     let has_lost =
         findings.has_lost_writes(log.last_flush(), proof.as_ref().map_or(0, Proof::flushes));
     let is_proved = !has_lost && proof.as_ref().is_some_and(|proof| proof.covers(count));
+    if !is_proved {
+        completeness::forget(&config.data_dir)?;
+    }
     if has_lost {
         let folder = config.data_dir.display();
         tracing::warn!("{folder} is damaged or is an old copy, and has lost writes");

@@ -1,4 +1,7 @@
-//! The file in which a steward keeps its records of other servers' shards.
+//! The files in which a recorder keeps its records of other servers' shards.
+//!
+//! There are two copies, and an empty file that says that both were lost at some time. The lack of
+//! a record then says nothing of a shard.
 
 use std::io::Write;
 use std::{fs, io};
@@ -8,26 +11,51 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::open::Disk;
 use crate::server::records::Records;
+use crate::{Error, ShardMap};
 
-const RECORDS_FILE: &str = "records";
+/// They are written in this order, so the first that is sound is the latest.
+const COPIES: [&str; 2] = ["records", "records-copy"];
+const LOST_FILE: &str = "records-lost";
 
 impl Disk {
-    /// A file that is missing or damaged remembers nothing. The other stewards have their own.
-    pub(in crate::server) fn read_records(&self) -> Records {
-        let read = || {
-            let bytes = fs::read(self.folder.join(RECORDS_FILE)).ok()?;
-            let (content, &checksum) = bytes.split_last_chunk()?;
-            (xxh3_64(content) == u64::from_le_bytes(checksum))
-                .then(|| decode_record(content).ok())?
-        };
-        read().unwrap_or_default()
+    /// Also notes a loss, so it comes before the log is given its identity.
+    pub(in crate::server) fn load_records(&self, map: &ShardMap) -> Result<Records, Error> {
+        let paths = COPIES.map(|name| self.folder.join(name));
+        if let Some(records) = paths.iter().find_map(|path| parse(&fs::read(path).ok()?)) {
+            return Ok(records);
+        }
+        // A copy of a map that lives in etcd may be from before the founding.
+        let is_replacement =
+            self.log.identity().is_none() && (map.is_founded() || map.etcd.is_some());
+        if (is_replacement || paths.iter().any(|path| path.exists())) && !self.has_lost_records() {
+            let path = self.folder.join(LOST_FILE);
+            oncue_files::replace(&path, |_| Ok(())).map_err(Error::at(&path))?;
+        }
+        Ok(Records::default())
     }
 
-    /// Returns the size of the file, once that is flushed.
+    /// Returns the bytes that it has written, once they are flushed.
     pub(in crate::server) fn save_records(&self, records: &Records) -> io::Result<usize> {
         let mut bytes = encode(records);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        oncue_files::replace(&self.folder.join(RECORDS_FILE), |file| file.write_all(&bytes))?;
-        Ok(bytes.len())
+        for name in COPIES {
+            oncue_files::replace(&self.folder.join(name), |file| file.write_all(&bytes))?;
+        }
+        Ok(bytes.len() * COPIES.len())
     }
+
+    pub(in crate::server) fn has_lost_records(&self) -> bool {
+        self.folder.join(LOST_FILE).exists()
+    }
+
+    /// For when every lost record has been made anew, or there were none to lose.
+    pub(in crate::server) fn forget_loss_of_records(&self) {
+        // If the file stays, the next start comes to the same conclusion.
+        let _ = fs::remove_file(self.folder.join(LOST_FILE));
+    }
+}
+
+fn parse(bytes: &[u8]) -> Option<Records> {
+    let (content, &checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(content) == u64::from_le_bytes(checksum)).then(|| decode_record(content).ok())?
 }

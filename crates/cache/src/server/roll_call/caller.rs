@@ -132,6 +132,7 @@ impl Caller<'_> {
             let is_late = call.cleared != Cleared::default() && call.roll.is_all_in(&call.cleared);
             call.next_round_at = Instant::now() + if is_late { LATE_ROUND_PAUSE } else { pause };
             *self.shared.roll_call.silent.lock() = call.roll.silent().cloned().collect();
+            *self.shared.roll_call.unrecorded.lock() = call.roll.unrecorded().collect();
             if call.roll.is_unanimous()
                 && let Err(error) = self.disk.mark_map_complete(call.digest)
             {
@@ -141,6 +142,7 @@ impl Caller<'_> {
         let cleared = call.roll.cleared(call.started_at.elapsed(), self.steward_wait);
         let mut clearance = self.told.clone();
         clearance.by_copy.add(&cleared);
+        let cleared = call.roll.recoverable(cleared);
         if !call.is_by_copy {
             clearance.confirmed.add(&cleared);
         }
@@ -175,7 +177,8 @@ impl Caller<'_> {
         }
         for (server, answer) in answers {
             let taken = answer.filter(|it| exchange::take(self.shared, &it.news).is_ok());
-            call.roll.hear(server, taken.and_then(|it| Some(it.roll_call?.copy)));
+            call.roll.hear(server, taken.as_ref().and_then(|it| Some(it.roll_call.as_ref()?.copy)));
+            taken.into_iter().for_each(|it| call.roll.hear_of_losses(server, it.lost_records));
         }
         if is_large { LARGE_ROUND_PAUSE } else { Duration::ZERO }
     }

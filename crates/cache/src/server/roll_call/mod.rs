@@ -4,7 +4,12 @@
 //! It needs to hear, of every active server, that this knows nothing later. It may do without a
 //! few, since a shard goes on without its former replicas only after two moves, and the stewards
 //! ask for the second only once nearly every server has saved a map that records the first. Only a
-//! server whose copy is [complete](super::disk::SavedMap) can speak for those few.
+//! server whose copy is [complete](super::disk::SavedMap) can speak for those few, and one
+//! whose machine has rebooted cannot, since its disk may be old too. So after a power cut of the
+//! whole fleet, every active server must answer.
+//!
+//! Nobody speaks for a shard's recorders, each of which may be the only one to know of some writes.
+//! A recovery election also needs one of them that has not lost its record.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.
@@ -16,7 +21,7 @@ mod roll;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
@@ -62,7 +67,7 @@ impl Cleared {
 pub(super) struct Clearance {
     /// By any map, if only the server's copy. A start with a proof needs no more.
     by_copy: Cleared,
-    /// By a map that was read where it lives, as a recovery election needs.
+    /// By a map that was read where it lives, and by a record, as a recovery election needs.
     confirmed: Cleared,
 }
 
@@ -101,6 +106,8 @@ pub(super) struct RollCall {
     relay: Mutex<Relay>,
     /// The active servers that have not answered.
     pub(super) silent: Mutex<Vec<String>>,
+    /// By shard id, its recorders, if each has lost its record of it.
+    pub(super) unrecorded: Mutex<BTreeMap<u64, Vec<String>>>,
 }
 
 /// The map in use and the folder's copy, when the thread last looked.

@@ -17,6 +17,8 @@ struct Other {
     /// Its records say more than its map, so it is called whatever a steward says of that.
     is_recorder: bool,
     seen: Seen,
+    /// The shards whose records it had lost, when it last answered.
+    lost_records: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,6 +36,7 @@ struct Held {
     id: u64,
     members: Vec<u32>,
     newcomer: Option<u32>,
+    is_volatile: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +44,7 @@ pub(super) struct Roll {
     own_id: u32,
     others: BTreeMap<u32, Other>,
     stewards: Vec<ServerEntry>,
+    recorders: Vec<u32>,
     held: Vec<Held>,
     absences_max: usize,
     /// Of the map in use, and of those before it that it is not behind.
@@ -74,18 +78,29 @@ impl Roll {
                         id: map.shard_id(cache, shard),
                         members: members.iter().map(|&server| ids[server]).collect(),
                         newcomer: newcomer.map(|server| ids[server]),
+                        is_volatile: cache.is_volatile(),
                     });
                 }
             }
         }
         let recorders = Vec::from_iter(map.recorders().into_iter().map(|server| ids[server]));
         let other = |(entry, &id): (&ServerEntry, &u32)| {
-            let seen = self.others.get(&id).map(|it| it.seen).unwrap_or_default();
-            (id, Other { entry: entry.clone(), is_recorder: recorders.contains(&id), seen })
+            let before = self.others.get(&id).map(|it| (it.seen, it.lost_records.clone()));
+            let (seen, lost_records) = before.unwrap_or_default();
+            (
+                id,
+                Other {
+                    entry: entry.clone(),
+                    is_recorder: recorders.contains(&id),
+                    seen,
+                    lost_records,
+                },
+            )
         };
         self.others =
             map.servers.iter().zip(&ids).filter(|it| it.0.name != name).map(other).collect();
         self.stewards = map.stewards().into_iter().map(|it| map.servers[it].clone()).collect();
+        self.recorders = recorders;
         self.absences_max = map.absences_max();
     }
 
@@ -95,12 +110,16 @@ impl Roll {
 
     /// The servers to call, those that were called least often first. An active one is called again
     /// while it is needed to speak for the silent and cannot, as for a moment after it starts. If
-    /// this server `needs_agreement`, each is also called until it has the same map.
+    /// this server `needs_agreement`, each is also called until it has the same map. A recorder is
+    /// called until some recorder has a record of each shard.
     pub(super) fn pending(&self, needs_agreement: bool) -> Vec<&ServerEntry> {
         let is_any_silent = self.silent().next().is_some();
+        let is_any_unrecorded = self.unrecorded().next().is_some();
         let is_pending = |it: &Other| {
             let Seen { has_answered, is_complete, agrees, .. } = it.seen;
-            let falls_short = is_any_silent && !is_complete || needs_agreement && !agrees;
+            let falls_short = is_any_silent && !is_complete
+                || needs_agreement && !agrees
+                || is_any_unrecorded && it.is_recorder;
             !has_answered || it.is_active() && falls_short
         };
         let mut pending = Vec::from_iter(self.others.iter().filter(|(_, it)| is_pending(it)));
@@ -118,6 +137,11 @@ impl Roll {
         seen.has_answered |= answer.is_some();
         seen.is_complete |= answer.is_some_and(|copy| copy.is_complete);
         seen.agrees |= agrees;
+    }
+
+    /// Goes with each answer that is [heard](Self::hear).
+    pub(super) fn hear_of_losses(&mut self, server: u32, lost_records: Vec<u64>) {
+        self.others.entry(server).and_modify(|it| it.lost_records = lost_records);
     }
 
     /// Takes a steward's word that these servers have had this copy since the roll began. Those
@@ -181,10 +205,41 @@ impl Roll {
             // No map need have recorded a move that is under way.
             let newcomer = shard.newcomer.and_then(|id| self.others.get(&id));
             outside(&lacking) <= self.absences_max
-                && outside(&witnesses) > 0
+                // So many may have missed a move.
+                && outside(&witnesses) > self.absences_max
+                && !self.recorders_of(shard).any(Other::is_silent)
                 && !newcomer.is_some_and(Other::is_silent)
         };
         Cleared::Only(self.held.iter().filter(is_clear).map(|shard| shard.id).collect())
+    }
+
+    fn recorders_of(&self, shard: &Held) -> impl Iterator<Item = &Other> {
+        let outside = self.recorders.iter().filter(|id| !shard.members.contains(id));
+        outside.filter_map(|id| self.others.get(id)).filter(|it| it.is_active())
+    }
+
+    /// The durable shards whose recorders have all lost their records, with the names of those.
+    pub(super) fn unrecorded(&self) -> impl Iterator<Item = (u64, Vec<String>)> {
+        let is_lost = |shard: &&Held| {
+            !shard.is_volatile
+                && self.recorders_of(shard).all(|it| it.lost_records.contains(&shard.id))
+        };
+        let named = |shard: &Held| {
+            (shard.id, Vec::from_iter(self.recorders_of(shard).map(|it| it.entry.name.clone())))
+        };
+        self.held.iter().filter(is_lost).map(named).filter(|(_, names)| !names.is_empty())
+    }
+
+    /// Those of the `cleared` shards that may hold a recovery election.
+    pub(super) fn recoverable(&self, cleared: Cleared) -> Cleared {
+        let unrecorded = BTreeMap::from_iter(self.unrecorded());
+        if unrecorded.is_empty() {
+            return cleared;
+        }
+        let held = self.held.iter().map(|shard| shard.id);
+        Cleared::Only(
+            held.filter(|id| cleared.contains(*id) && !unrecorded.contains_key(id)).collect(),
+        )
     }
 
     pub(super) fn is_all_in(&self, cleared: &Cleared) -> bool {

@@ -50,8 +50,8 @@ impl Start {
 }
 
 #[test]
-fn a_start_does_without_a_tenth_of_the_servers_or_one_of_at_least_five() {
-    for (servers, absent_max) in [(4, 0), (5, 1), (19, 1), (20, 2), (1000, 100)] {
+fn a_start_does_without_a_tenth_of_the_servers_or_one_of_at_least_seven() {
+    for (servers, absent_max) in [(4, 0), (5, 0), (6, 0), (7, 1), (19, 1), (20, 2), (1000, 100)] {
         let (mut start, all) = (Start::new(servers), usize::from(servers));
         let last = all - absent_max - 1;
         start.call(1..last, Some(true));
@@ -64,13 +64,13 @@ fn a_start_does_without_a_tenth_of_the_servers_or_one_of_at_least_five() {
 
 #[test]
 fn a_server_is_passed_over_only_once_it_was_called_and_has_had_five_seconds() {
-    let mut start = Start::new(6);
-    start.call(1..5, Some(true));
+    let mut start = Start::new(7);
+    start.call(1..6, Some(true));
     assert!(!start.clears(0));
-    start.call(5..6, None);
+    start.call(6..7, None);
     assert_eq!(start.roll.cleared(LATER - Duration::from_millis(1), WAIT), Cleared::default());
     assert!(start.clears(0));
-    start.call(5..6, Some(true));
+    start.call(6..7, Some(true));
     assert_eq!(start.roll.cleared(WAIT / 2, WAIT), Cleared::default());
     assert_eq!(start.roll.cleared(WAIT, WAIT), Cleared::All);
 }
@@ -80,25 +80,49 @@ fn an_incomplete_copy_counts_as_an_absence_except_in_its_own_shards() {
     let mut start = Start::new(8);
     start.call(1..2, Some(true));
     start.call(2..3, Some(false));
-    start.call(3..4, None);
-    start.call(4..8, Some(true));
+    start.call(3..6, Some(true));
+    start.call(6..7, None);
+    start.call(7..8, Some(true));
     assert_eq!([0, 7].map(|shard| start.clears(shard)), [true, false]);
     assert_eq!(start.roll.pending(false).len(), 2);
-    start.call(3..4, Some(false));
+    start.call(6..7, Some(false));
     assert!(start.clears(7));
 }
 
 #[test]
 fn only_a_moving_shard_waits_for_its_newcomer_and_a_drain_ends_that() {
     let mut start = Start::new(8);
-    let entry = MoveEntry { rank: 2, to: 3, is_called_off: false };
+    let entry = MoveEntry { rank: 2, to: 6, is_called_off: false };
     start.edit(|map| _ = map.caches[0].moves.insert(0, entry));
-    start.call(1..3, Some(true));
-    start.call(3..4, None);
-    start.call(4..8, Some(true));
+    start.call(1..6, Some(true));
+    start.call(6..7, None);
+    start.call(7..8, Some(true));
     assert_eq!([0, 7].map(|shard| start.clears(shard)), [false, true]);
-    start.edit(|map| map.servers[3].state = ServerState::Draining);
+    start.edit(|map| map.servers[6].state = ServerState::Draining);
     assert!(start.clears(0));
+}
+
+#[test]
+fn no_recorder_is_passed_over() {
+    for absent in 3..6 {
+        let mut start = Start::new(100);
+        start.call(1..absent, Some(true));
+        start.call(absent..absent + 1, None);
+        start.call(absent + 1..100, Some(true));
+        assert!(!start.clears(0));
+    }
+}
+
+#[test]
+fn a_recovery_needs_one_recorder_that_has_not_lost_its_record() {
+    let mut start = Start::new(5);
+    start.call(1..5, Some(true));
+    let (shard, recorders) = (start.map.shard_id(&start.map.caches[0], 0), start.ids(3..5));
+    recorders.iter().for_each(|&server| start.roll.hear_of_losses(server, vec![shard]));
+    assert!(!start.roll.recoverable(Cleared::All).contains(shard));
+    assert!(start.roll.pending(false).iter().any(|it| it.name == "s4"));
+    start.roll.hear_of_losses(recorders[1], Vec::new());
+    assert_eq!(start.roll.recoverable(Cleared::All), Cleared::All);
 }
 
 #[test]
@@ -113,7 +137,7 @@ fn a_steward_speaks_only_for_servers_that_have_the_same_map_and_keep_no_records(
     }
     let mut pending = Vec::from_iter(start.roll.pending(true).iter().map(|it| it.name.clone()));
     pending.sort_unstable();
-    assert_eq!(pending, ["s1", "s2", "s3", "s998", "s999"]);
+    assert_eq!(pending, ["s1", "s2", "s3", "s4", "s5", "s998", "s999"]);
 }
 
 #[test]

@@ -10,7 +10,6 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use oncue_store::{Entry, Epoch, Promises, Save, Snapshot, Table, decode, encode};
 use oncue_testing::{Need, require};
