@@ -4,11 +4,11 @@
 //! nothing in it is lost or replaced by something earlier. An empty file records that. An old copy
 //! of the folder has that file too, so a start that cannot prove its disk current removes it.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::Path;
 
-use super::folder::MAP_FILE;
+use super::folder::{MAP_FILE, flush};
 use super::open::{Disk, SavedMap};
 use crate::{Error, ShardMap};
 
@@ -18,7 +18,7 @@ const COMPLETE_FILE: &str = "complete";
 pub(super) fn forget(folder: &Path) -> io::Result<()> {
     match fs::remove_file(folder.join(COMPLETE_FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| File::open(folder)?.sync_all()),
+        removed => removed.and_then(|()| flush(folder)),
     }
 }
 

@@ -23,6 +23,18 @@ pub(super) fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> 
     Ok(paths)
 }
 
+/// Makes the names in a folder outlast a power cut. Flushing a file does not do that for its own.
+pub(super) fn flush(folder: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::devices::note_flush(folder);
+    File::open(folder)?.sync_all()
+}
+
+/// For a file or a log that has just been given the name `aside`, in `damaged/`.
+pub(super) fn flush_aside(aside: &Path) -> io::Result<()> {
+    aside.ancestors().skip(1).take(2).try_for_each(flush)
+}
+
 pub(super) fn free_bytes(folder: &File) -> u64 {
     let space = nix::sys::statvfs::fstatvfs(folder);
     // If the system cannot say, a write that fails will.

@@ -56,6 +56,7 @@ pub fn import(
         Stamp::open(path)?
             .0
             .save(Stamped { flushes: log.flushes(), is_open: false })
+            .and_then(|()| super::folder::flush(path))
             .map_err(Error::at(path))
     })
 }

@@ -1,7 +1,6 @@
 //! The log of all a server's shards, in `raft-engine`.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -16,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::filler::Filler;
 use super::floor::{self, FLOOR, Floor};
-use super::folder::is_corruption;
+use super::folder::{self, is_corruption};
 use super::format;
 use super::ledger::Ledger;
 use super::log_file::LOG_FILE_BYTES;
@@ -26,6 +25,7 @@ use super::proof::{FlushCount, Proof};
 use super::rescue::LastFlush;
 use super::tail::Tail;
 use super::tally::Tally;
+use super::unreadable;
 use crate::server::fatal::{exit, exit_on_panic};
 use crate::unique::unique;
 
@@ -38,6 +38,8 @@ pub(super) const SERVER_GROUP: u64 = 0;
 
 /// Keeps a batch of the largest entries well within what the library takes.
 const COPIED_ENTRIES_MAX: usize = 256;
+
+const NO_THREAD: &str = "cannot start a thread; raise the limit on them";
 
 struct Entries;
 
@@ -117,6 +119,8 @@ impl Log {
                     _ => error,
                 },
             )?;
+        // The library does this for every file but the first.
+        folder::flush(folder)?;
         let saved = engine.get(SERVER_GROUP, FLUSHES).and_then(|saved| decode(&saved).ok());
         let (series, flushes, saved_digest): (u64, u64, u64) = saved.unwrap_or_default();
         let saved_promises = |id| engine.get(id, PROMISES).filter(|bytes| !bytes.is_empty());
@@ -267,25 +271,24 @@ impl Log {
     }
 
     /// Hands over a shard's entries in order, up to the first that cannot be read.
-    pub fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry)) -> io::Result<()> {
+    pub fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry) + Send) -> io::Result<()> {
         let first_live = self.dead_before.lock().get(&shard_id).copied().unwrap_or(0);
-        let Some((first, last)) =
-            self.engine.load().first_index(shard_id).zip(self.engine.load().last_index(shard_id))
+        let engine = self.engine.load_full();
+        let Some((first, last)) = engine.first_index(shard_id).zip(engine.last_index(shard_id))
         else {
             return Ok(());
         };
-        for index in first.max(first_live)..=last {
-            let entry =
-                reading(|| match self.engine.load().get_entry::<Entries>(shard_id, index) {
-                    // No checksum covers the byte that says whether a batch is compressed.
-                    Err(raft_engine::Error::Other(error)) => {
-                        Err(raft_engine::Error::Corruption(error.to_string()))
-                    }
-                    result => result,
-                })?;
-            take(entry.ok_or(io::ErrorKind::InvalidData)?);
-        }
-        Ok(())
+        let read_all = || {
+            let mut indices = first.max(first_live)..=last;
+            indices.try_for_each(|index| read_entry(&engine, shard_id, index).map(&mut take))
+        };
+        // The library keeps the last batch that each thread has read, by its place alone. A log
+        // that was rebuilt has other batches in the same places, so each reading has a new thread.
+        std::thread::scope(|scope| {
+            let reader = std::thread::Builder::new().spawn_scoped(scope, read_all);
+            let reader = reader.map_err(|_| io::Error::other(NO_THREAD))?;
+            reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     /// Copies what can be read of a shard to another log.
@@ -378,7 +381,7 @@ impl Log {
         self.tail.let_go()?;
         renameat2(AT_FDCWD, folder, AT_FDCWD, draft, RenameFlags::RENAME_EXCHANGE)?;
         // The library finds its files by their path, so there is no going on with the old log.
-        let flushed = File::open(folder.with_file_name(".")).and_then(|parent| parent.sync_all());
+        let flushed = folder::flush(&folder.with_file_name("."));
         let new = flushed.and_then(|()| Self::open_with(folder, Arc::clone(&self.tail)));
         let new = new.unwrap_or_else(|error| exit(&format!("cannot open the new log ({error})")));
         self.engine.store(new.engine.into_inner());
@@ -400,11 +403,22 @@ fn dead_end(engine: &Engine<LogFiles>, shard_id: u64) -> Option<(u64, u64)> {
     (engine.first_index(shard_id)? < first_live).then_some((shard_id, first_live))
 }
 
+fn read_entry(engine: &Engine<LogFiles>, shard_id: u64, index: u64) -> io::Result<Entry> {
+    let entry = reading(|| match engine.get_entry::<Entries>(shard_id, index) {
+        // No checksum covers the byte that says whether a batch is compressed.
+        Err(raft_engine::Error::Other(error)) => {
+            Err(raft_engine::Error::Corruption(error.to_string()))
+        }
+        result => result,
+    });
+    entry.map_err(unreadable::as_corruption)?.ok_or(io::ErrorKind::InvalidData.into())
+}
+
 /// The library panics on some kinds of corruption, and also when it cannot start its threads.
 fn reading<T>(read: impl FnOnce() -> raft_engine::Result<T>) -> io::Result<T> {
     let result = catch_unwind(AssertUnwindSafe(read)).map_err(|panic| {
         match panic.downcast::<String>().is_ok_and(|text| text.contains("ThreadPoolBuildError")) {
-            true => io::Error::other("cannot start a thread; raise the limit on them"),
+            true => io::Error::other(NO_THREAD),
             false => io::ErrorKind::InvalidData.into(),
         }
     });

@@ -1,47 +1,62 @@
-//! One of the log's files.
+//! One of the log's files. The library's own type for that drops the number of each error, by which
+//! a broken disk is told from a full one.
 
-use std::io::{ErrorKind, Result};
+use std::fs::{File, OpenOptions};
+use std::io::Result;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle};
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, fallocate};
+use raft_engine::env::Handle;
 
 use super::batches::file_number;
 
 /// A file is closed once it has this much.
 pub(in crate::server) const LOG_FILE_BYTES: u64 = 16 << 20;
 
-type Descriptor = <DefaultFileSystem as FileSystem>::Handle;
-
 pub(super) struct LogFile {
-    pub(super) descriptor: Arc<Descriptor>,
+    file: File,
     pub(super) number: u64,
     /// Only a purge writes to such a file.
     pub(super) has_copies: bool,
 }
 
 impl LogFile {
-    pub(super) fn new(descriptor: Descriptor, path: &Path) -> Self {
+    pub(super) fn open(path: &Path, options: &mut OpenOptions) -> Result<Self> {
+        let file = options.read(true).mode(0o600).open(path)?;
         let has_copies = path.extension() != Some("raftlog".as_ref());
-        Self { descriptor: descriptor.into(), number: file_number(path), has_copies }
+        Ok(Self { file, number: file_number(path), has_copies })
+    }
+
+    /// Reads less than it is asked for only at the file's end, which the library relies on.
+    pub(super) fn read_at(&self, bytes: &mut [u8], position: usize) -> Result<usize> {
+        let length = bytes.len().min(self.file_size()?.saturating_sub(position));
+        self.file.read_exact_at(&mut bytes[..length], position as u64).map(|()| length)
     }
 
     pub(super) fn write_all_at(&self, bytes: &[u8], position: usize) -> Result<()> {
-        let is_whole = self.descriptor.write(position, bytes)? == bytes.len();
-        if is_whole { Ok(()) } else { Err(ErrorKind::WriteZero.into()) }
+        self.file.write_all_at(bytes, position as u64)
+    }
+
+    pub(super) fn allocate(&self, offset: usize, size: usize) -> Result<()> {
+        match fallocate(&self.file, FallocateFlags::empty(), offset as i64, size as i64) {
+            Err(Errno::EOPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
     }
 }
 
 impl Handle for LogFile {
     fn truncate(&self, offset: usize) -> Result<()> {
-        self.descriptor.truncate(offset)
+        self.file.set_len(offset as u64)
     }
 
     fn file_size(&self) -> Result<usize> {
-        self.descriptor.file_size()
+        Ok(self.file.metadata()?.len() as usize)
     }
 
     fn sync(&self) -> Result<()> {
-        self.descriptor.sync()
+        self.file.sync_data()
     }
 }

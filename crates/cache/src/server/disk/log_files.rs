@@ -1,6 +1,7 @@
-//! The library's own file system, except that batches are appended through the log's [`Tail`].
+//! The file system as the library sees it. Batches are appended through the log's [`Tail`].
 
-use std::io::{ErrorKind, Result, Seek, SeekFrom, Write};
+use std::fs::File;
+use std::io::{ErrorKind, Read, Result, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use super::tail::Tail;
 
 pub(super) struct LogFiles(pub(super) Arc<Tail>);
 
-pub(super) struct LogWriter {
+pub(super) struct Cursor {
     file: Arc<LogFile>,
     tail: Option<Arc<Tail>>,
     position: usize,
@@ -19,15 +20,15 @@ pub(super) struct LogWriter {
 
 impl FileSystem for LogFiles {
     type Handle = LogFile;
-    type Reader = <DefaultFileSystem as FileSystem>::Reader;
-    type Writer = LogWriter;
+    type Reader = Cursor;
+    type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.create(&path)?, path.as_ref()))
+        LogFile::open(path.as_ref(), File::options().write(true).create(true))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<LogFile> {
-        Ok(LogFile::new(DefaultFileSystem.open(&path, permission)?, path.as_ref()))
+        LogFile::open(path.as_ref(), File::options().write(permission == Permission::ReadWrite))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> Result<()> {
@@ -43,16 +44,22 @@ impl FileSystem for LogFiles {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> Result<Self::Reader> {
-        DefaultFileSystem.new_reader(Arc::clone(&file.descriptor))
+        Ok(Cursor { file, tail: None, position: 0 })
     }
 
-    fn new_writer(&self, file: Arc<LogFile>) -> Result<LogWriter> {
+    fn new_writer(&self, file: Arc<LogFile>) -> Result<Cursor> {
         let tail = (!file.has_copies).then(|| Arc::clone(&self.0));
-        Ok(LogWriter { file, tail, position: 0 })
+        Ok(Cursor { file, tail, position: 0 })
     }
 }
 
-impl Write for LogWriter {
+impl Read for Cursor {
+    fn read(&mut self, bytes: &mut [u8]) -> Result<usize> {
+        self.file.read_at(bytes, self.position).inspect(|length| self.position += length)
+    }
+}
+
+impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
         match &self.tail {
             Some(tail) => tail.append(&self.file, bytes, self.position)?,
@@ -67,7 +74,7 @@ impl Write for LogWriter {
     }
 }
 
-impl Seek for LogWriter {
+impl Seek for Cursor {
     fn seek(&mut self, to: SeekFrom) -> Result<u64> {
         let SeekFrom::Start(position) = to else { return Err(ErrorKind::Unsupported.into()) };
         self.position = position as usize;
@@ -75,13 +82,13 @@ impl Seek for LogWriter {
     }
 }
 
-impl WriteExt for LogWriter {
+impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> Result<()> {
         self.tail.iter().try_for_each(|tail| tail.let_go_of(&self.file))?;
         self.file.truncate(offset).map(|()| self.position = offset)
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> Result<()> {
-        self.file.descriptor.allocate(offset, size)
+        self.file.allocate(offset, size)
     }
 }

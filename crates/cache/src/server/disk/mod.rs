@@ -52,6 +52,7 @@ mod tail;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 
 pub(super) use self::budget::{Sizes, Verdict};
 pub use self::export::{Export, read_set_aside};

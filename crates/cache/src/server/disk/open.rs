@@ -14,6 +14,7 @@ use super::proof::Proof;
 use super::stamp::{Stamp, Stamped};
 use super::{completeness, owner, rescue, snapshots, spare};
 use crate::server::config::ServerConfig;
+use crate::server::fatal::exit;
 use crate::server::holding::Holding;
 use crate::{Error, ShardMap};
 
@@ -107,7 +108,9 @@ impl Disk {
             tracing::warn!("cannot write the stamp in {}: {error}", folder.display());
         }
         log.fill_ahead();
-        // The new folders must survive a power cut along with what goes into them.
+        // The new folders must survive a power cut along with what goes into them. So must a
+        // snapshot that a killed process had only renamed, since the log may now be cut back to it.
+        folder::flush(&folder.join("snapshots")).map_err(Error::at(&folder))?;
         let parent = folder.join("..");
         lock.sync_all().map_err(Error::at(&folder))?;
         File::open(&parent)
@@ -247,7 +250,7 @@ impl Disk {
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
             if path.exists() {
                 // Or a power cut could bring it back, once the identity no longer names it.
-                let flush = |()| File::open(self.folder.join("snapshots"))?.sync_all();
+                let flush = |()| folder::flush(&self.folder.join("snapshots"));
                 fs::remove_file(&path).and_then(flush).map_err(Error::at(&path))?;
             }
         }
@@ -301,7 +304,14 @@ impl Disk {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let path = self.snapshot_path(shard_id);
+        let inode = self.snapshot_inode(shard_id);
         let written = snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent);
+        // Its replica would take the failure to mean that the old snapshot is still there.
+        if let Err(error) = &written
+            && self.snapshot_inode(shard_id).is_some_and(|now| Some(now) != inode)
+        {
+            exit(&format!("the flush of a snapshot's folder failed ({error})"));
+        }
         // If the folder is gone, the scrub must miss this snapshot, or none can ever be written.
         if written.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound) {
             self.note_snapshot(shard_id);
@@ -365,5 +375,8 @@ fn set_aside(folder: &Path, path: &Path, cause: &io::Error) -> Result<(), Error>
     let damaged = folder.join("damaged");
     let aside = damaged.join(dated(path.file_name().expect("it is inside the folder").display()));
     tracing::warn!("{} is damaged ({cause}), and is moved to {}", path.display(), aside.display());
-    fs::create_dir_all(&damaged).and_then(|()| fs::rename(path, aside)).map_err(Error::at(path))
+    fs::create_dir_all(&damaged)
+        .and_then(|()| fs::rename(path, &aside))
+        .and_then(|()| folder::flush_aside(&aside))
+        .map_err(Error::at(path))
 }

@@ -68,10 +68,33 @@ impl Log {
         self.ledger.lock().note_purge(&engine, copies_end);
         result.map_err(|panic| {
             let text = panic.downcast::<String>().map_or_else(|_| String::new(), |text| *text);
-            if text.contains("sync") {
+            if is_failed_flush(&text) {
                 exit(&format!("a flush of the log failed ({text})"));
             }
             io::Error::other(text)
         })
+    }
+}
+
+/// The library unwraps the system's own error after a flush, of a file or of the folder. It wraps
+/// any other in one of its own first.
+fn is_failed_flush(panic: &str) -> bool {
+    panic.contains("value: Os {")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn panic_of(error: impl std::fmt::Debug) -> String {
+        let unwrap = || std::hint::black_box(Err::<(), _>(error)).unwrap();
+        *catch_unwind(AssertUnwindSafe(unwrap)).unwrap_err().downcast().unwrap()
+    }
+
+    #[test]
+    fn a_failed_flush_of_the_folder_is_told_from_a_failed_write() {
+        let error = || io::Error::from(nix::errno::Errno::ENOSPC);
+        assert!(is_failed_flush(&panic_of(error())));
+        assert!(!is_failed_flush(&panic_of(raft_engine::Error::Io(error()))));
     }
 }

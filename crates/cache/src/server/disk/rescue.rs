@@ -5,15 +5,16 @@
 //! log is purged. Either way, the writes that follow the damage may have no other copy.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use super::filler::{self, Filler};
-use super::folder::{dated, files};
+use super::folder::{dated, files, flush, flush_aside};
 use super::headers::drop_from_page_cache;
 use super::proof::FlushCount;
 use super::stamp::{BEYOND_ALL, Stamped};
 use super::tally::Tally;
+use super::unreadable::{self, Content};
 use super::{batches, search};
 use crate::Error;
 
@@ -28,6 +29,8 @@ pub(super) struct Findings {
     pub(super) has_a_gap: bool,
     /// The first damaged file, and all the later ones.
     to_keep: Vec<PathBuf>,
+    /// Those of them in which a block cannot be read.
+    unreadable: Vec<PathBuf>,
 }
 
 /// What a log says of itself at its last flush that can be read.
@@ -43,7 +46,7 @@ pub(super) struct LastFlush {
 impl Findings {
     /// Reads the log in the folder `log`, which may be missing, and changes nothing.
     pub(super) fn of(log: &Path, stamped: Option<Stamped>) -> io::Result<Self> {
-        examine(log, stamped, |path| fs::read(path))
+        examine(log, stamped, unreadable::read)
     }
 
     /// Whether a file has a bad batch, other than a last one that a power cut tore.
@@ -63,7 +66,8 @@ impl Findings {
 }
 
 /// Puts the first damaged file of `folder`'s log, and all the later ones, in a new folder inside
-/// `damaged/`. It comes before the log is opened, and changes nothing in the log.
+/// `damaged/`. It comes before the log is opened, and leaves that with the same bytes, as far as
+/// they can be read.
 pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<Stamped>) -> Result<Findings, Error> {
     let log = folder.join("log");
     let findings = examine(&log, stamped, read).map_err(Error::at(&log))?;
@@ -78,13 +82,19 @@ pub(super) fn keep_damaged_log(folder: &Path, stamped: Option<Stamped>) -> Resul
         )));
     }
     tracing::warn!("{first} is damaged, and a copy is kept in {shown}");
+    // The library would give up at such a block. The file itself stays in `damaged/`, in case the
+    // device recovers.
+    for path in &findings.unreadable {
+        let replace = |it: Content| oncue_files::replace(path, |file| file.write_all(&it.bytes));
+        unreadable::read(path).and_then(replace).map_err(Error::at(path))?;
+    }
     Ok(findings)
 }
 
 fn examine(
     log: &Path,
     stamp: Option<Stamped>,
-    read: fn(&Path) -> io::Result<Vec<u8>>,
+    read: fn(&Path) -> io::Result<Content>,
 ) -> io::Result<Findings> {
     // An open stamp's count holds only together with an end that the log itself shows.
     let stamped = |end: Option<u64>| {
@@ -101,7 +111,8 @@ fn examine(
     // The last tally of a sound batch, and the file that must go on from it.
     let (mut last, mut next_file): (Option<Tally>, _) = (None, None);
     for (position, path) in paths.iter().enumerate() {
-        let (bytes, number, mut tallies) = (read(path)?, batches::file_number(path), Vec::new());
+        let Content { bytes, is_whole } = read(path)?;
+        let (number, mut tallies) = (batches::file_number(path), Vec::new());
         let end = batches::walk(&bytes, number, |it| tallies.extend(Tally::find_all(it.index)));
         let filler = tallies.last().or(last.as_ref()).map(|it| Filler::new(it.log_id, number));
         let is_damaged = !filler::is_room(&bytes, end, filler);
@@ -129,7 +140,8 @@ fn examine(
                         .is_some_and(|it| it.max(findings.flushes_min) <= last.flushes);
             }
         }
-        if is_damaged && !is_torn && findings.to_keep.is_empty() {
+        findings.unreadable.extend((!is_whole).then(|| path.clone()));
+        if (is_damaged && !is_torn || !is_whole) && findings.to_keep.is_empty() {
             findings.to_keep = paths[position..].to_vec();
         }
     }
@@ -149,12 +161,12 @@ fn shown_end((file, number): (&[u8], u64), mut end: usize, mut last: Tally) -> O
     Filler::new(last.log_id, number).shows_end(file, end).then_some(last.flushes)
 }
 
-fn read(path: &Path) -> io::Result<Vec<u8>> {
-    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+fn read(path: &Path) -> io::Result<Content> {
+    let file = File::open(path)?;
     // A killed process may have left a batch unflushed, and no later one may overtake that.
     file.sync_data()?;
     drop_from_page_cache(&file)?;
-    file.read_to_end(&mut bytes).map(|_| bytes)
+    unreadable::read(path)
 }
 
 fn is_written(bytes: &[u8]) -> bool {
@@ -165,14 +177,17 @@ fn keep(paths: &[PathBuf], aside: &Path) -> io::Result<()> {
     fs::create_dir_all(aside)?;
     for path in paths {
         let kept = aside.join(path.file_name().expect("it is inside the log"));
-        // The library cuts nothing off a sound file, so that needs only a second name.
-        let bytes = read(path)?;
-        if is_written(&bytes[batches::sound_bytes(&bytes, batches::file_number(path))..]) {
+        // The library cuts nothing off a sound file, and never sees an unreadable one. So those
+        // need only a second name.
+        let Content { bytes, is_whole } = read(path)?;
+        if is_whole
+            && is_written(&bytes[batches::sound_bytes(&bytes, batches::file_number(path))..])
+        {
             fs::copy(path, &kept)?;
             File::open(&kept)?.sync_all()?;
         } else {
             fs::hard_link(path, &kept)?;
         }
     }
-    aside.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())
+    flush(aside).and_then(|()| flush_aside(aside))
 }

@@ -4,8 +4,8 @@
 //! count, the first index and where each one ends; for a command, its kind; for a pair, both parts.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use oncue_store::{Entry, Promises, decode, decode_record};
 use protobuf::Message;
@@ -112,7 +112,7 @@ impl Salvage {
     }
 
     fn read_file(&mut self, path: &Path, is_last_copy: bool) -> io::Result<()> {
-        let (bytes, number) = (fs::read(path)?, batches::file_number(path));
+        let (bytes, number) = (super::unreadable::read(path)?.bytes, batches::file_number(path));
         let has_tallies = path.extension() == Some("raftlog".as_ref());
         let mut at = batches::walk(&bytes, number, |batch| self.take_framed(&batch, !has_tallies));
         if filler::is_room(&bytes, at, self.log_id.map(|log_id| Filler::new(log_id, number)))

@@ -6,15 +6,14 @@ use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use nix::errno::Errno;
 use raft_engine::internals::LogQueue;
 
 use super::device::{DeviceReader, Pace};
 use super::filler;
-use super::folder::{files, is_corruption};
+use super::folder::{files, flush_aside, is_corruption};
 use super::open::Disk;
 use super::tally::Tally;
-use super::{batches, snapshots};
+use super::{batches, snapshots, unreadable};
 use crate::Error;
 
 const LOG_DRAFT: &str = "log.new";
@@ -48,9 +47,10 @@ impl Disk {
         if inode != self.snapshot_inode(shard_id) || !is_damaged(&path, checked)? {
             return Ok(false);
         }
-        match fs::hard_link(&path, self.place_aside(&path)?) {
+        let aside = self.place_aside(&path)?;
+        match fs::hard_link(&path, &aside) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-            _ => Ok(true),
+            _ => flush_aside(&aside).map(|()| true),
         }
     }
 
@@ -138,7 +138,7 @@ impl Disk {
         let _ = fs::remove_dir_all(&draft);
         fs::create_dir(&draft)?;
         self.log.rebuild(&log, &draft).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
-        fs::rename(draft, aside)
+        fs::rename(draft, &aside).and_then(|()| flush_aside(&aside))
     }
 
     /// The inode is in the name, so that nothing that was set aside earlier is overwritten.
@@ -152,8 +152,8 @@ impl Disk {
 
 /// A sector that cannot be read is damage too. A file that has gone was no longer needed.
 fn is_damaged(path: &Path, check: io::Result<()>) -> io::Result<bool> {
-    match check {
-        Err(cause) if is_corruption(&cause) || cause.raw_os_error() == Some(Errno::EIO as i32) => {
+    match check.map_err(unreadable::as_corruption) {
+        Err(cause) if is_corruption(&cause) => {
             tracing::warn!("{} is damaged ({cause}), and is written anew", path.display());
             Ok(true)
         }

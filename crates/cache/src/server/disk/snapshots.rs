@@ -15,6 +15,7 @@ use oncue_store::{Snapshot, SnapshotReader};
 
 use super::format::{self, FORMAT};
 use super::headers::drop_from_page_cache;
+use super::unreadable;
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
@@ -124,7 +125,7 @@ pub(super) fn check(file: impl Read, shard_id: u64) -> io::Result<()> {
 /// The keys in those chunks of a damaged file that go on from the checksum before them.
 pub(super) fn salvage(path: &Path) -> io::Result<Snapshot> {
     let (bytes, mut reader, mut at) =
-        (std::fs::read(path)?, SnapshotReader::new(rand::random()), 0);
+        (unreadable::read(path)?.bytes, SnapshotReader::new(rand::random()), 0);
     // Its checksum, its bytes, and where the next one starts.
     let chunk_at = |at: usize| {
         let [length, checksum] =
@@ -149,10 +150,10 @@ pub(super) fn salvage(path: &Path) -> io::Result<Snapshot> {
 
 fn read_chunk(file: &mut impl Read, checksum: &mut u32) -> io::Result<Vec<u8>> {
     let mut header = [[0; 4]; 2];
-    file.read_exact(header.as_flattened_mut())?;
+    file.read_exact(header.as_flattened_mut()).map_err(unreadable::as_corruption)?;
     let [length, expected] = header.map(u32::from_le_bytes);
     let mut chunk = vec![0; length.min(CHUNK_BYTES_MAX) as usize];
-    file.read_exact(&mut chunk)?;
+    file.read_exact(&mut chunk).map_err(unreadable::as_corruption)?;
     *checksum = extend(*checksum, &chunk);
     if *checksum != expected {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a checksum is wrong"));

@@ -1,5 +1,6 @@
 //! What a start makes of a folder, after each way for its log to end.
 
+pub(super) mod devices;
 mod exports;
 mod one_flush;
 mod owners;
