@@ -8,19 +8,23 @@
 //! again under the same ID, so such a write too runs at most once.
 
 mod backlog;
+mod expiring;
 mod flight;
+mod hints;
 mod pending;
 mod queue;
 mod set;
 
 use std::time::Duration;
 
+use self::expiring::Expiring;
 use self::flight::Flight;
+pub use self::hints::Hints;
 use self::pending::{Callers, Due, Ended};
 use self::queue::Queue;
 pub use self::set::WriterSet;
 use crate::gate::Verdict;
-use crate::request::REQUEST_LIFE_MS;
+use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX, SHARED_LIFE_MS};
 use crate::{Answer, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
 
 /// How long a patient write is tried.
@@ -58,7 +62,9 @@ pub enum Retry {
     /// caller learns the outcome.
     OnceInDoubt,
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
-    /// full shard refuses it and a later write would erase it, it ends unrun with that one.
+    /// full shard refuses it and a later write would erase it, it ends unrun with that one, or as
+    /// `Busy` if that is a delayed flush. A flush that is overdue is given up if it could erase
+    /// what another client has stored since it was due.
     Patiently,
 }
 
@@ -73,17 +79,8 @@ pub enum Ending {
     Timeout,
     /// It was patient and has not run, and a later write that would have erased it is saved.
     Superseded,
-}
-
-/// What a writer has learned of its shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Hints {
-    /// The best guess at the leader.
-    pub leader: usize,
-    /// The latest log time heard.
-    pub time_ms: u64,
-    /// When that was.
-    pub heard_at: Option<Time>,
+    /// It is a patient flush that never runs, since another client has stored after it was due.
+    Overtaken,
 }
 
 /// One attempt to send. The transport must deliver it at most once.
@@ -93,6 +90,8 @@ pub struct Attempt<'a> {
     pub replica: usize,
     /// What to send.
     pub request: &'a WriteRequest,
+    /// If that has a flush which has waited until well after it was due, how long ago that was.
+    pub overdue: Option<Duration>,
     /// When to stop waiting and report [`Answer::Unknown`].
     pub deadline: Time,
     /// Its first write must end this much sooner, so its replica should refuse it by then.
@@ -132,6 +131,7 @@ pub struct Writer<Tag> {
     client: u128,
     replicas: usize,
     sequence: u64,
+    doubt_ms: u64,
     leader: usize,
     known: Progress,
     time_heard_at: Option<Time>,
@@ -151,6 +151,9 @@ pub struct Writer<Tag> {
     phase_ends_at: Time,
     flight: Option<Flight<Tag>>,
     waiting: Queue<Tag>,
+    writes_taken: u64,
+    expiring: Expiring,
+    polled_at: Time,
     ended: Ended<Tag>,
 }
 
@@ -162,6 +165,7 @@ impl<Tag> Writer<Tag> {
             client,
             replicas,
             sequence: 0,
+            doubt_ms: 0,
             leader: 0,
             known,
             time_heard_at: None,
@@ -175,16 +179,18 @@ impl<Tag> Writer<Tag> {
             phase_ends_at: Time::ZERO,
             flight: None,
             waiting: Queue::new(),
+            writes_taken: 0,
+            expiring: Expiring::default(),
+            polled_at: Time::ZERO,
             ended,
         }
     }
 
     /// Goes on from an idle writer of the same client, which had come as far as this
-    /// [`Writer::sequence`]. It must [learn](Writer::learn) that one's hints before it writes, so
-    /// that none of its requests expires before one of that writer's.
+    /// [`Writer::sequence`], and had this [`Writer::doubt_ms`].
     #[must_use]
-    pub fn after(self, sequence: u64) -> Self {
-        Self { sequence, ..self }
+    pub fn after(self, sequence: u64, doubt_ms: u64) -> Self {
+        Self { sequence, doubt_ms, ..self }
     }
 
     /// Whether it writes for many callers, some of them patient. More of their writes may then
@@ -200,6 +206,12 @@ impl<Tag> Writer<Tag> {
         self.sequence
     }
 
+    /// The request time until which an attempt that got no answer could still run, or else zero.
+    /// No later request expires sooner, so the shard remembers the client until then.
+    pub fn doubt_ms(&self) -> u64 {
+        self.doubt_ms
+    }
+
     /// Whether a further write would end as `Busy` at once.
     pub fn is_full(&self) -> bool {
         self.waiting.len() >= if self.is_shared { SHARED_WAITING_MAX } else { WAITING_MAX }
@@ -212,15 +224,24 @@ impl<Tag> Writer<Tag> {
 
     /// The same, for one that may be tried for longer. A patient write's deadline is
     /// [`RETRY_TIME`] from now.
-    pub fn push_with(&mut self, write: Write, deadline: Time, retry: Retry, tag: Tag) {
+    pub fn push_with(&mut self, mut write: Write, deadline: Time, retry: Retry, tag: Tag) {
         if retry != Retry::Patiently {
             self.latest_deadline = self.latest_deadline.max(deadline);
         }
-        if !self.is_full() {
-            self.waiting.push((write, Callers::new(deadline, retry, tag)));
-        } else {
-            self.ended.push((tag, Ending::Busy));
+        if self.is_full() {
+            return self.ended.push((tag, Ending::Busy));
         }
+        self.writes_taken += 1;
+        let mut callers = Callers::new(deadline, retry, tag, self.writes_taken);
+        self.expiring.note_follower(&write, callers.timed_at().unwrap_or(self.polled_at));
+        if let Some(sent_at) = callers.timed_at().filter(|_| !backlog::is_flush(&write))
+            && let Some(&mut ttl) = write.times().max()
+        {
+            let (at, open_max) =
+                (sent_at.saturating_add(ttl), self.waiting.len() + REQUEST_WRITES_MAX);
+            callers.reliance = Some(self.expiring.watch(&write.key, at, open_max));
+        }
+        self.waiting.push((write, callers));
     }
 
     /// What it knows that would save other writers to the shard some attempts.
@@ -230,11 +251,16 @@ impl<Tag> Writer<Tag> {
 
     /// Takes the hints of another writer.
     pub fn learn(&mut self, hints: Hints) {
-        self.known.time_ms = self.known.time_ms.max(hints.time_ms);
-        self.time_heard_at = self.time_heard_at.max(hints.heard_at);
+        self.take_time(hints);
         if self.flight.is_none() && self.phase == Phase::Ready && hints.leader < self.replicas {
             self.leader = hints.leader;
         }
+    }
+
+    fn take_time(&mut self, other: Hints) {
+        let mut hints = self.hints();
+        hints.take_time(other);
+        (self.known.time_ms, self.time_heard_at) = (hints.time_ms, hints.heard_at);
     }
 
     /// Starts its next request elsewhere, if the replica that it takes for the leader is away. If
@@ -292,6 +318,7 @@ impl<Tag> Writer<Tag> {
         now: Time,
         mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
+        self.polled_at = now;
         let by = now + ATTEMPT_TIME_MIN - Duration::from_nanos(1);
         let due = Due { by, patient_by: by };
         let mut verdict = match self.phase {
@@ -429,9 +456,12 @@ impl<Tag> Writer<Tag> {
             if flight.attempts > ATTEMPTS_WITH_SHORT_PAUSE {
                 flight.held_until = now + ATTEMPT_TIME + size_time(flight.bytes);
             }
-            let writes = flight.request.writes.iter_mut().zip(&mut flight.callers);
-            writes.for_each(|(write, callers)| callers.age(write, now));
         }
+        // A flush that may have run stays in its request, even after its own caller has gone.
+        if flight.is_patient || flight.overdue.is_some() {
+            flight.age(now);
+        }
+        let overdue = flight.overdue.filter(|_| flight.probe.is_none()).map(|(time, _)| time);
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
@@ -441,7 +471,7 @@ impl<Tag> Writer<Tag> {
         let spare = deadline.saturating_sub(flight.deadline);
         flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
-        Attempt { replica: self.leader, request, deadline, spare, size_time, places }
+        Attempt { replica: self.leader, request, overdue, deadline, spare, size_time, places }
     }
 
     /// Ends a [`Step::Pause`].
@@ -471,17 +501,25 @@ impl<Tag> Writer<Tag> {
                 self.is_settled = true;
                 let seen = self.known.seen().max(progress.seen());
                 (self.known.position, self.known.fingerprint) = (seen.position, seen.fingerprint);
-                self.known.time_ms = self.known.time_ms.max(progress.time_ms);
-                self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
+                // A retry may be answered by a replica that is far behind.
+                let least_ms = if flight.unknown > 0 { self.known.time_ms } else { 0 };
+                let (time_ms, heard_at) = (progress.time_ms.max(least_ms), Some(flight.sent_at));
+                if self.doubt_ms < progress.time_ms {
+                    self.doubt_ms = 0;
+                }
                 flight.request.writes.append(&mut flight.withheld);
                 if replies.len() < flight.callers.len() {
                     self.waiting.put_back(flight.split_off(replies.len()));
                 }
+                self.take_time(Hints { time_ms, heard_at, ..self.hints() });
                 self.end(replies.into_iter().map(Ending::Saved));
             }
             Answer::Done(..) | Answer::Unknown => {
                 self.is_settled = false;
-                flight.unknown += u32::from(flight.probe.is_none());
+                if flight.probe.is_none() {
+                    flight.unknown += 1;
+                    self.doubt_ms = flight.request.expires_ms;
+                }
                 flight.extensions += 1;
                 self.leader = after(self.leader);
             }
@@ -512,7 +550,7 @@ impl<Tag> Writer<Tag> {
                 }
                 self.sequence += 1;
                 flight.request.sequence = self.sequence;
-                flight.request.expires_ms = self.known.time_ms + life_ms;
+                flight.request.expires_ms = self.doubt_ms.max(self.known.time_ms + life_ms);
             }
             Refusal::TooHeavy(count) if flight.unknown == 0 => {
                 self.waiting.put_back(flight.split_off(count.max(1)));
@@ -542,6 +580,8 @@ impl<Tag> Writer<Tag> {
             Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
                 flight.withhold_after(0)
             }
+            Refusal::Overtaken if flight.unknown > 0 => flight.withhold_after(0),
+            Refusal::Overtaken => self.give_up_overdue_flush(),
             // So it does here, and a flush that is denied can then fail alone.
             Refusal::Denied
                 if flight.is_patient && flight.unknown > 0 && !flight.request.writes.is_empty() =>
@@ -579,6 +619,17 @@ impl<Tag> Writer<Tag> {
         }
     }
 
+    /// Ends the flush for which the request was refused. Its other writes go again.
+    fn give_up_overdue_flush(&mut self) {
+        let mut flight = self.flight.take().expect("only a flight can be refused");
+        if let Some((_, index)) = flight.overdue {
+            flight.request.writes.remove(index);
+            flight.callers.remove(index).end(Ending::Overtaken, &mut self.ended);
+        }
+        self.waiting.put_back(flight.split_off(0));
+        self.phase = Phase::Ready;
+    }
+
     fn end(&mut self, endings: impl Iterator<Item = Ending>) {
         let flight = self.flight.take().expect("only a flight can end");
         for (callers, ending) in flight.callers.into_iter().zip(endings) {
@@ -589,12 +640,12 @@ impl<Tag> Writer<Tag> {
 
     /// A shard forgets a result once its request has expired.
     fn request_life_ms(&self) -> u64 {
-        REQUEST_LIFE_MS + if self.is_shared { RETRY_TIME.as_millis() as u64 } else { 0 }
+        if self.is_shared { SHARED_LIFE_MS } else { REQUEST_LIFE_MS }
     }
 
     fn next_flight(&mut self, now: Time) -> Flight<Tag> {
         self.sequence += 1;
-        let expires_ms = self.known.time_ms + self.request_life_ms();
+        let expires_ms = self.doubt_ms.max(self.known.time_ms + self.request_life_ms());
         let request = WriteRequest {
             client: self.client,
             sequence: self.sequence,

@@ -1,5 +1,6 @@
 //! What a start makes of a folder, after each way for its log to end.
 
+pub(super) mod devices;
 mod exports;
 mod one_flush;
 mod owners;
@@ -10,7 +11,6 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use oncue_store::{Entry, Epoch, Promises, Save, Snapshot, Table, decode, encode};
 use oncue_testing::{Need, require};
