@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,8 @@ use super::shared::Shared;
 
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that is not ready may decline a snapshot, and does not say so.
+const UNREADY_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Scrubber {
     pub(super) shared: Arc<Shared>,
@@ -70,10 +73,14 @@ impl Scrubber {
         self.disk.rebuild_log()
     }
 
-    /// Asks a replica for a snapshot, and waits for `is_done` for as long as the replica is ready.
+    /// Asks a replica for a snapshot, and waits for `is_done` for as long as one may still come.
     fn save_snapshot(&self, slot: usize, is_done: impl Fn() -> bool) -> io::Result<()> {
         self.shared.order(Order::SaveSnapshot { slot });
-        while !is_done() && self.shared.slot(slot).is_readable() {
+        let (slot, mut expected_at) = (self.shared.slot(slot), Instant::now());
+        while !is_done() && expected_at.elapsed() < UNREADY_WAIT {
+            if slot.is_readable() || slot.is_saving_snapshot.load(Ordering::Relaxed) {
+                expected_at = Instant::now();
+            }
             self.sleep(POLL_INTERVAL)?;
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -68,6 +69,32 @@ fn a_scrub_mends_files_that_are_deleted_or_cut_where_no_checksum_shows_it() {
             });
         }
     });
+}
+
+#[test]
+fn a_scrub_mends_the_log_of_a_replica_that_waits_for_its_admission() {
+    // The first has founded the shard.
+    (0..2).for_each(mend_while_waiting);
+}
+
+fn mend_while_waiting(server: usize) {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.stop(2);
+    write(&cluster.session(), Write::set("key", "precious"));
+    write(&cluster.session(), Write::set("later", "value"));
+    (0..2).for_each(|server| cluster.stop(server));
+    cluster.configure = |config| config.scrub_interval = Duration::from_millis(100);
+    cluster.try_start(server).unwrap();
+    let log = files(cluster.folder(server).join("log"), "raftlog").remove(0);
+    let at = fs::read(&log).unwrap().windows(8).position(|it| it == b"precious").unwrap();
+    File::options().write(true).open(log).unwrap().write_all_at(b"P", at as u64).unwrap();
+    wait_until("it is mended", || cluster.server(server).scrub_stats().mended > 0);
+    cluster.stop(server);
+    let (keys, is_whole) = export(&cluster.folder(server), "test");
+    assert!(is_whole && keys[&b"key"[..]] == b"precious");
+    cluster.empty(1 - server);
+    cluster.start_all();
+    assert!(["key", "later"].iter().all(|key| get(&cluster.session(), key).is_some()));
 }
 
 fn export(path: &Path, cache: &str) -> (BTreeMap<Vec<u8>, Vec<u8>>, bool) {

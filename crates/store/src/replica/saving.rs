@@ -323,9 +323,20 @@ impl Replica {
             self.settings.limits.log_on_disk_bytes.max(self.state.table.memory_bytes() / 2);
         // The replicas of a shard take turns, so that a majority's disks are seldom busy at once.
         let due = log_bytes > limit_bytes + limit_bytes / 8 * self.settings.rank as u64;
-        if (due || self.saving.is_snapshot_wanted) && (self.life.trusted || self.is_learner()) {
+        let (is_wanted, is_in_use) =
+            (self.saving.is_snapshot_wanted, self.life.trusted || self.is_learner());
+        if (due || is_wanted) && is_in_use || is_wanted && self.has_applied_its_disk() {
             self.start_snapshot();
         }
+    }
+
+    /// Whether a snapshot would take the place of nothing but what it holds itself. A replica that
+    /// waits for its admission may then save one, which is the only way to mend its disk.
+    fn has_applied_its_disk(&self) -> bool {
+        self.promises.disk == super::Disk::Whole
+            // The founder of a shard has inherited an empty log.
+            && self.promises.inherited.is_none_or(|(_, index)| index == 0)
+            && self.saving.received_index <= self.state.summary.index
     }
 
     fn start_snapshot(&mut self) {
