@@ -23,3 +23,4 @@ A recorder writes twice as much, and up to two more servers call each steward. T
 
 **What is left.** With two old disks, an empty one and an ignorant fourth server, only the shards that the empty one *recorded* stop. Those that it *held* still give old values, since their recorder is one of the old or ignorant servers.
 To every server that looks like a power cut with one lost disk, after which a shard must go on.
+The map of an imported cluster names no epoch, so there an empty recorder still passes for a new one.

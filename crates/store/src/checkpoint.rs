@@ -27,6 +27,15 @@ pub struct Checkpoint {
     pub(crate) fingerprint: u64,
 }
 
+impl Checkpoint {
+    /// Moves a record on to what a replica has `reached`, if that is later or of a new founding.
+    pub fn advance(&mut self, reached: Self) {
+        if reached > *self || reached.epoch.is_foreign_to(self.epoch) {
+            *self = reached;
+        }
+    }
+}
+
 impl View {
     /// Its last entry.
     pub fn checkpoint(&self) -> Checkpoint {

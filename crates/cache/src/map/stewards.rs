@@ -34,6 +34,11 @@ impl ShardMap {
         others.filter(|&index| self.servers[index].state.takes_shards()).take(STEWARDS).collect()
     }
 
+    /// Whether it has too few active servers to give every shard three recorders.
+    pub fn is_short_of_recorders(&self) -> bool {
+        self.servers.iter().filter(|it| it.state.takes_shards()).count() < 2 * STEWARDS
+    }
+
     /// The servers that record how far shards have come: the stewards, and then their deputies.
     pub fn recorders(&self) -> Vec<usize> {
         let mut recorders = self.stewards();

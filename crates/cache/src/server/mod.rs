@@ -32,6 +32,7 @@
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
+//! | `unwitnessed` | the same for a small cluster, which keeps it in etcd |
 //! | `status`, `turned_away` | what an operator is told |
 
 mod allowances;
@@ -70,6 +71,7 @@ mod slots;
 mod spinner;
 mod status;
 mod turned_away;
+mod unwitnessed;
 mod usage;
 mod wall_clock;
 mod workers;
@@ -117,6 +119,7 @@ pub struct Server {
     shared: Arc<Shared>,
     config: ServerConfig,
     client: Client,
+    disk: Arc<Disk>,
     had_kept_map: bool,
     keeper: Arc<Mutex<Keeper>>,
     threads: Vec<JoinHandle<()>>,
@@ -162,6 +165,7 @@ impl Server {
             shared: Arc::clone(&shared),
             config,
             client: client.clone(),
+            disk: Arc::clone(&disk),
             had_kept_map,
             keeper: Arc::new(keeper.into()),
             threads: Vec::new(),

@@ -47,10 +47,7 @@ impl Records {
             self.receipts.insert(server, receipt);
         }
         for &(shard_id, reached) in logs {
-            let recorded = self.committed.entry(shard_id).or_insert(reached);
-            if reached > *recorded || reached.epoch.is_foreign_to(recorded.epoch) {
-                *recorded = reached;
-            }
+            self.committed.entry(shard_id).or_insert(reached).advance(reached);
         }
     }
 }

@@ -5,6 +5,7 @@ mod etcd;
 mod file;
 mod follow;
 mod lineage;
+mod reached;
 #[cfg(test)]
 mod tests;
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use oncue_cache::{EtcdEntry, ShardMap};
+use oncue_store::Checkpoint;
 
 use crate::{Error, invalid};
 
@@ -35,6 +36,14 @@ impl Etcd {
     }
 
     pub(super) fn swap(&self, _: &Stored, _: &Arc<ShardMap>) -> Result<bool, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn add_reached(&self, _: &str, _: &[(u64, Checkpoint)]) -> Result<(), Error> {
+        match self.never {}
+    }
+
+    pub(super) fn all_reached(&self) -> Result<Vec<(u64, Checkpoint)>, Error> {
         match self.never {}
     }
 

@@ -112,8 +112,14 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
     runtime.spawn(events::log_changes(running.clone()));
     let mut signals = drain::catch_signals()?;
     let (follower, waiting) = (running.clone(), signals.handle());
+    let mut has_heard = false;
     started.source.follow(move |map| {
-        let server = &follower.wait().server;
+        let Running { server, source, .. } = follower.wait();
+        if !has_heard {
+            let unread = |error: oncue_fleet::Error| oncue_cache::Error::Invalid(error.to_string());
+            server.hear_of_entries(&source.kept_entries().map_err(unread)?)?;
+            has_heard = true;
+        }
         server.follow(map)?;
         if server.needs_restart() {
             tracing::warn!("it started without a cache that it must hold, so it starts again");
@@ -121,6 +127,9 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
         }
         Ok(())
     })?;
+    let reporter = running.clone();
+    let unwitnessed = move || reporter.wait().server.unwitnessed_entries();
+    started.source.keep_entries(started.name.clone(), unwitnessed)?;
     steward::start(started.source.clone(), started.host.client(), started.name.clone())?;
     let was_told = signals.forever().next().is_some();
     drain::drain(started);

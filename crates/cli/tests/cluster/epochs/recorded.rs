@@ -2,14 +2,16 @@
 //!
 //! With one shard, its three servers are the stewards, and s3 is their deputy.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use oncue_cache::ShardMap;
-use oncue_rig::DiskState::{self, Kept, Old};
-use oncue_testing::wait_until;
+use oncue_fleet::MapSource;
+use oncue_rig::DiskState::{self, Empty, Kept, Old};
+use oncue_testing::{Need, require, wait_until};
 
 use super::Story;
 use crate::support::{is_frozen, oncue, signal};
@@ -82,6 +84,55 @@ fn two_old_disks_give_no_answer_although_the_third_knows_no_better() {
     fs::remove_dir_all(disk.path()).and_then(|()| fs::rename(true_disk, disk.path())).unwrap();
     story.reboot(1, Kept);
     story.assert_all_are_read();
+}
+
+/// Three servers. s2 is down, and s0 and s1 are copied before they save more.
+fn save_without_the_third(flags: &[&str]) -> Story {
+    let mut story = Story::begin_with(flags, "first");
+    story.stop(2, SIGKILL);
+    (0..2).for_each(|server| story.freeze_and_copy(server));
+    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.save("k", "second");
+    story
+}
+
+fn cut_power(story: &mut Story, disks: [DiskState; 3]) {
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    disks.into_iter().enumerate().for_each(|(server, disk)| story.reboot(server, disk));
+}
+
+#[test]
+fn etcd_stops_two_bad_disks_of_three_and_no_sound_ones() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    for (disks, stops) in
+        [([Old, Old, Kept], true), ([Old, Empty, Kept], true), ([Empty, Kept, Kept], false)]
+    {
+        let mut story = save_without_the_third(&["--shards", "1", "--etcd"]);
+        let source = MapSource::open(story.cluster.map.as_ref(), None).unwrap();
+        let mut seen = BTreeSet::new();
+        wait_until("etcd has had several records", || {
+            story.save("k", "second");
+            seen.insert(source.kept_entries().unwrap());
+            seen.len() > 3
+        });
+        cut_power(&mut story, disks);
+        if stops {
+            story.assert_stands_still();
+            story.await_page(0, BEHIND);
+        } else {
+            story.assert_all_are_read();
+        }
+    }
+}
+
+#[test]
+#[ignore = "known bug: three-servers-forget-what-only-two-knew"]
+fn with_nobody_outside_two_old_disks_give_no_answer() {
+    let mut story = save_without_the_third(&["--shards", "1"]);
+    cut_power(&mut story, [Old, Old, Kept]);
+    (0..3).for_each(|_| story.assert_stands_still());
 }
 
 /// The frozen processes wake as restored images of their memory would: they never stopped.

@@ -11,6 +11,10 @@ impl Keys {
         format!("{}/data/tag", self.head)
     }
 
+    pub(super) fn reached(&self) -> String {
+        format!("{}/data/reached", self.head)
+    }
+
     pub(super) fn change(&self, from_version: u64) -> String {
         format!("{}/data/changes/{from_version:020}", self.head)
     }

@@ -5,6 +5,7 @@
 //! KEY/data/tag                 a hash of the head, to ask whether that has changed
 //! KEY/data/changes/VERSION     the change from that version to the next
 //! KEY/data/snapshots/ID/PIECE  the whole map, as of some version
+//! KEY/data/reached/SERVER      no part of the map: how far the shards that it led have come
 //! ```
 //!
 //! A version exists once a transaction has replaced the head. Followers watch only the head, so
@@ -13,6 +14,7 @@
 mod format;
 mod history;
 mod keys;
+mod reached;
 mod read;
 mod write;
 

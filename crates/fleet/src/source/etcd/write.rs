@@ -102,7 +102,7 @@ impl Etcd {
     }
 
     /// A change of the map matters more, so a failure is only logged.
-    fn compact(&self, revision: i64) {
+    pub(super) fn compact(&self, revision: i64) {
         let result = self.client.call(async |client| match client.compact(revision).await {
             Err(error) if error.message().contains("has been compacted") => Ok(()),
             result => result,

@@ -1,0 +1,38 @@
+//! What a small cluster keeps outside itself, in etcd, for want of [recorders](super::recorder).
+//!
+//! While a replica is away, only the other two know how far the shard has come. If both then go
+//! back in time, nothing on any of the three shows it.
+
+use oncue_store::Checkpoint;
+
+use super::Server;
+use super::inbox::Input;
+use crate::Error;
+
+impl Server {
+    /// By shard id, the last entry of each durable shard that it leads without one of the replicas.
+    pub fn unwitnessed_entries(&self) -> Vec<(u64, Checkpoint)> {
+        let slots = self.shared.held_slots().filter(|slot| {
+            let lacks_one = slot.status.load().as_ref().is_some_and(|it| !it.unheard.is_empty());
+            lacks_one && !slot.is_volatile && slot.is_readable()
+        });
+        slots.filter_map(|slot| Some((slot.id, slot.view.load().as_ref()?.checkpoint()))).collect()
+    }
+
+    /// Takes what [`Server::unwitnessed_entries`] has said on any server. A replica whose log ends
+    /// before its entry leads no more until it has that. Call this before the first
+    /// [`Server::follow`], and again if it fails.
+    pub fn hear_of_entries(&self, entries: &[(u64, Checkpoint)]) -> Result<(), Error> {
+        for &(shard_id, recorded) in entries {
+            // A longer log is not judged, since a replaced pair that ran on may have left the entry.
+            let last_index = self.disk.log.promises(shard_id).unwrap_or_default().last_index();
+            if let Some(slot) = self.shared.find(shard_id).filter(|_| last_index < recorded.index) {
+                let input = Input::Recorded { slot, recorded, is_restored: false };
+                self.shared
+                    .submit(input)
+                    .map_err(|_| Error::Invalid("the server is busy".into()))?;
+            }
+        }
+        Ok(())
+    }
+}

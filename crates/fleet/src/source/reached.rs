@@ -1,0 +1,54 @@
+//! etcd as the recorder of a cluster that is too small to give each shard three of its own.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use oncue_store::Checkpoint;
+
+use super::MapSource;
+use super::etcd::Etcd;
+use crate::Error;
+
+const ROUND: Duration = Duration::from_millis(800);
+
+impl MapSource {
+    /// Keeps storing what `entries` gives, which is the [unwitnessed entries] of the server `name`,
+    /// on a thread that lasts as long as the process. It does nothing unless the map lives in etcd.
+    ///
+    /// [unwitnessed entries]: oncue_cache::Server::unwitnessed_entries
+    pub fn keep_entries(
+        &self,
+        name: String,
+        entries: impl Fn() -> Vec<(u64, Checkpoint)> + Send + 'static,
+    ) -> Result<(), Error> {
+        let source = self.clone();
+        crate::spawn("map-reached", move || {
+            let (mut stored, mut has_failed) = (Vec::new(), false);
+            loop {
+                sleep(ROUND);
+                let Some(etcd) = source.recording_etcd() else { continue };
+                let entries = entries();
+                if entries.iter().all(|it| stored.contains(it)) {
+                    continue;
+                }
+                match etcd.add_reached(&name, &entries) {
+                    Ok(()) => (stored, has_failed) = (entries, false),
+                    Err(error) if !std::mem::replace(&mut has_failed, true) => tracing::warn!(
+                        "cannot record how far its shards have come, and keeps trying: {error}"
+                    ),
+                    Err(_) => {}
+                }
+            }
+        })
+    }
+
+    /// What all servers have [kept](Self::keep_entries), for
+    /// [`Server::hear_of_entries`](oncue_cache::Server::hear_of_entries).
+    pub fn kept_entries(&self) -> Result<Vec<(u64, Checkpoint)>, Error> {
+        self.recording_etcd().map_or(Ok(Vec::new()), Etcd::all_reached)
+    }
+
+    fn recording_etcd(&self) -> Option<&Etcd> {
+        self.0.etcd.as_ref().filter(|_| self.latest().is_short_of_recorders())
+    }
+}
