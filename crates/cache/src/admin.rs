@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, REACH, RESERVE, STATUS, call_error, decompress, undecodable,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, REACH, RESERVE, SET_ASIDE, STATUS, call_error, decompress,
+    undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -209,6 +210,28 @@ pub async fn report(
 /// An earlier release answers [`ErrorKind::UnknownMethod`].
 pub async fn usable_disk_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
     let outcome = call(client, server, DISK_ROOM, &[]).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// What a replica left in its server's `set-aside/` when its shard moved away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    /// Its [shard's id](crate::ShardMap::shard_id).
+    pub shard_id: u64,
+    /// Where it is, on that server.
+    pub path: String,
+    /// The [position](Epoch::position) of its last entry, or 0 if some of it is missing.
+    pub position: u64,
+}
+
+/// A server's most advanced such copy of each of these shards. It reads them, which takes time.
+/// An earlier release answers [`ErrorKind::UnknownMethod`].
+pub async fn set_aside(
+    client: &Client,
+    server: SocketAddr,
+    shard_ids: &[u64],
+) -> Outcome<Vec<SetAside>> {
+    let outcome = call(client, server, SET_ASIDE, &encode(&shard_ids)).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

@@ -24,6 +24,8 @@ pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");
 pub(crate) const SCAN: RawMethod = Method::raw_read(STORE_SERVICE, "scan");
 /// Nothing; a number of bytes.
 pub(crate) const DISK_ROOM: RawMethod = Method::raw_read(STORE_SERVICE, "disk-room");
+/// Shards' ids; a `SetAside` for each that has a copy.
+pub(crate) const SET_ASIDE: RawMethod = Method::raw_read(STORE_SERVICE, "set-aside");
 pub(crate) const RESERVE: RawMethod = Method::raw_write(STORE_SERVICE, "reserve");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 

@@ -31,7 +31,8 @@ pub(crate) fn describe((server, silence): &(&ServerEntry, Silence)) -> String {
 pub(crate) fn find_deaf(flag: &MapFlag) -> Option<String> {
     let map = flag.open(None).ok()?.latest();
     let host = node::calling_host(&map, flag.secret().ok()?, Config::new).ok()?;
-    let has_heard_any = !Survey::take(&host.client(), &map).servers.is_empty();
+    let survey = Survey::take(&host.client(), &map);
+    let has_heard_any = !survey.servers.is_empty() || !survey.denials.is_empty();
     drop(host);
     let silent = Vec::from_iter(map.servers.iter().filter(|_| !has_heard_any).take(THREADS_MAX));
     let is_deaf = |(_, why): &&(_, Silence)| matches!(why, Silence::Deaf | Silence::WireVersion(_));

@@ -61,6 +61,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
     loop {
         let map = source.refresh()?;
         let survey = Survey::take_within(client, &map, ANSWER_TIME);
+        survey.check_allowed()?;
         let replicas = AllReplicas::new(&survey);
         let (choices, mut awaited) = epochs::empty_shards(&map, &survey);
         let shards = map.caches.iter().flat_map(|it| (0..it.shards.len()).map(move |at| (it, at)));
@@ -81,6 +82,8 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             if lossy.is_empty() {
                 failure = epochs::tell_shards(&map, client, &new).err().or(failure);
             } else {
+                let chosen = Vec::from_iter(lossy.iter().map(|choice| &choice.replica));
+                crate::set_aside::check(client, (&map, &survey), &chosen)?;
                 done.given_up = Some(begin_again(source, client, &lossy, terms.force)?);
                 done.shards += lossy.len();
                 begun_again.extend(lossy.iter().map(|choice| choice.replica.shard_id));
@@ -229,7 +232,7 @@ fn record(source: &MapSource, stages: &[(Shard, Stage)]) -> Result<usize, Error>
     source.edit(write).map(|_| count)
 }
 
-fn some_of(names: &[String]) -> String {
+pub(crate) fn some_of(names: &[String]) -> String {
     match names.split_at_checked(NAMES_MAX) {
         Some((some, rest @ [_, ..])) => format!("{} and {} more", some.join(", "), rest.len()),
         _ => names.join(", "),

@@ -20,6 +20,7 @@ pub mod edits;
 pub mod epochs;
 mod founding;
 mod hosts;
+pub mod set_aside;
 mod source;
 pub mod steward;
 

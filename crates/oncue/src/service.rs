@@ -185,7 +185,8 @@ impl Service {
     }
 
     /// Runs its handlers for every workload that may call this host. Each handler must then use
-    /// [`Context::check_access`], with the name of what its request is about.
+    /// [`Context::check_access`], with the name of what its request is about. A method
+    /// that is named in [`Self::requiring`] still needs that access to this service.
     pub fn checking_its_own_access(self) -> Self {
         Self { checks_own_access: true, ..self }
     }
@@ -312,7 +313,7 @@ impl Service {
                 None if method.is_write => Access::Write,
                 None => Access::Read,
             };
-            let is_checked = !self.checks_own_access;
+            let is_checked = !self.checks_own_access || self.required.contains_key(method.name);
             Box::new(move |request: RawRequest| {
                 let RawRequest {
                     mut payload, arrived_at, deadline, priority, cancellation, ..

@@ -60,6 +60,11 @@ impl FromStr for Policy {
                 }
             }
         }
+        // It would empty every credential, and is more likely a file that was cut or mistaken.
+        if pairs.is_empty() {
+            let advice = "list at least one in a table like [WORKLOAD.SERVICE]";
+            return Err(Error::Invalid(format!("the policy lets no workload call any; {advice}")));
+        }
         Ok(Self { pairs, services })
     }
 }

@@ -151,7 +151,7 @@ fn a_rotation_fails_no_call_and_a_caller_that_is_removed_is_shut_out() {
         });
     }
     wait_until("the old key is useless", || is_shut_out(&old, &back));
-    authority.issue("").unwrap();
+    authority.issue("leaf.shop.read = ['ads']").unwrap();
     let elsewhere = Authority { secret: authority.secret.clone(), folder: TempDir::new().unwrap() };
     elsewhere.issue(POLICY).unwrap();
     let kept = elsewhere.start("web");
@@ -220,6 +220,8 @@ fn a_bad_policy_is_refused_and_changes_no_file() {
         ("back.shop.own = ['web']", "lists read, write and admin"),
         ("back.shop.read = ['a/b']", "cannot name a workload"),
         ("back.'a b'.read = ['web']", "without spaces"),
+        ("", "lets no workload"),
+        ("back.shop.read = []", "lets no workload"),
         (&many, "over 64 workloads"),
     ] {
         let error = authority.issue(policy).unwrap_err().to_string();
@@ -229,4 +231,13 @@ fn a_bad_policy_is_refused_and_changes_no_file() {
     let credential = Secret::load(authority.path("web")).unwrap();
     assert!(POLICY.parse::<Policy>().unwrap().issue(&credential, authority.folder.path()).is_err());
     assert!(credential.rotate(Rotation::Add).is_err());
+}
+
+#[test]
+fn a_service_that_checks_its_own_access_still_has_what_it_requires() {
+    let authority = Authority::new();
+    let back = Host::bind(authority.config("back")).unwrap();
+    let back = back.service(shop().checking_its_own_access()).start().unwrap();
+    assert_eq!(names_seen(&authority.start("ads"), back.address()), ["ads", "ads", "-"]);
+    assert_eq!(names_seen(&authority.start("boss"), back.address()), ["boss"; 3]);
 }

@@ -32,7 +32,7 @@
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
-//! | `status`, `turned_away` | what an operator is told |
+//! | `status`, `turned_away`, `inventory` | what an operator is told |
 
 mod allowances;
 mod answers;
@@ -51,6 +51,7 @@ mod housekeeper;
 mod inbox;
 #[cfg(all(test, shuttle))]
 mod interleavings;
+mod inventory;
 mod links;
 mod map_saver;
 mod outlets;
@@ -95,6 +96,7 @@ use self::engine::Engine;
 use self::holding::{Holding, all_shards};
 use self::holdings::{Keeper, holdings, load_all};
 use self::housekeeper::Housekeeper;
+use self::inventory::Inventory;
 use self::links::Links;
 use self::map_saver::{MapSaver, Unsaved};
 use self::outlets::Queues;
@@ -119,6 +121,7 @@ pub struct Server {
     client: Client,
     had_kept_map: bool,
     keeper: Arc<Mutex<Keeper>>,
+    inventory: Arc<Inventory>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -163,9 +166,11 @@ impl Server {
             client: client.clone(),
             had_kept_map,
             keeper: Arc::new(keeper.into()),
+            inventory: Arc::new(Inventory::new()),
             threads: Vec::new(),
         };
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
+        server.start_inventory(Arc::clone(&disk))?;
         server.start_engines(own_server, Arc::clone(&disk))?;
         server.start_recorder(Arc::clone(&disk))?;
         server.start_roll_call(disk)?;
@@ -220,6 +225,11 @@ impl Server {
         self.spawn("store-records", move || recorder::keep_saving(&shared, &disk))
     }
 
+    fn start_inventory(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
+        let (shared, inventory) = (Arc::clone(&self.shared), Arc::clone(&self.inventory));
+        self.spawn("store-inventory", move || inventory.run(&shared, &disk))
+    }
+
     fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
         let cpus = self.config.background_cpus.clone();
         let what = format!("the thread {name}");
@@ -264,7 +274,11 @@ impl Server {
         let cache = |name| (name, services::cache_service(&self.shared, name, hook.clone()));
         let store = (
             STORE_SERVICE,
-            services::store_service(&self.shared, self.client.clone(), &self.config),
+            services::store_service(
+                (&self.shared, &self.inventory),
+                self.client.clone(),
+                &self.config,
+            ),
         );
         let guarantee = |(name, service): (&str, Service)| {
             service.guaranteed_cores(self.config.guaranteed_cores.get(name).copied().unwrap_or(0.0))

@@ -18,13 +18,14 @@ use zerocopy::FromBytes;
 use super::answers::{self, Waiter};
 use super::config::{ReadHook, ServerConfig};
 use super::inbox::{Heard, Input};
+use super::inventory::Inventory;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, REACH, REPLICATE, RESERVE, SCAN, SET_ASIDE, STATUS,
     STORE_SERVICE, ScanRequest, compress, join,
 };
 
@@ -91,12 +92,12 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 }
 
 pub(super) fn store_service(
-    shared: &Arc<Shared>,
+    (shared, inventory): (&Arc<Shared>, &Arc<Inventory>),
     client: Client,
     config: &ServerConfig,
 ) -> Service {
     let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
-    let for_room = Arc::clone(shared);
+    let (for_room, inventory) = (Arc::clone(shared), Arc::clone(inventory));
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
     let for_scans = Arc::clone(shared);
@@ -131,6 +132,11 @@ pub(super) fn store_service(
             let usable_bytes = for_room.disk_verdict.load().usable_bytes;
             Ok(encode(&if for_room.is_log_blocked() { 0 } else { usable_bytes }).into())
         })
+        .handle_async(SET_ASIDE, move |_, request| {
+            let (inventory, shard_ids) = (Arc::clone(&inventory), decode(&request));
+            async move { Ok(encode(&inventory.ask(shard_ids.map_err(malformed)?).await?).into()) }
+        })
+        .requiring(SET_ASIDE, Access::Read)
         .requiring(DISK_ROOM, Access::Read)
         .requiring(STATUS, Access::Read)
         .requiring(SCAN, Access::Read)

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use oncue::{Client, Config};
 use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
@@ -58,7 +58,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             })?;
             let latest = source.latest();
             let host = node::calling_host(&latest, map.secret()?, Config::new)?;
-            match survey_once_serving(&latest, &host.client(), latest.cache(&name)?) {
+            match survey_once_serving(&latest, &host.client(), latest.cache(&name)?)? {
                 Some(_) => format!("{name} is ready; use it with `--cache {name}`"),
                 None => format!("{name} is founded, and serves once its servers have this map"),
             }
@@ -78,18 +78,19 @@ pub(super) fn survey_once_serving(
     map: &ShardMap,
     client: &Client,
     cache: &CacheEntry,
-) -> Option<Survey> {
+) -> Result<Option<Survey>> {
     let started = Instant::now();
     while started.elapsed() < SERVING_WAIT {
         let survey = Survey::take(client, map);
+        survey.check_allowed()?;
         let ready =
             survey.servers.values().flatten().filter(|it| it.ready && it.cache == cache.name);
         if BTreeSet::from_iter(ready.map(|it| it.shard)).len() == cache.shards.len() {
-            return Some(survey);
+            return Ok(Some(survey));
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    None
+    Ok(None)
 }
 
 pub(super) fn warn_of_small_shards(cache: &CacheEntry) {
@@ -99,10 +100,24 @@ pub(super) fn warn_of_small_shards(cache: &CacheEntry) {
     }
 }
 
+pub(super) fn map_lacks(name: &str) -> anyhow::Error {
+    anyhow!(
+        "the servers have the cache {name}, which this map lacks; point --map at the latest copy, \
+         or bring etcd back"
+    )
+}
+
 fn list(flag: &MapFlag) -> Result<String> {
-    let map = flag.open(None)?.refresh()?;
+    let source = flag.open(None)?;
+    let map = source.refresh()?;
     let host = node::calling_host(&map, flag.secret()?, Config::new)?;
     let survey = Survey::take(&host.client(), &map);
+    survey.check_allowed()?;
+    // A cache may have been added meanwhile.
+    let map = source.refresh()?;
+    if let Some(name) = survey.caches.values().flatten().find(|name| map.cache(name).is_err()) {
+        return Err(map_lacks(name));
+    }
     let ready = survey.servers.values().flatten().filter(|replica| replica.ready);
     let shards = BTreeMap::from_iter(ready.map(|it| ((&it.cache, it.shard), it)));
     let row = |cache: &CacheEntry| {

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use oncue::{Client, Config, Host, Outcome, Refusal, Unanswered};
-use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
+use oncue_cache::{Disk, ReplicaStatus, ServerEntry, ShardMap, admin};
 use oncue_fleet::steward::Survey;
-use oncue_fleet::{MapSource, epochs};
+use oncue_fleet::{MapSource, epochs, set_aside};
 use tokio::task::JoinSet;
 
 use crate::flags::{self, MapFlag};
@@ -20,6 +20,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 const RIVAL_EPOCH: &str = "this map has another epoch of the same number, as after `trust` on two \
     copies of it; give every node the other copy, and restart those that had this one";
+
+const ALL_ARE_OLD: &str = "if all the data folders were put back on purpose, stop the servers, put \
+    the copies back again with the map that they had, and reboot the machines or delete oncue-* in \
+    each server's --memory-dir, as docs/backup.md says";
 
 type Failure = (ServerEntry, Unanswered);
 
@@ -89,8 +93,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let (source, host, timeout) = cluster.reach()?;
             let (caller, map) = (Caller::new(host.client(), timeout), source.latest());
             let findings = node::runtime(1)?.block_on(survey(&map, &caller));
+            let advice = advice_on_copies(&host.client(), &map, &findings);
             drop(host);
-            status(&map, findings)
+            status(&map, findings, advice)
         }
         Command::Trust { shard: (cache, shard), server, force, cluster } => {
             let (source, host, timeout) = cluster.reach()?;
@@ -101,7 +106,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let map = source.latest();
             map.server_index(&server).context("give --server a name from the map")?;
             let survey = Survey::take_within(&host.client(), &map, timeout / 2);
+            survey.check_allowed()?;
             let choice = epochs::choose(&map, &survey, (&cache, shard), &server)?;
+            set_aside::check(&host.client(), (&map, &survey), &[&choice.replica])?;
             trust(&source, &host.client(), choice, force)
         }
         Command::Export { path, cache, memory_dir } => {
@@ -200,6 +207,26 @@ fn missing_replicas(map: &ShardMap, server: &str, known_caches: &[String]) -> Ve
     lines
 }
 
+/// The ways in which stopped shards may go on without giving up what a folder holds.
+fn advice_on_copies(client: &Client, map: &ShardMap, findings: &Findings) -> Vec<String> {
+    let shards = findings.replicas.chunk_by(|one, next| one.shard_id == next.shard_id);
+    let mut stopped = shards.filter(|all| {
+        all.iter().any(|it| it.needs_operator && !it.is_volatile) && !all.iter().any(|it| it.ready)
+    });
+    let best = stopped.clone().filter_map(|all| all.iter().max_by_key(|it| it.log_end));
+    let has_answered = |server: &&ServerEntry| findings.failures.iter().all(|it| it.0 != **server);
+    let servers = Vec::from_iter(map.servers.iter().filter(has_answered));
+    let mut lines = match set_aside::better_copies(client, &servers, &Vec::from_iter(best)) {
+        Ok(lines) if lines.is_empty() => lines,
+        Ok(lines) => [lines, vec![set_aside::ADVICE.into()]].concat(),
+        Err(error) => vec![error.to_string()],
+    };
+    if stopped.any(|all| all.iter().all(|it| it.disk == Disk::Damaged)) {
+        lines.push(ALL_ARE_OLD.into());
+    }
+    lines
+}
+
 /// Whether the map and the replica have different epochs of one number. The replica is well by
 /// itself, but refuses every client that has this map.
 fn has_rival_epoch(map: &ShardMap, replica: &ReplicaStatus) -> bool {
@@ -207,7 +234,11 @@ fn has_rival_epoch(map: &ShardMap, replica: &ReplicaStatus) -> bool {
     in_map.is_ok_and(|epoch| epoch.number == replica.epoch.number && epoch != replica.epoch)
 }
 
-fn status(map: &ShardMap, Findings { mut replicas, missing, failures }: Findings) -> Result<()> {
+fn status(
+    map: &ShardMap,
+    Findings { mut replicas, missing, failures }: Findings,
+    advice: Vec<String>,
+) -> Result<()> {
     for replica in replicas.iter_mut().filter(|replica| has_rival_epoch(map, replica)) {
         replica.problem.get_or_insert_with(|| RIVAL_EPOCH.into());
     }
@@ -221,6 +252,7 @@ fn status(map: &ShardMap, Findings { mut replicas, missing, failures }: Findings
         }
     }
     lines.extend(silences::examine(&silent).iter().map(silences::describe));
+    lines.extend(advice);
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     let troubled = missing.len()
         + replicas.iter().filter(|replica| !replica.ready || replica.problem.is_some()).count();

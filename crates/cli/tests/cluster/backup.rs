@@ -157,6 +157,7 @@ fn a_backup_is_private_spares_other_files_and_has_every_cache_or_fails() {
     let whole = fs::read(at("notes")).unwrap();
     expect_refusal(with_old_map(), "the cache orders, which this map lacks");
     assert_eq!(fs::read(at("notes")).unwrap(), whole);
+    expect_refusal(oncue(&["cache", "list", "--map", &at("up/old.toml")]), "which this map lacks");
 }
 
 #[test]

@@ -202,6 +202,16 @@ fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_f
     );
     expect_refusal("web", &["get", "key", "--cache=added"], "web lacks `read` access to added");
 
+    for command in [
+        "cluster status",
+        "cluster can-stop s0",
+        "cluster found",
+        "cache list",
+        "shard trust default/0 --server s0",
+    ] {
+        expect_refusal("leaf", &Vec::from_iter(command.split(' ')), "denies its status");
+    }
+
     let backup = path("backup");
     expect_refusal("saver", &["backup", &backup], "saver lacks `read` access to added");
     expect_refusal("leaf", &["backup", &backup], "leaf may not call store/scan");

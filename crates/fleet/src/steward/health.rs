@@ -49,7 +49,9 @@ pub async fn reasons_not_to_stop(
     let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
     let survey = Survey::ask(&client, map, &servers, time).await;
     let mut reasons = shards_that_need(map, &survey, name);
-    if reasons.is_empty() && survey.servers.is_empty() {
+    if let Err(denial) = survey.check_allowed() {
+        reasons = vec![denial.to_string()];
+    } else if reasons.is_empty() && survey.servers.is_empty() {
         reasons.push("no server answers; check the map and the secret".into());
     } else if reasons.is_empty() && is_reserved != survey.hears(name) {
         reasons.push(format!("{name} answers only at times; ask again"));

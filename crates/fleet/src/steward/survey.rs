@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
-use oncue::Client;
+use oncue::{Client, ErrorKind, Outcome};
 use oncue_cache::{
     CacheEntry, Capacity, MapSeen, MoveEntry, ReplicaStatus, ServerEntry, ServerState, ShardMap,
     admin,
@@ -13,7 +13,7 @@ use oncue_cache::{
 use super::health::CatchUps;
 use super::plan::MOVE_PATIENCE;
 use super::saved_moves::SavedMoves;
-use crate::call_all;
+use crate::{Error, call_all, invalid};
 
 /// A server that is busy refuses at once, so it is asked again.
 const ATTEMPTS: usize = 2;
@@ -32,6 +32,8 @@ pub struct Survey {
     pub caches: BTreeMap<String, Vec<String>>,
     /// The map that each of them has read, of those that say.
     pub maps: BTreeMap<String, MapSeen>,
+    /// What each server said that denied this caller its status. It is not among the others.
+    pub denials: BTreeMap<String, String>,
 }
 
 impl Survey {
@@ -57,7 +59,12 @@ impl Survey {
             let calls = silent.map(async |it| (it, admin::report(&client, map, it).await));
             let calls = Vec::from_iter(calls);
             for (server, answer) in call_all(calls, ASKED_AT_ONCE).await {
-                if let Ok((replicas, capacity, caches, seen)) = answer.into_result() {
+                if let Outcome::Response(Err(error)) = &answer
+                    && error.kind == ErrorKind::Denied
+                {
+                    survey.denials.insert(server.name.clone(), error.to_string());
+                } else if let Ok((replicas, capacity, caches, seen)) = answer.into_result() {
+                    survey.denials.remove(&server.name);
                     survey.servers.insert(server.name.clone(), replicas);
                     survey.capacities.insert(server.name.clone(), capacity);
                     survey.caches.insert(server.name.clone(), caches);
@@ -95,6 +102,14 @@ impl Survey {
                 let recorded = cache.rosters.get(shard).map_or(0, |it| it.version);
                 roster.version > recorded + u32::from(cache.moves.contains_key(shard))
             })
+        })
+    }
+
+    /// Fails if a server denied this caller its status, which must not be taken for silence.
+    pub fn check_allowed(&self) -> Result<(), Error> {
+        let denial = self.denials.first_key_value();
+        denial.map_or(Ok(()), |(server, why)| {
+            Err(invalid(format!("{server} denies its status: {why}")))
         })
     }
 

@@ -10,6 +10,7 @@ use oncue_fleet::MapSource;
 use oncue_fleet::steward::Survey;
 
 use super::reader::{CALL_TIME, SHARD_PATIENCE};
+use crate::commands::cache::map_lacks;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -21,8 +22,7 @@ pub(super) fn check(map: &ShardMap, source: &MapSource, client: &Client) -> Resu
     for name in survey.caches.values().flatten().filter(|name| map.cache(name).is_err()) {
         ensure!(
             survey.servers.values().flatten().any(|it| it.cache == *name && it.is_volatile),
-            "the servers have the cache {name}, which this map lacks; point --map at the latest \
-             copy, or bring etcd back"
+            map_lacks(name)
         );
     }
     let is_heard = |server: &&usize| survey.hears(&latest.servers[**server].name);

@@ -192,7 +192,7 @@ fn check_target(
     replaces: bool,
 ) -> Result<()> {
     let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
-    let survey = crate::commands::cache::survey_once_serving(map, client, cache)
+    let survey = crate::commands::cache::survey_once_serving(map, client, cache)?
         .with_context(|| format!("a shard of {name} is down; see `oncue shard status`"))?;
     let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
     // This count may lag, but has the stale values and leases that a scan leaves out.

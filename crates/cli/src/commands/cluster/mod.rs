@@ -158,6 +158,9 @@ fn open_to_change_for(flag: &MapFlag, counts: fn(&MapSeen) -> bool) -> Result<Ma
         match flag.secret().and_then(|secret| node::calling_host(&map, secret, Config::new)) {
             Ok(host) => {
                 let mut survey = Survey::take(&host.client(), &map);
+                if let Err(error) = survey.check_allowed() {
+                    oncue_log::say!("warning: cannot ask for a later map, since {error}");
+                }
                 survey.maps.retain(|_, seen| counts(seen));
                 check_not_set_back(&source, &survey)?;
             }

@@ -96,6 +96,9 @@ fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
 }
 
 fn obstacle(map: &ShardMap, survey: &Survey) -> String {
+    if let Err(denial) = survey.check_allowed() {
+        return denial.to_string();
+    }
     let without_room = steward::replicas_without_room(map, survey).into_iter().next();
     if let Some(line) = steward::unshared_file(map, survey).or(without_room) {
         return line;

@@ -27,7 +27,11 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let time = Duration::from_millis(arguments.timeout_ms);
     let survey = Survey::take_within(&host.client(), &map, time);
     drop(host);
-    let is_silent = |server: &&ServerEntry| !survey.servers.contains_key(&server.name);
+    if survey.servers.is_empty() {
+        survey.check_allowed()?;
+    }
+    let is_silent =
+        |it: &&ServerEntry| !survey.hears(&it.name) && !survey.denials.contains_key(&it.name);
     let silences = silences::examine(&Vec::from_iter(map.servers.iter().filter(is_silent)));
     // With the wrong secret every server is silent, and nothing can be said of any.
     let may_be_secret = |(_, why): &&(_, Silence)| match why {
@@ -49,12 +53,14 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
     lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
-    if doubt.is_none() && map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
+    let is_sure = doubt.is_none() && survey.denials.is_empty();
+    if is_sure && map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
         let advice = "drain those whose machines are gone for good";
         lines
             .push(format!("too many servers are silent or unready, so none is given up; {advice}"));
     }
     lines.extend(server_table(&map, &survey));
+    lines.extend(survey.denials.iter().map(|(server, why)| format!("{server}: {why}")));
     lines.extend(silences.iter().map(silences::describe));
     lines.extend(super::check_not_set_back(&source, &survey).err().map(|it| it.to_string()));
     lines.extend(steward::unshared_file(&map, &survey));
@@ -102,6 +108,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
         };
         let capacity = survey.capacities.get(&server.name);
         let duty = if stewards.contains(&index) { "steward" } else { "" };
+        let absence = if survey.denials.contains_key(&server.name) { "denies" } else { "silent" };
         rows.push([
             server.name.clone(),
             server.address.to_string(),
@@ -112,7 +119,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             sum(|replica| replica.leads.into(), 1),
             sum(|replica| replica.memory_bytes, 1 << 20),
             capacity.map_or("-".into(), |it| (it.memory_limit_bytes >> 20).to_string()),
-            if replicas.is_some() { duty } else { "silent" }.into(),
+            if replicas.is_some() { duty } else { absence }.into(),
         ]);
     }
     output::table(header, rows)

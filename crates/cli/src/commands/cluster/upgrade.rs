@@ -16,6 +16,7 @@ pub(super) fn run(flag: &MapFlag) -> Result<String> {
     }
     let host = node::calling_host(&map, flag.secret()?, Config::new)?;
     let survey = Survey::take(&host.client(), &map);
+    survey.check_allowed()?;
     let holds_back = |&(server, replicas): &(&ServerEntry, usize)| {
         let reads_it = survey.capacities.get(&server.name).map(|it| it.newest_format >= format);
         !reads_it.unwrap_or(replicas == 0 && !server.state.takes_shards())
