@@ -41,6 +41,7 @@ No format 13 exists, so nothing is held back by the number yet. The rolling test
 ## The tests
 
 `crates/cache/tests/released/make.py` had `67ca83f` write four clusters: stopped, killed, about to flush, and in the middle of a move. Each has snapshots, a log after them, a past `trust`, and damaged copies. Each takes about 120 KB packed and 113 MB unpacked, since a snapshot needs 16 MiB of log.
+`0be6ce6b` wrote the same with format 12, and a backup. Those take 1.6 MB each, so only the stopped and the moving one are kept.
 The archives also hold what that release answered and exported, and the tests hold this one to it.
 
 A unit test builds each state that a crash can leave. The real program was also killed with `strace`, once at each of the 15 writes, flushes, allocations and renames of its first start. It kept its proof and all its keys every time.

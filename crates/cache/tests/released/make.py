@@ -6,7 +6,9 @@ disks that users have. Each is the `--dir` of an `oncue up` with four servers an
 
     reads, replies    requests for every key, and what the release answered
     exports/PATH.txt  what the release exported from each data folder and each kept copy
+    whole             the paths whose export succeeded (the archives of format 11 lack this)
     proofs/SERVER     the server's flush counter, from its tmpfs
+    backup            what `oncue backup` wrote after those replies, if the release has that
 """
 import contextlib, json, os, pathlib, shutil, signal, socket, subprocess, sys, tempfile, time
 
@@ -114,15 +116,19 @@ class Cluster:
         (self.folder / "reads").write_bytes("".join(f"{it}\r\n" for it in reads).encode())
 
     def pack(self, name):
-        folder = self.folder
+        folder, whole = self.folder, ""
         for path in [*folder.glob("s?"), *folder.glob("s?/set-aside/*"), *folder.glob("s?/damaged/*")]:
             record = folder / "exports" / f"{path.relative_to(folder)}.txt"
             record.parent.mkdir(parents=True, exist_ok=True)
-            record.write_bytes(subprocess.run([ONCUE, "shard", "export", path], capture_output=True).stdout)
+            export = subprocess.run([ONCUE, "shard", "export", path], capture_output=True)
+            record.write_bytes(export.stdout)
+            whole += f"{path.relative_to(folder)}\n" * (export.returncode == 0)
+        (folder / "whole").write_text(whole)
         (folder / "proofs").mkdir()
         for server, proof in self.proofs.items():
             shutil.copy(proof, folder / "proofs" / server)
-        parts = [*SERVERS, "map.toml", "reads", "replies", "exports", "proofs"]
+        parts = [*SERVERS, "map.toml", "reads", "replies", "exports", "whole", "proofs"]
+        parts += [path.name for path in folder.glob("backup")]
         flags = "--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-I", "xz -9e", "-cf"
         subprocess.run(["tar", *flags, OUTPUT / f"{name}.tar.xz", *parts], cwd=folder, check=True)
 
@@ -160,6 +166,7 @@ def live_through(cluster, has_flush):
     cluster.keys.append("AAEgAg== b")
     cluster.settle()
     cluster.record_replies()
+    cluster.oncue(f"backup {cluster.folder}/backup")
     cluster.settle()
 
 

@@ -12,7 +12,7 @@ use oncue_cache::ShardMap;
 use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, oncue};
+use crate::support::{Cluster, oncue, printed};
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../cache/tests/released");
 
@@ -64,7 +64,10 @@ impl Released {
         let sound = paths
             .iter()
             .rfind(|it| it.to_str().unwrap().starts_with(&format!("s2/set-aside/{trusted}")));
-        assert!(paths.len() >= 10 && sound.is_some());
+        // Later releases said themselves which are whole.
+        let whole = fs::read_to_string(self.folder.path().join("whole")).ok();
+        assert!(paths.len() >= if whole.is_some() { 6 } else { 10 });
+        assert!(whole.is_some() || sound.is_some());
         for path in paths.iter().filter(|path| is_wanted(path.to_str().unwrap())) {
             let output = oncue(&[
                 "shard",
@@ -75,6 +78,7 @@ impl Released {
             let (name, error) = (path.to_str().unwrap(), String::from_utf8_lossy(&output.stderr));
             let is_filling = name == "s3" && !map.caches[0].moves.is_empty();
             let is_whole = !name.starts_with("s2") && !is_filling || Some(path) == sound;
+            let is_whole = whole.as_ref().map_or(is_whole, |it| it.lines().any(|it| it == name));
             assert_eq!(output.status.success(), is_whole, "{name}: {error}");
             let (now, then) = (str::from_utf8(&output.stdout), format!("exports/{name}.txt"));
             let (now, then) = (sets(now.unwrap()), sets(&self.text(&then)));
@@ -129,7 +133,34 @@ fn a_cluster_of_format_11_that_was_killed_opens_whole() {
 
 #[test]
 fn a_cluster_of_format_11_finishes_its_move() {
-    let released = Released::unpack("format-11/moving");
+    check_move(&Released::unpack("format-11/moving"));
+}
+
+#[test]
+fn a_cluster_of_format_12_that_was_stopped_opens_whole() {
+    Released::unpack("format-12/stopped").check_upgrade(|_| {});
+}
+
+#[test]
+fn a_cluster_of_format_12_that_was_killed_finishes_its_move() {
+    check_move(&Released::unpack("format-12/moving"));
+}
+
+#[test]
+fn a_backup_of_the_release_with_format_12_is_restored_whole() {
+    let (released, folder) = (Released::unpack("format-12/stopped"), Scratch::new().unwrap());
+    let mut cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "3"]);
+    let backup = released.folder.path().join("backup");
+    printed(oncue(&["restore", backup.to_str().unwrap(), "--map", &cluster.map]));
+    cluster.connect(0).expect("mg AAEgAg== b f v\r\n", "VA 6 f3\r\nbinary\r\n");
+    cluster.stop(SIGTERM);
+    let now = printed(oncue(&["shard", "export", folder.path().join("s0").to_str().unwrap()]));
+    let then = ["s0", "s1", "s3"].map(|it| released.text(&format!("exports/{it}.txt"))).concat();
+    assert!(sets(&now).len() > 100);
+    assert_eq!(sets(&now), sets(&then));
+}
+
+fn check_move(released: &Released) {
     assert!(released.text("map.toml").contains("[caches.moves.0]"));
     released.check_upgrade(|cluster| {
         let map = || ShardMap::load(Path::new(&cluster.map)).unwrap();
