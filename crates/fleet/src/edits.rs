@@ -58,10 +58,24 @@ pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
         ))),
         Err(_) => {
             let served_by = map.caches.first().map(|first| first.service().into());
-            map.caches.push(CacheEntry { served_by, ..cache });
+            let cache = CacheEntry { served_by, ..cache };
+            if lacks_replicas(map, &cache) {
+                return Err(invalid(format!(
+                    "too few servers take shards, so {} would lack replicas for good; start or add \
+                     those that are gone or drained. Nothing was changed",
+                    cache.name
+                )));
+            }
+            map.caches.push(cache);
             Ok(())
         }
     }
+}
+
+/// Whether a cache was added with fewer replicas of a shard than the map's first cache has.
+pub fn lacks_replicas(map: &ShardMap, cache: &CacheEntry) -> bool {
+    let least = |cache: &CacheEntry| cache.shards.iter().map(|servers| servers.len()).min();
+    cache.served_by.is_some() && least(cache) < map.caches.first().and_then(least)
 }
 
 /// Changes a cache's [quota](CacheEntry::quota_mib).

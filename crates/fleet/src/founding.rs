@@ -11,7 +11,7 @@ use oncue::Client;
 use oncue_cache::{CacheEntry, Disk, Epoch, ReplicaStatus, ShardMap};
 
 use crate::epochs::{self, AllReplicas, Choice};
-use crate::steward::Survey;
+use crate::steward::{Survey, may_have_served};
 use crate::{Error, MapSource, invalid};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -68,6 +68,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
         let stages: Vec<_> = shards.map(|shard| (shard, stage(&map, &replicas, shard))).collect();
         if stages.iter().any(|(_, stage)| !matches!(stage, Stage::Founded)) {
             awaited = epochs::silent_witnesses(&map, &survey).cloned().chain(awaited).collect();
+            awaited.extend(stragglers(&map, &replicas, &stages));
             awaited = Vec::from_iter(BTreeSet::from_iter(awaited));
         }
         let mut forming = Vec::new();
@@ -102,7 +103,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             });
             forming.extend(pending.map(|((cache, shard), _)| format!("{}/{shard}", cache.name)));
             if forming.is_empty() {
-                done.shards += record(source, &stages)?;
+                done.shards += record(source, &map, &stages)?;
                 return Ok(done);
             }
         }
@@ -144,6 +145,17 @@ fn stage(map: &ShardMap, replicas: &AllReplicas, (cache, shard): Shard) -> Stage
     let latest = all.map(|it| it.latest_epoch).max().unwrap_or_default();
     let has_formed = all_have_logs(map, replicas, (cache, shard), latest);
     if has_formed { Stage::Formed(latest) } else { Stage::Forming }
+}
+
+/// The servers that have yet to hear that a shard which is not founded was placed again.
+fn stragglers(map: &ShardMap, replicas: &AllReplicas, stages: &[(Shard, Stage)]) -> Vec<String> {
+    let mut names = Vec::new();
+    for &((cache, shard), _) in stages.iter().filter(|(_, it)| !matches!(it, Stage::Founded)) {
+        let version = map.roster(cache, shard).version;
+        let behind = replicas.of(&cache.name, shard).filter(|it| it.roster.version < version);
+        names.extend(behind.map(|it| it.server.clone()));
+    }
+    names
 }
 
 /// Until then a replica's disk counts as lost, so a power cut would stop the shard.
@@ -189,6 +201,11 @@ fn resume(map: &ShardMap, replicas: &AllReplicas, mut choice: Choice) -> Choice 
     if is_begun && is_unnamed && replicas.of(cache, shard).all(agrees) {
         (choice.epoch, choice.is_lossy) = (epoch, false);
     }
+    // These lose their logs with no disk lost: at a restart, or by being placed again.
+    let forgets = choice.replica.is_volatile || choice.replica.roster.version > 0;
+    if forgets && is_unnamed && !replicas.of(cache, shard).any(may_have_served) {
+        choice.is_lossy = false;
+    }
     choice
 }
 
@@ -205,23 +222,30 @@ fn begin_again(
         return Err(invalid(format!(
             "these shards were founded before, and all their disks are empty now: {names}. Check \
              that the servers' disks are mounted. Nothing was changed; to give up every write that \
-             was saved in them, add --force"
+             was saved in them, add --force to `oncue cluster found`"
         )));
     }
     epochs::begin(source, client, choices).map(|()| names)
 }
 
 /// Writes the epochs of the shards that have formed in the map, and returns how many they are.
-fn record(source: &MapSource, stages: &[(Shard, Stage)]) -> Result<usize, Error> {
+fn record(source: &MapSource, seen: &ShardMap, stages: &[(Shard, Stage)]) -> Result<usize, Error> {
     let formed = stages.iter().filter_map(|((cache, shard), stage)| match stage {
-        Stage::Formed(epoch) => Some((&cache.name, *shard, *epoch)),
+        Stage::Formed(epoch) => Some((&cache.name, *shard, *epoch, seen.roster(cache, *shard))),
         _ => None,
     });
     let count = formed.clone().count();
     let write = |map: &mut ShardMap| {
-        for (name, shard, epoch) in formed.clone() {
+        for (name, shard, epoch, roster) in formed.clone() {
             let changed =
                 || invalid(format!("{name}/{shard} has just changed in the map; look again"));
+            if map.cache(name).is_ok_and(|it| {
+                shard < it.shards.len()
+                    && it.epoch(shard).number == 0
+                    && map.roster(it, shard) != roster
+            }) {
+                return Err(changed());
+            }
             let cache = map.caches.iter_mut().find(|it| it.name == *name).ok_or_else(changed)?;
             cache.epochs.resize(cache.shards.len(), Epoch::default());
             let is_free = |it: &&mut Epoch| it.number == 0 || **it == epoch;

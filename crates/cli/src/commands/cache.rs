@@ -5,7 +5,7 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Client, Config};
 use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
@@ -15,6 +15,9 @@ use super::cluster::{found, open_to_change};
 use crate::flags::{MapFlag, NewCacheFlags};
 use crate::{node, output};
 
+const FINISH: &str =
+    "start any server that is down, or drain it if it is dead for good, and run this again";
+const ANSWER_TIME: Duration = Duration::from_secs(1);
 const SERVING_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -51,11 +54,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
     let done = match command {
         Command::Add { name, cache, map } => {
             let source = open_to_change(&map)?;
-            let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry(&name, &map.servers));
+            check_all_answer(&map, &*source.refresh()?)?;
+            let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry_in(&name, map));
             warn_of_small_shards(source.edit(add)?.cache(&name)?);
-            found::found(&map, &source, Default::default(), true).with_context(|| {
-                format!("{name} is in the map, but is not founded; run this again")
-            })?;
+            found::found(&map, &source, Default::default(), true)
+                .with_context(|| format!("{name} is in the map, but is not founded; {FINISH}"))?;
             let latest = source.latest();
             let host = node::calling_host(&latest, map.secret()?, Config::new)?;
             match survey_once_serving(&latest, &host.client(), latest.cache(&name)?)? {
@@ -71,6 +74,23 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::List(flag) => list(&flag)?,
     };
     Ok(writeln!(std::io::stdout(), "{done}")?)
+}
+
+/// A cache cannot be founded beside a silent server, and no command takes one out of the map.
+fn check_all_answer(flag: &MapFlag, map: &ShardMap) -> Result<()> {
+    let (host, started) = (node::calling_host(map, flag.secret()?, Config::new)?, Instant::now());
+    loop {
+        let survey = Survey::take_within(&host.client(), map, ANSWER_TIME);
+        survey.check_allowed()?;
+        let mut takers = map.servers.iter().filter(|it| it.state.takes_shards());
+        let Some(silent) = takers.find(|it| !survey.hears(&it.name)) else { return Ok(()) };
+        ensure!(
+            started.elapsed() < SERVING_WAIT,
+            "no answer from {}, so nothing was changed; {FINISH}",
+            silent.name
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// Waits a little for each shard to have a ready replica, since a map takes a moment to spread.

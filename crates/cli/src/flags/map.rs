@@ -101,7 +101,19 @@ pub(crate) struct NewCacheFlags {
 
 impl NewCacheFlags {
     pub(crate) fn entry(&self, name: &str, servers: &[ServerEntry]) -> CacheEntry {
-        let shards = self.shards.map_or(servers.len() * ShardMap::SHARDS_A_SERVER, usize::from);
+        self.entry_or(name, servers, servers.len() * ShardMap::SHARDS_A_SERVER)
+    }
+
+    /// A command that is run again gets the same shards, though servers have come or gone.
+    pub(crate) fn entry_in(&self, name: &str, map: &ShardMap) -> CacheEntry {
+        match map.cache(name) {
+            Ok(known) => self.entry_or(name, &map.servers, known.shards.len()),
+            Err(_) => self.entry(name, &map.servers),
+        }
+    }
+
+    fn entry_or(&self, name: &str, servers: &[ServerEntry], shards: usize) -> CacheEntry {
+        let shards = self.shards.map_or(shards, usize::from);
         let cache = CacheEntry::spread(name, servers, shards);
         let class = if self.volatile { Class::Volatile } else { Class::Durable };
         CacheEntry { class, quota_mib: self.quota_mib, ..cache }

@@ -1,5 +1,6 @@
 //! The `oncue` command, run as a user runs it.
 
+mod adding;
 mod backup;
 mod binary;
 mod caches;

@@ -8,6 +8,7 @@ use oncue_cache::{CacheEntry, ReplicaStatus, Roster, ServerEntry, ShardMap, admi
 
 use super::cuts::{self, Pair};
 use super::survey::Survey;
+use super::unfounded;
 
 const GET_THE_LATEST: &str = "get the latest map, which is `last.toml` in a server's data folder";
 
@@ -111,7 +112,7 @@ pub fn unfinished_caches(map: &ShardMap, survey: &Survey) -> Vec<String> {
             ));
         }
         let is_unfounded = (0..cache.shards.len()).any(|it| is_new(map, survey, (cache, it)));
-        is_unfounded.then(|| format!("the cache {name} is not founded; run `oncue cluster found`"))
+        is_unfounded.then(|| format!("the cache {name} is not founded; run `oncue cluster found`, after draining any server that is dead for good"))
     };
     map.caches.iter().filter_map(explain).collect()
 }
@@ -124,6 +125,7 @@ fn is_new(map: &ShardMap, survey: &Survey, (cache, shard): (&CacheEntry, usize))
         survey.hears(name) && replica.is_none_or(|it| it.latest_epoch.number == 0)
     };
     cache.epoch(shard).number == 0 && holders(cache, shard).all(knows_no_epoch)
+        || unfounded::is_unused(map, survey, (cache, shard))
 }
 
 /// A line for each shard that has the server as a member, although the map does not say so.

@@ -17,6 +17,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod unfounded;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -31,6 +32,8 @@ pub use plan::is_braked;
 pub use saved_moves::unsaved_map;
 pub use sharing::unshared_file;
 pub use survey::Survey;
+pub use unfounded::has_never_served;
+pub(crate) use unfounded::may_have_served;
 
 use self::survey::Ages;
 use crate::{Error, MapSource};

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use oncue::Client;
 use oncue_cache::ShardMap;
 use oncue_fleet::MapSource;
-use oncue_fleet::steward::Survey;
+use oncue_fleet::steward::{Survey, has_never_served};
 
 use super::reader::{CALL_TIME, SHARD_PATIENCE};
 use crate::commands::cache::map_lacks;
@@ -42,4 +42,17 @@ pub(super) fn insist(map: &ShardMap, source: &MapSource, client: &Client) -> Res
         std::thread::sleep(POLL_INTERVAL);
     }
     Ok(())
+}
+
+/// The caches that have nothing to save and cannot be read, since their adding was left half done.
+pub(super) fn unfounded(map: &ShardMap, client: &Client) -> Vec<String> {
+    if map.caches.iter().all(|it| it.served_by.is_none() || it.epoch(0).number > 0) {
+        return Vec::new();
+    }
+    let survey = Survey::take_within(client, map, CALL_TIME);
+    let unfounded = map.caches.iter().filter(|it| has_never_served(map, &survey, it));
+    let names = unfounded.map(|it| it.name.clone());
+    names
+        .inspect(|name| oncue_log::say!("warning: {name} is not founded, and has no keys"))
+        .collect()
 }

@@ -60,8 +60,10 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let source = arguments.map.open(None)?;
     let map = source.latest();
     arguments.cache.iter().try_for_each(|name| map.cache(name).map(drop))?;
+    let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
+    let unfounded = coverage::unfounded(&map, &host.client());
     let chosen = map.caches.iter().filter(|it| match &arguments.cache[..] {
-        [] => !it.is_volatile(),
+        [] => !it.is_volatile() && !unfounded.contains(&it.name),
         names => names.contains(&it.name),
     });
     let list = Vec::from_iter(chosen.clone().map(|it| SavedCache {
@@ -74,7 +76,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     ensure!(!caches.is_empty(), "every cache is volatile; name those that you want with --cache");
     let (names, followers) = (Vec::from_iter(caches.iter().map(|it| it.0.clone())), caches.clone());
     source.follow(move |map| followers.iter().try_for_each(|(_, cache)| cache.follow(map)))?;
-    let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let (client, file) = (host.client(), arguments.file.display());
     let unwritten = || format!("no backup was written to {file}");
     let has_every_cache = !arguments.cache.is_empty()

@@ -11,6 +11,9 @@ use oncue_fleet::steward::{self, Survey};
 use crate::flags::{self, MapFlag};
 use crate::{node, output, silences};
 
+const TOO_FEW_REPLICAS: &str = "was added with too few replicas, so one crash stops it and it cannot \
+    move; stop the writers, run `oncue backup`, and restore that into a new cluster";
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -69,9 +72,16 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(steward::unfinished_caches(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {
+        let lacks_replicas = oncue_fleet::edits::lacks_replicas(&map, cache);
+        if lacks_replicas {
+            lines.push(format!("{} {TOO_FEW_REPLICAS}", cache.name));
+        }
         for shard in 0..cache.shards.len() {
             let (ready, remarks) = examine(&map, &survey, cache, shard);
-            (count, short) = (count + 1, short + usize::from(ready < cache.shards[shard].len()));
+            (count, short) = (
+                count + 1,
+                short + usize::from(lacks_replicas || ready < cache.shards[shard].len()),
+            );
             lines.extend(remarks.iter().map(|it| format!("{}/{shard} {it}", cache.name)));
         }
     }
