@@ -133,6 +133,13 @@ pub fn empty_shards(map: &ShardMap, survey: &Survey) -> (Vec<Choice>, Vec<String
     (choices, awaited)
 }
 
+const CAN_GO_ON: &str = "can go on by itself; wait, and look at its status again";
+const USED_UP: &str = "has used up its epochs";
+
+fn too_few(silent: &[String]) -> String {
+    format!("has too few replicas; start {}, with an empty disk if need be", silent.join(" or "))
+}
+
 /// Checks that a shard has stopped, and that `server` has the best of the replicas that answer.
 /// Of logs that have diverged, any may be chosen.
 pub fn choose(
@@ -147,7 +154,8 @@ pub fn choose(
         return decline(format!("does not exist; use one from 0 to {}", cache.shards.len() - 1));
     };
     map.server_index(server)?;
-    if cache.is_volatile() {
+    // A leaver does not help such a shard to begin again, and only a leader ends a move.
+    if cache.is_volatile() && map.wish(cache, shard).is_none() {
         return decline(
             "is volatile, and begins again by itself once most of its servers run".into(),
         );
@@ -172,10 +180,21 @@ pub fn choose(
     let Some(chosen) = heard.iter().find(|it| it.server == server) else {
         return decline(format!("has no running replica on {server}; see `oncue shard status`"));
     };
+    if cache.is_volatile() {
+        if silent.is_empty() || all.clone().any(|it| it.ready) {
+            return decline(CAN_GO_ON.into());
+        }
+        if heard.len() <= replicas / 2 {
+            return decline(too_few(&silent));
+        }
+        // It begins with nothing, so no log is better than another.
+        let choice = Choice::new(chosen, &heard, silent, in_map, roster);
+        return choice.map_or_else(|| decline(USED_UP.into()), Ok);
+    }
     // The others may go on beside a log that differs, and it may still be the one to keep.
     let can_go_on = all.clone().any(|it| it.ready) || heard.iter().any(|it| !it.needs_operator);
     if can_go_on && !chosen.has_diverged {
-        return decline("can go on by itself; wait, and look at its status again".into());
+        return decline(CAN_GO_ON.into());
     }
     let better = heard.iter().filter(|it| is_ahead(it, chosen) && !are_rivals(it, chosen));
     if let Some(better) = better.max_by_key(|it| (it.written_in, it.log_end)) {
@@ -189,14 +208,11 @@ pub fn choose(
         return decline(advice_on(donor));
     }
     if heard.len() <= replicas / 2 || chosen.log_end.1 == 0 && !silent.is_empty() {
-        let silent = silent.join(" or ");
-        return decline(format!(
-            "has too few replicas; start {silent}, with an empty disk if need be"
-        ));
+        return decline(too_few(&silent));
     }
     match Choice::new(chosen, &heard, silent, in_map, roster) {
         Some(choice) => Ok(Choice { donor: donor.cloned(), ..choice }),
-        None => decline("has used up its epochs".into()),
+        None => decline(USED_UP.into()),
     }
 }
 
@@ -592,6 +608,23 @@ mod tests {
         let mut survey = survey(&map, &[(0, 0), (0, 0), (0, 0), (1, 50)]);
         survey.servers.get_mut("s3").unwrap()[0].roster.version = 3;
         assert!(empty_shards(&map, &survey).0.is_empty());
+    }
+
+    #[test]
+    fn a_volatile_shard_is_trusted_only_to_cancel_a_move_that_lacks_a_server() {
+        let mut map = map();
+        map.caches[0].class = oncue_cache::Class::Volatile;
+        let mut survey = survey(&map, &[(1, 50), (0, 0), (1, 50), (0, 0)]);
+        survey.servers.values_mut().flatten().for_each(|it| it.needs_operator = false);
+        let mut moving = map.clone();
+        let entry = oncue_cache::MoveEntry { rank: 2, to: 3, is_called_off: false };
+        moving.caches[0].moves.insert(0, entry);
+        assert!(choose(&moving, &survey, ("a", 0), "s1").is_err());
+        survey.servers.remove("s0");
+        assert!(choose(&map, &survey, ("a", 0), "s1").is_err());
+        choose(&moving, &survey, ("a", 0), "s1").unwrap().record(&mut moving).unwrap();
+        assert!(moving.caches[0].moves.is_empty());
+        assert_eq!(moving.caches[0].shards[0][..], [0, 1, 2]);
     }
 
     /// s2 was moving to s3. The shard had made the move, and s0 had not heard that yet.

@@ -160,6 +160,14 @@ fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
     format!("its servers are making sure that the shard has not moved away; {what_next}")
 }
 
+/// The ranks that a move leaves alone, if the map has one whose end the replica has not heard of.
+fn staying_ranks(shared: &Shared, slot: &Slot) -> Option<Vec<usize>> {
+    let map = shared.map.load();
+    let wish = map.wish(map.cache(slot.cache).ok()?, slot.shard)?;
+    let ranks = (0..slot.replicas).filter(|&rank| rank != wish.rank);
+    (wish.to.since > slot.roster().version).then(|| ranks.collect())
+}
+
 fn explain(
     shared: &Shared,
     slot: &Slot,
@@ -231,7 +239,14 @@ fn explain(
              or accept the loss with {trust}"
         ),
         Problem::QuotaFull => QUOTA_FULL.into(),
-        Problem::AwaitingRenewal => AWAITS_RENEWAL.into(),
+        Problem::AwaitingRenewal => match staying_ranks(shared, slot) {
+            Some(ranks) => format!(
+                "this volatile shard is moving, so it begins again, empty, once {} reach each \
+                 other; if one is lost for good, cancel the move with {trust}",
+                names(&ranks)
+            ),
+            None => AWAITS_RENEWAL.into(),
+        },
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),
         Problem::MemoryFull => MEMORY_FULL.into(),

@@ -249,6 +249,12 @@ fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: boo
          {index}.{copied} Any write that was saved after that, on {holders}a disk that was lost, is \
          given up"
     );
+    let loss = match choice.replica.is_volatile {
+        true => {
+            format!("{cache}/{shard} is volatile, so all its keys are given up, and so is its move")
+        }
+        false => loss,
+    };
     ensure!(force, "{loss}. Nothing was changed; add --force to accept that");
     let done = format!("{cache}/{shard} goes on from the replica on {server}");
     let map = source.latest();
