@@ -11,10 +11,10 @@ The third had meanwhile had a snapshot of the lost log, and had stopped. When th
 Images lack the offers that came after them. So a third that no hash can judge, and that is beyond both its mark and its offer, is of another log. All three stop, and `shard trust` takes either log.
 
 Only a leader says so, and only once the other replica has given its offers in that term, from a trusted disk. It makes no new offer while that one is here and has yet to.
-So a third still sets its log aside and follows if the other is away or suspect when they meet. So it does if the images were taken in the midst of its catch-up, and later pins have since taken the room of those that its loss made. Both are [still open](restored-images-pass-once-their-fork-is-forgotten.md).
+So a third still sets its log aside and follows if the other is away or suspect when they meet. So it does if the images were taken in the midst of its catch-up, and later pins have since taken the room of those that its loss made. Both were [fixed later](a-third-gives-up-what-nobody-vouches-for.md).
 
 **Test.** `restored_images_that_have_forgotten_their_fork_are_not_followed`, `a_leader_sends_nothing_far_beyond_a_mark_until_its_offer_is_saved`, and the model in `tests/restart_model/offers.rs`, which also shows that each condition is needed.
-`a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first` now has the sound third, which goes on by itself.
+`a_replica_that_is_lost_just_as_it_has_a_snapshot_is_vouched_for_long_after` now has the sound third, which goes on by itself.
 
 **Cost.** Three more numbers on each message between replicas and in the promises, 3 to 15 bytes. A catch-up from far behind waits for a flush of the leader's, and can lose a beat or two by that.
 A leader whose disk stalls for 16,384 entries sends no more. One restored image of a leader that meets such a third before its other peer stops the shard, where it would have stopped only itself. Speed was not measured.

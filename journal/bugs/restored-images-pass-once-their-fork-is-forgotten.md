@@ -8,8 +8,7 @@ So does a token that its session gives up for a later one of the same span, as i
 Versions [repeat](versions-repeat-when-the-log-goes-back.md) until the span ends, which matters to a client that holds one without its position.
 So does the lesser of two answers that one session gets at once, from the pair and from a third that is cut off.
 
-A third that has only the first of the lost entries sets its log aside and follows, in two cases. One of the pair is away or suspect when they meet, so that the other cannot know all the offers.
-Or the images were taken in the midst of its catch-up, so that they have the offer, and later pins have taken the room of those that its loss made.
+Their third replica used to follow them too, which [is fixed](a-third-gives-up-what-nobody-vouches-for.md).
 
 **Who found it.** Not recorded.
 
@@ -29,9 +28,12 @@ These were weighed, and not made:
 - Having such a session take a new position, with or without one error first. Its next read is the same wrong answer.
 - Keeping more hashes. They take two bytes for each write, so any bound only moves the number.
 
+**Two histories.** A sound pair writes a log L, and a client keeps its position at entry i. A restored pair writes the same L, and its client has a position at i from the log that was lost.
+The pair's state is bounded, so once L is long enough, two logs that differ in their fingerprint at some i leave the same state. The same request then reaches the same state in both histories, from a sound client in one and from a misled one in the other. Refusing both refuses every old token.
+
 A host that its hypervisor tells of the restore exits, and none of this arises.
 
-**Test.** All four pass beside a steward, in `tests/simulation/recorded.rs`. Without one, the first two cannot pass, and are a stated limit. The last two are not shown to be beyond a fix, so each has a twin, `with_nobody_outside_*`, that is expected to fail.
+**Test.** All four pass beside a steward, in `tests/simulation/recorded.rs`. Each has a twin without one, `with_nobody_outside_*`. The first two twins cannot pass, and are expected to fail. The last two pass now, and their notes below are of earlier attempts.
 - `restored_images_answer_no_position_next_to_a_fork_that_they_have_forgotten`. No fix can succeed. With no sign, the pair takes the very steps of a sound one, and a state of bounded size cannot tell every old position of its log from every other.
 - `restored_images_whose_clocks_are_put_right_answer_no_position_that_they_cannot_check`. `332d70d` passed it, and was taken back. No other attempt can do better: the step comes after the hashes are gone, and a sound pair whose clocks are set is then in the same state. Whatever refuses this client refuses that pair's.
 - `a_restored_image_whose_fellow_is_dead_is_not_followed`. Letting a leader judge without its fellow's word failed: the model in `tests/restart_model/offers.rs` shows a sound third accused, and the survivor here no longer leads.

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::link::{Arrival, Departure, Parcel};
+use crate::link::{Arrival, Departure, Parcel, Rebuffs};
 use crate::{
     Answer, Envelope, Headroom, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table,
-    Time, decode,
+    Time, decode, encode,
 };
 
 /// Log in memory and snapshots on their way in may take a server this far past its memory limit.
@@ -63,7 +63,7 @@ pub struct Usage {
     pub incoming_bytes: u64,
     /// The part of those that is for durable ones.
     pub durable_incoming_bytes: u64,
-    /// How many of them are catching up.
+    /// How many of them are catching up, or have just had a slow flush.
     pub catching_up: u64,
     /// The servers to which they are sending a large snapshot, once for each.
     pub snapshot_recipients: Vec<u32>,
@@ -91,7 +91,7 @@ impl Usage {
             } else {
                 replica.incoming_bytes()
             },
-            catching_up: replica.is_catching_up().into(),
+            catching_up: (replica.is_catching_up() || replica.was_disk_slow()).into(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
         }
     }
@@ -219,12 +219,13 @@ pub struct Engine<Waiter> {
     timers: BTreeSet<(Time, usize)>,
     usage: Usage,
     outgoing: Parcel<Departure>,
+    rebuffs: Rebuffs,
 }
 
 impl<Waiter> Default for Engine<Waiter> {
     fn default() -> Self {
-        let (residents, stirred, timers, usage, outgoing) = Default::default();
-        Self { residents, stirred, timers, usage, outgoing }
+        let (residents, stirred, timers, usage, outgoing, rebuffs) = Default::default();
+        Self { residents, stirred, timers, usage, outgoing, rebuffs }
     }
 }
 
@@ -348,8 +349,22 @@ impl<Waiter> Engine<Waiter> {
     }
 
     fn handle_envelope(&mut self, label: Arrival, envelope: Envelope, now: Time) {
-        let Arrival { slot, from, arrived_at } = label;
-        self.with_replica(slot, |it| it.handle_envelope(from, envelope, arrived_at, now));
+        let Arrival { slot, from, link_id, arrived_at } = label;
+        let Some(resident) = self.stir(slot) else { return };
+        let rebuff = resident.run(|replica| {
+            let rebuff = replica.rebuff(from, &envelope).map(|it| encode(&it));
+            replica.handle_envelope(from, envelope, arrived_at, now);
+            rebuff
+        });
+        let sender = (resident.shard_id, resident.rank);
+        if let Some(envelope) = rebuff.flatten() {
+            self.rebuffs.add(link_id, sender, envelope);
+        }
+    }
+
+    /// What its replicas have for callers that no link reaches. The server takes those too.
+    pub fn rebuffs(&mut self) -> &mut Rebuffs {
+        &mut self.rebuffs
     }
 
     /// Starts the saves and messages that the inputs so far call for. A server that sends those on

@@ -70,6 +70,11 @@ impl Driven for Engine {
             self.advance(crate::now());
         }
         self.outlets.send(std::mem::take(self.replicas.outgoing()));
+        if !self.replicas.rebuffs().is_empty()
+            && let Some(mut waiting) = self.shared.rebuffs.try_lock()
+        {
+            waiting.append(self.replicas.rebuffs());
+        }
         self.replicas.wake_at()
     }
 

@@ -124,6 +124,8 @@ pub(super) enum Heard {
         payload: Buffer,
         arrived_at: Time,
     },
+    /// The response to a frame's call.
+    Rebuffs(Buffer),
     /// This server has just been found silent.
     Silence(u32),
 }
@@ -195,7 +197,11 @@ impl Weighed for Input {
 
 impl Weighed for Heard {
     fn weight_bytes(&self) -> usize {
-        if let Self::Frame { payload, .. } = self { payload.len() } else { 0 }
+        if let Self::Frame { payload, .. } | Self::Rebuffs(payload) = self {
+            payload.len()
+        } else {
+            0
+        }
     }
 }
 

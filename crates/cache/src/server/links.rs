@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, fence};
 use crossbeam_queue::ArrayQueue;
 use oncue::{Buffer, Client, Messenger, Outcome, Shard, Sink};
 use oncue_store::link::{
-    Arrival, CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, Parcel, SnapshotPace,
-    receive,
+    Arrival, CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, Parcel, Rebuffs,
+    SnapshotPace, link_id_of, receive,
 };
 use oncue_store::{Time, Urgency};
 use parking_lot::Mutex;
@@ -49,9 +49,15 @@ impl Sink for CallEnds {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
         let is_delivered = matches!(outcome, Outcome::Response(Ok(_)));
         self.ended.push((token, is_delivered)).expect("a link's window bounds its calls");
+        let is_rebuffed = match outcome {
+            Outcome::Response(Ok(response)) if !response.is_empty() => {
+                self.shared.hear(Heard::Rebuffs(response)).is_ok()
+            }
+            _ => false,
+        };
         // With the fence in `has_missed`: either the link sees this end, or we see that it waits.
         fence(SeqCst);
-        if !is_delivered || self.awaited.load(SeqCst) {
+        if !is_delivered || is_rebuffed || self.awaited.load(SeqCst) {
             self.shared.wake_links();
         }
     }
@@ -149,10 +155,18 @@ impl Links {
         };
         for heard in (0..count).map_while(|_| shared.links.heard.pop()) {
             match heard {
+                Heard::Rebuffs(response) => {
+                    for ((shard_id, from), envelope) in Rebuffs::read(&response) {
+                        let Some(slot) = shared.find(shard_id) else { continue };
+                        let label = Arrival { slot, from, link_id: 0, arrived_at: crate::now() };
+                        incoming[shared.engine_of(slot)].push(label, envelope);
+                    }
+                }
                 Heard::Frame { payload, arrived_at } => {
+                    let link_id = link_id_of(&payload).unwrap_or(0);
                     let sort = |((shard_id, from), urgency), envelope: &[u8], arrived_at| {
                         let Some(slot) = shared.find(shard_id) else { return };
-                        let label = Arrival { slot, from, arrived_at };
+                        let label = Arrival { slot, from, link_id, arrived_at };
                         match urgency {
                             Urgency::Snapshot => shared.pass_chunk(label, envelope),
                             _ => incoming[shared.engine_of(slot)].push(label, envelope),

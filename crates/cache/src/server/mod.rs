@@ -52,6 +52,7 @@ mod inbox;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod links;
+mod lookout;
 mod map_saver;
 mod outlets;
 mod pruner;
@@ -216,6 +217,8 @@ impl Server {
     fn start_recorder(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
         let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
         self.spawn("store-recorder", move || recorder::make_rounds(&shared, &client))?;
+        let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
+        self.spawn("store-lookout", move || lookout::keep_asking(&shared, &client))?;
         let shared = Arc::clone(&self.shared);
         self.spawn("store-records", move || recorder::keep_saving(&shared, &disk))
     }

@@ -21,8 +21,8 @@ use crate::admin::{self, Exchange};
 use crate::{ServerEntry, ShardMap};
 
 /// A pair that has gone back stops within two seconds, even if one call to it is lost.
-const ROUND: Duration = Duration::from_millis(800);
-const CALL_TIME: Duration = Duration::from_millis(200);
+pub(super) const ROUND: Duration = Duration::from_millis(800);
+pub(super) const CALL_TIME: Duration = Duration::from_millis(200);
 /// The files are written whole, so large ones are written less often than once a round.
 const SAVED_BYTES_PER_SECOND: f64 = 512e3;
 
@@ -104,7 +104,7 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
     }
 }
 
-fn rest(shared: &Shared, until: Instant) {
+pub(super) fn rest(shared: &Shared, until: Instant) {
     while !shared.is_stopping() && Instant::now() < until {
         park_timeout(until.saturating_duration_since(Instant::now()));
     }

@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use oncue::{Access, Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
 use oncue_store::hot::Heat;
+use oncue_store::link::link_id_of;
 use oncue_store::wire::{Addressed, Get, Known};
 use oncue_store::{Answer, Holds, Malformed, Refusal, Time, View, batch, decode, encode};
 use serde::de::DeserializeOwned;
@@ -103,9 +104,11 @@ pub(super) fn store_service(
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
+            let link_id = link_id_of(&payload);
             for_frames.hear(Heard::Frame { payload, arrived_at })?;
             for_frames.driver.visit();
-            Ok(Buffer::new())
+            let rebuffs = link_id.and_then(|it| for_frames.rebuffs.try_lock()?.respond(it));
+            Ok(rebuffs.map_or_else(Buffer::new, Buffer::from))
         })
         .handle(STATUS, move |_, _| {
             let capacity = status::capacity(&for_status, memory_limit_bytes);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 use oncue::{Failure, Times};
-use oncue_store::link::{Arrival, Parcel};
+use oncue_store::link::{Arrival, Parcel, Rebuffs};
 use oncue_store::{REPLICAS_MAX, Receipts};
 use parking_lot::Mutex;
 
@@ -38,6 +38,8 @@ pub(super) struct Shared {
     pub(super) has_lost_records: AtomicBool,
     /// Of the reports that this process has made to recorders.
     pub(super) receipts: Mutex<Receipts>,
+    /// Nobody waits for this lock, since a later call or turn will do.
+    pub(super) rebuffs: Mutex<Rebuffs>,
     pub(super) stopping: AtomicBool,
     pub(super) is_handing_over: AtomicBool,
     pub(super) reservation: Mutex<Reservation>,
@@ -75,6 +77,7 @@ impl Shared {
             records: ArcSwap::default(),
             has_lost_records: AtomicBool::new(false),
             receipts: Receipts::new(crate::unique::unique()).into(),
+            rebuffs: Mutex::default(),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),
             reservation: Mutex::default(),

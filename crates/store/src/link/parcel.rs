@@ -29,6 +29,8 @@ pub struct Arrival {
     pub slot: usize,
     /// The sender's rank in that shard.
     pub from: usize,
+    /// The sender's [link](super::link_id_of), or zero.
+    pub link_id: u64,
     /// When the frame with its end reached this machine.
     pub arrived_at: Time,
 }

@@ -177,13 +177,16 @@ impl Replica {
         }
     }
 
-    /// If no peer that it may support can lead, it gives up its proof, as in a reboot.
+    /// If no peer that it may support can lead, it gives up its proof, as in a reboot. That brings
+    /// on a recovery election, which needs both peers, so it keeps its vote while one is silent.
     fn tend_log_end_min(&mut self) {
         let Some(min) = self.promises.log_end_min else { return };
-        let mut peers = self.peer_ranks().filter_map(|rank| self.peers[rank].present(self.now));
+        let cannot_lead = |rank: usize| {
+            self.peers[rank].present(self.now).is_some_and(|it| !it.trusted || it.log_end < min)
+        };
         if self.may_support(self.log_end()) {
             self.promises.log_end_min = None;
-        } else if !peers.any(|it| it.trusted && it.log_end >= min) {
+        } else if self.peer_ranks().all(cannot_lead) {
             self.rename_disk();
             self.save_identity();
         }

@@ -157,7 +157,11 @@ impl Replica {
             Kind::TimeoutNow => self.may_campaign(),
         };
         // To the library, term 0 marks a message from itself.
-        if !believed || term == 0 || !self.may_support(sender.log_end.max(self.log_end())) {
+        if !believed
+            || term == 0
+            || self.is_waking()
+            || !self.may_support(sender.log_end.max(self.log_end()))
+        {
             return;
         }
         if kind == Kind::PreVote && self.overtakes_rival(term, sender.log_end) {
@@ -309,6 +313,10 @@ impl Replica {
             let suspect =
                 self.peers[rank].present(self.now).is_some_and(|standing| !standing.trusted);
             let unheard = self.leads() && !self.counts(rank);
+            if self.awaits_word_of(rank) {
+                // A greeting that names nobody is always answered.
+                self.post_to(self.roster().members[rank], None, Body::Hello);
+            }
             if std::mem::take(&mut self.peers[rank].needs_greeting)
                 || unsettled
                 || suspect
@@ -356,7 +364,7 @@ impl Replica {
             room: self.own_room(),
             space: self.space(),
             stopping: self.stopping,
-            is_server_catching_up: self.is_server_catching_up,
+            is_better_led_elsewhere: self.is_server_catching_up || self.was_disk_slow(),
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,
@@ -375,7 +383,11 @@ impl Replica {
     fn spurns(&self, rank: usize) -> bool {
         let has_say = self.life.trusted && !self.is_following();
         let needs_both = self.is_leaving(self.settings.rank) && !self.has_stand_in();
-        has_say && self.peers[rank].standing.is_some() && (needs_both || !self.counts(rank))
+        let are_both_short = |it: Standing| {
+            self.is_past_leases() && !self.may_support(it.log_end.max(self.log_end()))
+        };
+        let is_of_no_use = |it| needs_both || !self.counts(rank) || are_both_short(it);
+        has_say && self.peers[rank].standing.is_some_and(is_of_no_use)
     }
 
     pub(super) fn progress_of(&mut self, rank: usize) -> &mut raft::Progress {

@@ -8,7 +8,8 @@
 //!   further on judges the other's, and says so in what it sends.
 //! - Every append has the hash of the log that it continues.
 //! - A replica that no hash can judge must have only what it was offered; see `offers`.
-//! - A snapshot replaces only what is shown to be part of it. Anything else is set aside first.
+//! - A snapshot replaces only what is shown to be part of it. A whole disk that has anything else
+//!   stops, and one that is lost anyway sets that aside first.
 //!
 //! Two replicas that differ both stop, since neither can know which is right, unless the marks
 //! tell. They keep their logs until an operator chooses. Only what is committed is ever held
@@ -18,12 +19,12 @@ use raft::eraftpb::Entry;
 use raft::{GetEntriesContext, Storage};
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
 use super::learner::LEARNER;
 use super::marks::has_admissions;
 use super::message::{LogEnd, Standing};
+use super::{Disk, Replica};
 use crate::Holds;
-use crate::history::hash_after;
+use crate::history::{PLACES_KEPT, hash_after};
 
 /// The last entry that a replica has applied.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,6 +72,7 @@ impl Replica {
             // forgotten.
             Holds::Yes => match own_hash() {
                 Some(hash) if hash != tip.hash => Verdict::Differs,
+                None if summary.history.remembers_entry(index) => Verdict::Agrees(index),
                 None if index > self.flushed_by(rank) => Verdict::CannotTell(index),
                 _ => Verdict::Agrees(index),
             },
@@ -160,6 +162,21 @@ impl Replica {
             Verdict::Agrees(index) if index == applied => Some(true),
             Verdict::CannotTell(index) if index == applied => Some(false),
             _ => None,
+        }
+    }
+
+    /// Stops, if what it has applied may be the last copy of saved writes, and this peer cannot tell
+    /// that its snapshot has them. The peers go on, since nothing is known against them.
+    pub(super) fn stop_if_unvouched_by(&mut self, rank: usize) {
+        // An earlier release says that it cannot tell even of entries that it has checked.
+        let has_forgotten = |it: Standing| it.applied >= self.state.summary.index + PLACES_KEPT;
+        if self.is_vouched_for_by(rank) == Some(false)
+            && self.peers[rank].standing.is_some_and(has_forgotten)
+            && self.promises.disk == Disk::Whole
+            && !self.is_volatile()
+        {
+            self.promises.has_forked = true;
+            self.stop_if_old();
         }
     }
 

@@ -217,8 +217,11 @@ impl Replica {
     }
 
     /// Whether a snapshot from this peer may take the place of what has been applied. What is not
-    /// shown to be part of it is first set aside.
+    /// shown to be part of it is kept, or first set aside.
     fn prepare_to_replace(&mut self, from: usize, is_joining: bool) -> bool {
+        if !is_joining {
+            self.stop_if_unvouched_by(from);
+        }
         let applied = self.state.summary.index;
         let is_vouched_for = if is_joining { Some(false) } else { self.is_vouched_for_by(from) };
         match (is_vouched_for, self.receiving.set_aside) {

@@ -104,6 +104,7 @@ impl Replica {
             && self.confirmation.is_given
             && self.may_support(self.log_end())
             && !self.leads()
+            && !self.is_waking()
             && !self.ends_before_record()
             && self.node.raft.raft_log.applied == self.state.summary.index
     }
@@ -212,7 +213,7 @@ impl Replica {
         // Another leader would not know how far to slow the writes for it.
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());
         let peer = &self.peers[rank];
-        let is_preferred = rank == 0 && peer.standing.is_some_and(|it| !it.is_server_catching_up);
+        let is_preferred = rank == 0 && peer.standing.is_some_and(|it| !it.is_better_led_elsewhere);
         let had_better_go = (is_preferred || !self.own_room().disk) && !is_catching_up;
         let is_able = !peer.is_silent && !self.is_due_to_leave(rank);
         (must_go || had_better_go) && is_able && self.is_in_step(rank)

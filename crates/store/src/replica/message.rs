@@ -107,7 +107,8 @@ pub(super) struct Standing {
     pub(super) last_starts: LastStarts,
     /// It leads, or has just heard from a leader.
     pub(super) led: bool,
-    /// By rank, whether it would not count that peer, because its log names or brings in another.
+    /// By rank, whether it would not count that peer, because its log names or brings in another,
+    /// or because the third had a longer log than either.
     pub(super) spurns: [bool; REPLICAS_MAX],
     /// It has no leader, and its log lacks an admission that is known to be committed.
     pub(super) lacks_admission: bool,
@@ -118,8 +119,8 @@ pub(super) struct Standing {
     pub(super) space: Space,
     /// Its server is about to stop.
     pub(super) stopping: bool,
-    /// Some replica on its server is catching up, so writes are better led elsewhere.
-    pub(super) is_server_catching_up: bool,
+    /// Some replica on its server is catching up, or has just had a slow flush.
+    pub(super) is_better_led_elsewhere: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
     pub(super) commit: u64,

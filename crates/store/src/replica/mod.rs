@@ -17,6 +17,7 @@
 //! | `forks` | finding out that two logs differ |
 //! | `offers` | the same, where no hash is left to tell by |
 //! | `record` | holding the log against what a steward remembers of it |
+//! | `rebuffs` | stopping a replica that was replaced, and that nobody sends to |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
@@ -67,6 +68,7 @@ mod moving;
 mod offers;
 mod outgoing;
 mod peer;
+mod rebuffs;
 mod record;
 mod recovery;
 mod recovery_election;
@@ -156,6 +158,7 @@ pub struct Replica {
     envelopes_sent: u64,
     send_times: echoes::SendTimes,
     life: Life,
+    waking: rebuffs::Waking,
     confirmation: confirmation::Confirmation,
     /// Exact while it leads. Otherwise it is as of the last beat.
     logged_admissions: Admitted,
@@ -220,6 +223,7 @@ impl Replica {
             envelopes_sent: 0,
             send_times: echoes::SendTimes::default(),
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
+            waking: rebuffs::Waking::default(),
             confirmation,
             logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
@@ -264,6 +268,9 @@ impl Replica {
         self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();
+        }
+        if now >= self.next_beat + rebuffs::SLEEP_MIN && self.confirmation.is_given {
+            self.wake();
         }
         if now >= self.next_beat {
             self.next_beat = next_multiple(now, BEAT);

@@ -42,7 +42,6 @@ impl Replica {
             && rank != self.settings.rank
             && self.roster().members[rank] == sender.member
             && sender.applied > self.promises.marks[rank].reach()
-            && !self.state.summary.history.remembers_entry(sender.applied)
     }
 
     /// As leader, offers the log to a rank whose holder or newcomer it has just heard. An offer

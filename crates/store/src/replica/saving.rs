@@ -22,6 +22,8 @@ use crate::{Epoch, Snapshot, Time};
 const FLUSH_BACKLOG_MAX: Duration = Duration::from_secs(1);
 /// A disk that is only slow takes entries between its flushes, which are shorter than this.
 const FLUSH_HANG: Duration = Duration::from_secs(5);
+/// A slow disk seems well between its flushes, so it counts as slow for this long after one.
+const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(5);
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(1);
 /// The paths to this many entries' keys fit in a core's cache together.
 const APPLIED_TOGETHER_MAX: usize = 32;
@@ -70,6 +72,7 @@ pub(super) struct Saving {
     pub(super) bytes_since_snapshot: u64,
     pub(super) snapshot_job: Option<SnapshotJob>,
     snapshot_after: Time,
+    is_slow_until: Time,
     /// The index of the snapshot on disk if that is a leader's, which may not have been installed.
     received_index: u64,
     /// The host has asked for a snapshot, or the last one failed.
@@ -101,6 +104,9 @@ impl Replica {
         self.now = now;
         // What the library did since must be handed over before it hears of the flush.
         self.pass_on_decisions();
+        if self.is_disk_stalled() {
+            self.saving.is_slow_until = now + SLOWNESS_REMEMBERED;
+        }
         while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
             self.saving.flushed = flush.promises;
             flush.then.into_iter().for_each(|step| self.after_flush(step));
@@ -337,6 +343,10 @@ impl Replica {
 
     pub(super) fn is_disk_stalled(&self) -> bool {
         self.flush_wait() >= FLUSH_STALL
+    }
+
+    pub(crate) fn was_disk_slow(&self) -> bool {
+        self.now < self.saving.is_slow_until
     }
 
     pub(super) fn count_applied(&mut self, entry: &Entry) {

@@ -56,6 +56,8 @@ impl Replica {
         }
         if self.leads() {
             self.begin_catch_up(to, self.state.summary.index);
+            // The peer may be lost just as it has this. The pin vouches for it when it is back.
+            self.add_doubt(self.state.summary.index);
         }
         self.transfers.started += 1;
         let transfer = TransferId { term: self.term(), number: self.transfers.started };

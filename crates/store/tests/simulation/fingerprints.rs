@@ -329,15 +329,38 @@ pub(crate) fn restore_in_the_midst_of_a_catch_up() -> (World, World) {
 }
 
 #[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
 fn with_nobody_outside_a_restored_image_whose_fellow_is_dead_is_not_followed() {
     let (real, world) = restore_and_lose_one();
     expect_the_third_to_keep_its_log(real, world);
 }
 
 #[test]
-#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
 fn with_nobody_outside_images_from_the_midst_of_a_catch_up_are_not_followed() {
     let (real, world) = restore_in_the_midst_of_a_catch_up();
     expect_the_third_to_keep_its_log(real, world);
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn with_nobody_outside_restored_images_answer_no_position_next_to_a_forgotten_fork() {
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    write_entries(&mut world, FORGOTTEN);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Never; 2]);
+}
+
+#[test]
+#[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+fn with_nobody_outside_images_whose_clocks_are_put_right_late_answer_no_unchecked_position() {
+    let watched = seen(&mut long_past(0), 0);
+    let (lost, mut world) = lose_entries(without_the_third, 3);
+    write_entries(&mut world, FORGOTTEN);
+    let recent = seen(&mut world, 0);
+    world.replica(0).handle_clock_step();
+    world.run_ms(100);
+    assert_eq!(held_by_pair(&mut world, lost), [Holds::Forgotten; 2]);
+    assert_eq!([watched, recent].map(|it| held_by_pair(&mut world, it)), [[Holds::Yes; 2]; 2]);
+    world.start(2);
+    world.settle();
+    assert_eq!(world.replica(2).view().unwrap().holds(lost), Holds::Forgotten);
+    assert_eq!(world.servers[2].disk.set_aside, 0);
 }

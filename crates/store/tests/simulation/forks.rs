@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use oncue_store::{Holds, Problem};
+use oncue_store::{Holds, Problem, Promises};
 use rand::SeedableRng;
 
 use crate::clients::{Clients, KEYS};
+use crate::network::Packet;
 use crate::rollbacks::{PAIR, go_on_from_copies, mislead_pair, put_back};
 use crate::scenarios::{leader, problem};
 use crate::world::World;
@@ -163,10 +164,9 @@ pub(crate) fn restore_pair_beside_a_straggler(
     world
 }
 
-/// The same straggler beside a sound pair. That has no hash to tell by either, but it has its
-/// offer.
+/// The same straggler beside a sound pair. That has pinned the end of the snapshot that it sent.
 #[test]
-fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
+fn a_replica_that_is_lost_just_as_it_has_a_snapshot_is_vouched_for_long_after() {
     for seed in 0..6 {
         let mut world = past(seed, 10_000);
         // A restart would be admitted by an entry, and what is around that would be pinned.
@@ -181,14 +181,70 @@ fn a_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
         if seed % 2 == 1 {
             restart_pair(&mut world);
         }
-        assert!(!world.replica(0).view().unwrap().remembers(tip), "seed {seed}");
+        assert!(world.replica(0).view().unwrap().remembers(tip), "seed {seed}");
         world.start(2);
-        let snapshot = world.servers[2].disk.snapshot.clone();
-        world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == 1);
-        assert!(world.servers[2].disk.snapshot == snapshot, "seed {seed}");
         world.settle();
-        assert_eq!(world.servers[2].disk.set_aside, 1);
+        assert_eq!(world.servers[2].disk.set_aside, 0);
     }
+}
+
+/// A sound third, which is down. Later pins have taken the room of the one that vouched for it.
+fn lose_the_pin_of_a_snapshot(seed: u64) -> World {
+    let mut world = past(seed, 10_000);
+    world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+    write_entries(&mut world, FAR);
+    world.network.severed.clear();
+    world.run_until("it has a snapshot", |world| world.status(2).unwrap().applied > FAR);
+    let tip = world.replica(2).progress().seen();
+    world.kill(2);
+    for _ in 0..4 {
+        write_entries(&mut world, FAR);
+        world.replica(0).handle_clock_step();
+    }
+    write_entries(&mut world, FORGOTTEN);
+    assert!(!world.replica(0).view().unwrap().remembers(tip), "seed {seed}");
+    world
+}
+
+#[test]
+fn a_whole_log_that_nobody_vouches_for_is_kept_and_stops_only_its_own_replica() {
+    let mut world = lose_the_pin_of_a_snapshot(0);
+    let snapshot = world.servers[2].disk.snapshot.clone();
+    world.start(2);
+    world.run_until("it stops", |world| problem(world, 2) == Some(Problem::Diverged));
+    world.run_ms(1_000);
+    assert!(world.servers[2].disk.snapshot == snapshot);
+    let sent_bytes = |it: Packet| match it {
+        Packet::Envelope { to: 2, bytes, .. } => bytes.len(),
+        _ => 0,
+    };
+    world.overheard = Some(Vec::new());
+    world.run_ms(2_000);
+    let bytes: usize = world.overheard.take().unwrap().into_iter().map(sent_bytes).sum();
+    assert!(bytes < 2 * world.status(0).unwrap().memory_bytes as usize, "it is flooded");
+    world.clients.writing = true;
+    world.await_write();
+    world.swap_disk(2, Default::default());
+    world.start(2);
+    world.check();
+}
+
+#[test]
+fn a_damaged_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
+    let mut world = lose_the_pin_of_a_snapshot(1);
+    let disk = &mut world.servers[2].disk;
+    disk.promises = disk.promises.map(Promises::damaged);
+    let snapshot = disk.snapshot.clone();
+    // A start on a damaged disk may make a copy of its own.
+    world.network.severed.extend([(0, 2), (1, 2)]);
+    world.start(2);
+    world.run_ms(100);
+    world.network.severed.clear();
+    let copies = world.servers[2].disk.set_aside + 1;
+    world.run_until("it is set aside", |world| world.servers[2].disk.set_aside == copies);
+    assert!(world.servers[2].disk.snapshot == snapshot);
+    world.settle();
+    assert_eq!(world.servers[2].disk.set_aside, copies);
 }
 
 /// Or a power cut would leave a sound third with what nobody remembers sending.

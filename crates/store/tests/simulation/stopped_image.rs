@@ -1,6 +1,6 @@
 //! One machine is imaged while its server is stopped, and is later restored, proof and all.
 
-use oncue_store::{Problem, Time};
+use oncue_store::{Intake, Problem, Time};
 use rand::prelude::*;
 
 use crate::disk::Disk;
@@ -242,6 +242,62 @@ fn a_peer_that_did_not_confirm_a_start_can_confirm_the_next_and_hears_no_more_me
         world.start(restarted);
         world.check();
     }
+}
+
+/// Replica 1 has missed writes and a restart of 2, so both peers confirm it. It takes no entries.
+fn confirmed_from_behind(seed: u64) -> World {
+    let mut world = settled(seed);
+    world.kill(1);
+    world.run_ms(1_000);
+    for rank in [2, 0] {
+        world.kill(rank);
+        world.start(rank);
+        world.settle();
+        world.run_ms(1_500);
+    }
+    world.start(1);
+    world.replica(1).set_intake(Intake::Nothing);
+    world.run_ms(500);
+    world
+}
+
+#[test]
+fn a_replica_that_is_catching_up_keeps_its_vote_through_a_pause_beside_a_dead_one() {
+    for seed in 0..10 {
+        let mut world = confirmed_from_behind(seed);
+        world.crash(2);
+        world.run_ms(1_000);
+        world.servers[0].paused_until = world.now + Time::from_millis(400);
+        world.run_ms(400);
+        world.replica(1).set_intake(Intake::All);
+        world.check();
+    }
+}
+
+#[test]
+fn two_replicas_that_may_not_go_on_without_a_longer_log_say_whose_it_is() {
+    for seed in 0..10 {
+        let mut world = settled(seed);
+        world.kill(1);
+        world.run_ms(1_000);
+        world.kill(2);
+        world.run_ms(100);
+        world.kill(0);
+        (0..3).for_each(|rank| world.start(rank));
+        world.run_until("they are confirmed", |it| {
+            (1..3).all(|rank| problem(it, rank) == Some(Problem::CatchingUp))
+        });
+        world.kill(0);
+        world.run_ms(1_000);
+        if world.status(1).unwrap().ready {
+            // The longer log had reached one of them.
+            continue;
+        }
+        assert!((1..3).all(|rank| problem(&world, rank) == Some(Problem::WaitingFor(vec![0]))));
+        world.start(0);
+        return world.check();
+    }
+    panic!("no seed reached the case");
 }
 
 /// The machine wins a term, goes back to an image from before that, and then to one from after.

@@ -272,7 +272,7 @@ impl Outlets<'_> {
                 let mut parcel = Parcel::<Arrival>::default();
                 let deliver = |((shard_id, from), _), envelope: &[u8], arrived_at| {
                     let slot = slot_of(self.shard_ids, shard_id);
-                    parcel.push(Arrival { slot, from, arrived_at }, envelope);
+                    parcel.push(Arrival { slot, from, link_id: 0, arrived_at }, envelope);
                 };
                 receive(&frame, now, |server| link_to(self.peers, server), deliver);
                 replicas.handle_envelopes(&parcel, now);
