@@ -168,6 +168,14 @@ fn staying_ranks(shared: &Shared, slot: &Slot) -> Option<Vec<usize>> {
     (wish.to.since > slot.roster().version).then(|| ranks.collect())
 }
 
+fn explain_renewal(stayers: Option<String>, trust: &str) -> String {
+    let Some(stayers) = stayers else { return AWAITS_RENEWAL.into() };
+    format!(
+        "this volatile shard is moving, so it begins again, empty, once {stayers} reach each \
+         other; if one is lost for good, cancel the move with {trust}"
+    )
+}
+
 fn explain(
     shared: &Shared,
     slot: &Slot,
@@ -239,14 +247,9 @@ fn explain(
              or accept the loss with {trust}"
         ),
         Problem::QuotaFull => QUOTA_FULL.into(),
-        Problem::AwaitingRenewal => match staying_ranks(shared, slot) {
-            Some(ranks) => format!(
-                "this volatile shard is moving, so it begins again, empty, once {} reach each \
-                 other; if one is lost for good, cancel the move with {trust}",
-                names(&ranks)
-            ),
-            None => AWAITS_RENEWAL.into(),
-        },
+        Problem::AwaitingRenewal => {
+            explain_renewal(staying_ranks(shared, slot).map(|it| names(&it)), &trust)
+        }
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),
         Problem::MemoryFull => MEMORY_FULL.into(),

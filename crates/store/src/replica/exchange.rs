@@ -144,24 +144,7 @@ impl Replica {
     ) {
         let (kind, term) = (message.kind, message.term);
         let idle = message.is_idle_heartbeat(sender.log_end.index);
-        let believed = match kind {
-            Kind::Heartbeat => true,
-            Kind::Append => self.can_queue_flushes(),
-            Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
-            Kind::PreVote => self.may_vote() && !self.is_loyal(),
-            Kind::Vote if self.may_have_led(term) => false,
-            // The library would take a newcomer for its leaver, and repeat a vote for that one.
-            Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
-            Kind::PreVoteResponse => self.may_take_vote_of(from),
-            Kind::VoteResponse => self.may_take_vote_of(from) && !self.may_have_led(term),
-            Kind::TimeoutNow => self.may_campaign(),
-        };
-        // To the library, term 0 marks a message from itself.
-        if !believed
-            || term == 0
-            || self.is_waking()
-            || !self.may_support(sender.log_end.max(self.log_end()))
-        {
+        if !self.heeds((kind, term), from, sender) {
             return;
         }
         if kind == Kind::PreVote && self.overtakes_rival(term, sender.log_end) {
@@ -222,6 +205,26 @@ impl Replica {
             Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
             _ => {}
         }
+    }
+
+    fn heeds(&self, (kind, term): (Kind, u64), from: usize, sender: &Standing) -> bool {
+        let believed = match kind {
+            Kind::Heartbeat => true,
+            Kind::Append => self.can_queue_flushes(),
+            Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
+            Kind::PreVote => self.may_vote() && !self.is_loyal(),
+            Kind::Vote if self.may_have_led(term) => false,
+            // The library would take a newcomer for its leaver, and repeat a vote for that one.
+            Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
+            Kind::PreVoteResponse => self.may_take_vote_of(from),
+            Kind::VoteResponse => self.may_take_vote_of(from) && !self.may_have_led(term),
+            Kind::TimeoutNow => self.may_campaign(),
+        };
+        // To the library, term 0 marks a message from itself.
+        believed
+            && term > 0
+            && !self.is_waking()
+            && self.may_support(sender.log_end.max(self.log_end()))
     }
 
     fn may_vote(&self) -> bool {
