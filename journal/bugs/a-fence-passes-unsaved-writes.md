@@ -8,7 +8,9 @@
 
 **Fix.** The queue remembers those that have left. A fence waits for them for one timeout, and the gateway then hangs up. It ends only its own half of the connection, and goes on taking `noreply` writes. A reset would lose those that a client had sent behind the fence before it left.
 
-A quiet binary write no longer replies `timeout`, which Dalli takes for the no-op. So every later binary reply is a fence.
+A quiet binary write no longer replies `timeout`, which Dalli takes for the no-op. The next request that is not quiet replies so in its place. Closing the connection there came first, but that request may have run, and Dalli then sent its `incr` again.
+
+A dropped write now hangs up in the same way. It used to stop the reading, and a model that tested this change lost 7,500 writes behind a flush that was given up.
 
 **Test.** `no_fence_passes_an_unsaved_write_and_those_behind_it_still_land`, and `quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A filter on the listener stops new handshakes, and the backlog is then emptied. Emptying it without one leaves a gap before the close. Each connection is hung up, and read until its client closes, or its client's machine has acknowledged that and it has been quiet. Any other end makes the exit an error. `up` stops its gateways first.
 
+The first version hung up with TLS's `close_notify`. A client that closed with that unread made its kernel drop nine tenths of a load. The hang-up is now TCP's alone, and a reset counts as a possible loss.
+
 Waiting for every client's own close would be certain, but a pooled connection never closes, so every stop would fail.
 
 **Test.** The three tests whose names begin with `a_gateway_that_stops_saves` and `up_keeps_its_servers`, and `a_client_that_never_pauses_between_requests_is_cut_off_and_the_stop_fails`.

@@ -38,6 +38,9 @@ const SMALL_VALUE_BYTES: usize = 4 << 10;
 /// How often a connection looks for what would not wake it, such as memory that others have freed.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
+/// From a connection's last reply to its end. With the default timeout that is within 50 ms.
+const LAST_WORD_TIME: Duration = Duration::from_millis(5);
+
 /// How often a connection asks whether its client's machine has gone.
 const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -60,6 +63,7 @@ pub(crate) struct Connection<'a, Client, Session> {
     starved_since: Option<Time>,
     /// It will send no more, but is still owed its replies.
     is_leaving: bool,
+    hangs_up_at: Option<Time>,
     /// Once the gateway has hung up.
     parting: Option<Parting>,
     /// The gateway ends it, though the client has not.
@@ -93,6 +97,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             alarm,
             starved_since,
             is_leaving,
+            hangs_up_at: None,
             parting: None,
             is_dismissed: false,
             peer_checked_at: oncue::now(),
@@ -110,9 +115,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
         self.give_up_on_absent_client(oncue::now());
         if self.poll_work(context).is_ready() {
-            if self.pipeline.has_dropped_write() {
-                self.shared.note_cut_short();
-            }
             let is_ours = self.is_dismissed || self.pipeline.has_dropped_write();
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
@@ -157,7 +159,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             self.pipeline.poll_calls(context);
-            self.is_leaving |= self.pipeline.has_dropped_write();
             // A client that does not read stops here, and so stops being read.
             ready!(self.socket.poll_send(context));
             let bytes_max = self.socket.output_bytes_max();
@@ -165,8 +166,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
             let has_read = self.read_requests(context);
             if !self.is_leaving && self.pipeline.has_said_all() && self.socket.output.is_empty() {
-                self.socket.hang_up(context);
-                self.parting.get_or_insert_with(|| Parting::new(oncue::now()));
+                self.hang_up_soon(context);
             }
             if self.is_leaving && self.owes_nothing() {
                 if self.may_leave_writes() {
@@ -180,6 +180,17 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
+    /// Dalli throws away a last reply that it reads together with the end, and then asks again.
+    fn hang_up_soon(&mut self, context: &mut Context) {
+        let now = oncue::now();
+        let at = *self.hangs_up_at.get_or_insert(now + LAST_WORD_TIME);
+        if now < at {
+            return self.alarm.ring_within(at - now, context);
+        }
+        self.socket.hang_up(context);
+        self.parting.get_or_insert_with(|| Parting::new(now));
+    }
+
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
@@ -190,7 +201,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         {
             if self.has_room_for_input(now) {
                 match self.poll_receive(context, now) {
-                    Poll::Ready(Ok(0) | Err(_)) => self.is_leaving = true,
+                    Poll::Ready(Ok(0)) => self.is_leaving = true,
+                    Poll::Ready(Err(error)) => {
+                        // The client's kernel has dropped whatever it had yet to send.
+                        let is_reset = error.kind() != io::ErrorKind::UnexpectedEof;
+                        if is_reset && self.pipeline.has_had_unheeded() {
+                            self.shared.note_cut_short();
+                        }
+                        self.is_leaving = true;
+                    }
                     Poll::Ready(Ok(bytes)) => {
                         self.pipeline.note_read(bytes, now);
                         self.parting.iter_mut().for_each(|it| it.note_input(now));
@@ -243,7 +262,12 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         if let Some(parting) = &mut self.parting {
             match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
                 Verdict::Quiet if can_close => {}
-                Verdict::Overdue if self.shared.is_stopping() => self.shared.note_cut_short(),
+                // Only a reset tells a client that never reads of a write that was dropped.
+                Verdict::Overdue
+                    if self.shared.is_stopping() || self.pipeline.has_dropped_write() =>
+                {
+                    self.shared.note_cut_short()
+                }
                 _ => return,
             }
             (self.is_leaving, self.is_dismissed) = (true, true);
@@ -307,7 +331,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {
             self.pipeline.add(request, now);
         }
-        self.is_leaving |= self.pipeline.has_dropped_write();
     }
 }
 

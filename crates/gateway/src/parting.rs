@@ -22,7 +22,7 @@ pub(crate) enum Verdict {
     Wait,
     /// The path works, and nothing comes over it.
     Quiet,
-    /// More may be on its way, but a gateway that is stopping waits no longer.
+    /// More may be on its way, but a gateway that must close waits no longer.
     Overdue,
 }
 

@@ -64,6 +64,7 @@ pub(crate) struct Pipeline<'a, Session> {
     order: Order,
     queue: Queue,
     has_dropped_write: bool,
+    has_had_unheeded: bool,
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
     pacer: Pacer<'a>,
@@ -111,6 +112,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             order,
             queue,
             has_dropped_write: false,
+            has_had_unheeded: false,
             waiting: Waiting::default(),
             pacer: Pacer::new(&shared.window),
             lag: Duration::ZERO,
@@ -138,6 +140,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// Whether a `noreply` write has been dropped, which only closing the connection can tell.
     pub(crate) fn has_dropped_write(&self) -> bool {
         self.has_dropped_write
+    }
+
+    /// Whether its client is one that sends `noreply` or quiet writes.
+    pub(crate) fn has_had_unheeded(&self) -> bool {
+        self.has_had_unheeded
     }
 
     /// Gives no reply to any request that is yet to be read.
@@ -346,6 +353,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if steps > 0 {
             self.last_write = request.command.is_write().then_some(is_unheeded);
         }
+        self.has_had_unheeded |= is_unheeded;
         let is_first = self.waiting.is_empty();
         if is_first && is_unheeded {
             self.start(request, self.deadline, now);

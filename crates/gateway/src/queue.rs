@@ -30,6 +30,8 @@ pub(crate) struct Queue {
     cut_at: Option<usize>,
     /// The writes that have left with no word to the client and have not ended, by request.
     departed: BTreeMap<usize, Departed>,
+    /// A binary client has been told that those before this request are in doubt.
+    doubted_before: usize,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -184,13 +186,25 @@ impl Queue {
             && let Some(slot) = self.slots.front()
             && (slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now)
         {
-            if slot.is_fence() && !self.departed.is_empty() && !self.has_said_all() {
+            let confirmed_from = match slot.is_fence() {
+                true => Some(0),
+                false => slot.implies_success().then_some(self.doubted_before),
+            };
+            if confirmed_from.is_some_and(|first| self.departed.range(first..).next().is_some())
+                && !self.has_said_all()
+            {
                 if *now < slot.deadline {
                     break;
+                } else if slot.is_fence() {
+                    shared.stats.count_failure(&Failure::Timeout);
+                    self.cut_from(self.first_request);
+                } else {
+                    // It may have run, and after a close its client would send it again.
+                    self.slots[0].failure = Some(Failure::Timeout);
+                    self.doubted_before = self.first_request;
                 }
-                shared.stats.count_failure(&Failure::Timeout);
-                self.cut_from(self.first_request);
-            } else if slot.has_misleading_error() {
+            }
+            if self.slots[0].has_misleading_error() {
                 self.cut_from(self.first_request + 1);
             }
             has_put = true;
@@ -230,10 +244,13 @@ impl Slot {
         self.leaves_at != Time::NEVER
     }
 
-    /// In the binary protocol, any reply says that the quiet writes before it have succeeded.
     fn is_fence(&self) -> bool {
         matches!(self.form, Form::NoOp | Form::Version)
-            || self.frame.is_some() && !self.is_in_background()
+    }
+
+    /// In the binary protocol, a reply says that the quiet writes before it have succeeded.
+    fn implies_success(&self) -> bool {
+        self.frame.as_ref().is_some_and(|frame| !frame.is_quiet)
     }
 
     /// Stock clients take the error of a quiet read, or of a quiet binary write, for the end of its

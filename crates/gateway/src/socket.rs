@@ -208,9 +208,16 @@ impl<Client: Stream> Socket<Client> {
         Poll::Pending
     }
 
-    /// Tells the client that the connection is over, ahead of closing it.
+    /// Tells the client that the connection is over, ahead of closing it. Not with TLS's own word
+    /// for that: a client that closed with it unread would lose all that it had yet to send.
     pub(crate) fn hang_up(&mut self, context: &mut Context) {
-        self.is_deaf = self.is_deaf || Pin::new(&mut self.stream).poll_shutdown(context).is_ready();
+        if std::mem::replace(&mut self.is_deaf, true) {
+            return;
+        }
+        match self.stream.tcp() {
+            Some(stream) => tcp::stop_sending(stream),
+            None => _ = Pin::new(&mut self.stream).poll_shutdown(context),
+        }
     }
 
     /// A client may be as slow as it likes, unless it holds memory that others need.

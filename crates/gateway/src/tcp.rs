@@ -87,7 +87,7 @@ impl Drop for Accepted {
             self.cancel_reset();
         }
         // A client that is reading then finds an ordinary end ahead of the reset.
-        let _ = SockRef::from(&self.0).shutdown(Shutdown::Write);
+        stop_sending(&self.0);
     }
 }
 
@@ -130,6 +130,10 @@ pub(crate) fn stop_handshakes(listener: &TcpListener) -> io::Result<()> {
         step(libc::BPF_RET, 0, 0),
         step(libc::BPF_RET, 0, u32::MAX),
     ])
+}
+
+pub(crate) fn stop_sending(stream: &TcpStream) {
+    let _ = SockRef::from(stream).shutdown(Shutdown::Write);
 }
 
 /// How much has arrived and is still to be read.

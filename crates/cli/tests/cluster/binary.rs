@@ -142,6 +142,23 @@ fn a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss(
     assert!(matches!((reply[7], &reply[24..]), (0x85, b"busy") | (0x86, b"timeout")), "{reply:?}");
 }
 
+/// python-binary-memcached reads no further after an error, and gives 0 for an `incr` that finds
+/// its connection closed.
+#[test]
+#[ignore = "known bug: some-clients-hide-failures"]
+fn a_client_that_stops_reading_at_a_quiet_reads_error_has_its_next_request_answered() {
+    let gateway = Gateway::with_timeout_ms(200, &[]);
+    for server in &gateway.cluster.0.nodes.servers {
+        signal(server.pid, Signal::SIGKILL);
+        wait_until("it is dead", || is_gone(server.pid));
+    }
+    let (mut client, mut header) = (Client::connect(gateway.address), [0; 24]);
+    client.send(0x0d, [b"", b"k", b""], 0);
+    client.stream.read_exact(&mut header).unwrap();
+    client.stream.read_exact(&mut vec![0; header[11].into()]).unwrap();
+    assert!(client.ask(GET, [b"", b"k", b""], 0).is_some());
+}
+
 #[test]
 fn quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection() {
     const SET_QUIETLY: u8 = 0x11;
@@ -155,16 +172,23 @@ fn quiet_writes_outlast_an_outage_and_one_that_is_dropped_closes_its_connection(
         client.send(SET_QUIETLY, [&[0; 8], key, b"v"], 0);
         assert!(client.last_bytes().is_empty(), "the no-op has passed an unsaved write");
     }
+    // Any other request is told of the doubt, and its connection then reads its own write.
+    let read = [&[0x80, GET, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1][..], &[0; 12], b"d"].concat();
+    let write = [&[0x80, SET_QUIETLY, 0, 1, 8, 0, 0, 0, 0, 0, 0, 9][..], &[0; 20], b"d"].concat();
+    client.stream.get_ref().write_all(&[write, read].concat()).unwrap();
+    let mut reply = [0; 24 + "timeout".len()];
+    client.stream.read_exact(&mut reply).unwrap();
+    assert_eq!((reply[1], reply[7]), (GET, 0x86));
     servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
     let mut watcher = Memcached::connect(gateway.address);
-    wait_until("they are saved", || watcher.stat("pending_noreply") == 0);
-    for key in [b"a", b"b", b"c"] {
+    for key in [b"d", b"a", b"b", b"c"] {
         let mut status = 0x85;
         wait_until("the store answers", || {
             status = client.ask(GET, [b"", key, b""], 0).unwrap().status;
             !matches!(status, 0x85 | 0x86)
         });
         assert_eq!(status, 0);
+        wait_until("the others are saved", || watcher.stat("pending_noreply") == 0);
     }
 
     let (mut header, length) = ([0; 24], 8 + 1 + (2 << 20));

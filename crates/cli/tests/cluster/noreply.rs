@@ -320,6 +320,15 @@ fn a_gateway_that_stops_cuts_off_no_reply_to_a_slow_reader() {
 }
 
 #[test]
+fn the_writes_behind_one_that_is_dropped_still_land() {
+    let outage = Outage::begin(&[]);
+    let huge = format!("set k 0 0 2000000 noreply\r\n{}\r\n", "v".repeat(2_000_000));
+    outage.connect().send(&(huge + &"incr n 1 noreply\r\n".repeat(1000)));
+    outage.end();
+    wait_until("they are saved", || outage.counter() == "1000");
+}
+
+#[test]
 fn a_noreply_write_that_is_too_large_closes_its_connection() {
     let outage = Outage::begin(&[]);
     outage.end();

@@ -156,3 +156,32 @@ fn eight_loaders_have_every_write_saved_with_the_default_timeout() {
         }
     });
 }
+
+#[test]
+fn a_tls_client_that_never_reads_loses_no_write_to_a_stop() {
+    const CLIENT: &str = r#"
+import os, select, signal, socket, ssl, sys
+context = ssl.create_default_context(cafile=sys.argv[1])
+plain = socket.create_connection(("127.0.0.1", int(sys.argv[2])))
+with context.wrap_socket(plain, server_hostname="127.0.0.1") as peer:
+    peer.sendall(b"set k 0 0 0\r\n\r\n")
+    assert peer.recv(99) == b"STORED\r\n"
+    os.kill(int(sys.argv[3]), signal.SIGTERM)
+    select.select([peer], [], [])
+    peer.sendall((b"append k 0 0 1000 noreply\r\n" + b"v" * 1000 + b"\r\n") * 1000)
+"#;
+    if !require(Need::Pymemcache) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let path = folder.path().join("gateway").display().to_string();
+    let own = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    std::fs::write(&path, own.cert.pem() + &own.signing_key.serialize_pem()).unwrap();
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o400)).unwrap();
+    let mut gateway =
+        Gateway::start(&["--tls-certificate-file", &path, "--tls-private-key-file", &path]);
+    let (port, pid) = (gateway.address.port().to_string(), gateway.process.pid().to_string());
+    printed(Command::new(PYTHON).args(["-c", CLIENT, &path, &port, &pid]).output().unwrap());
+    assert!(gateway.process.wait().success());
+    gateway.cluster.0.connect(0).expect("touch k 0\r\nmg k s\r\n", "TOUCHED\r\nHD s1000000\r\n");
+}
