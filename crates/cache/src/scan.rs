@@ -1,6 +1,7 @@
 //! Reading a whole shard of a running cluster, as of one moment.
 
 use std::net::SocketAddr;
+use std::time::{Duration, SystemTime};
 
 use oncue::{Client, Outcome};
 use oncue_store::{ScanCursor, ScanPart, decode, encode};
@@ -42,14 +43,33 @@ impl Scan {
     /// may be called again. `None` means that this replica cannot finish the scan, so begin
     /// another.
     pub async fn next(&mut self, client: &Client) -> Outcome<Option<Vec<(Vec<u8>, Value)>>> {
-        let Some(request) = self.request else { return Outcome::Response(Ok(Some(Vec::new()))) };
-        admin::call(client, self.server, SCAN, &encode(&request)).await.and_then(|response| {
+        self.next_dated(client, Duration::MAX).await.0
+    }
+
+    /// The same, with the time from which the values' lives count. That is late by at most
+    /// `error_max`: an answer that took longer, as in a pause of this process, is a `Timeout`.
+    pub async fn next_dated(
+        &mut self,
+        client: &Client,
+        error_max: Duration,
+    ) -> (Outcome<Option<Vec<(Vec<u8>, Value)>>>, SystemTime) {
+        let asked_at = SystemTime::now();
+        let Some(request) = self.request else {
+            return (Outcome::Response(Ok(Some(Vec::new()))), asked_at);
+        };
+        let outcome = admin::call(client, self.server, SCAN, &encode(&request)).await;
+        let now = SystemTime::now();
+        if now.duration_since(asked_at).is_ok_and(|time| time > error_max) {
+            return (Outcome::Timeout, now);
+        }
+        let outcome = outcome.and_then(|response| {
             let part: Option<ScanPart> = decode(&response).map_err(|_| undecodable())?;
             let part = part.filter(|it| *self.position.get_or_insert(it.position) == it.position);
             Ok(part.map(|part| {
                 self.request = part.next.map(|cursor| ScanRequest { cursor, ..request });
                 part.into_values(&mut self.rest)
             }))
-        })
+        });
+        (outcome, now)
     }
 }

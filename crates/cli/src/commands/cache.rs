@@ -101,7 +101,7 @@ pub(super) fn survey_once_serving(
 ) -> Result<Option<Survey>> {
     let started = Instant::now();
     while started.elapsed() < SERVING_WAIT {
-        let survey = Survey::take(client, map);
+        let survey = Survey::take_within(client, map, ANSWER_TIME);
         survey.check_allowed()?;
         let ready =
             survey.servers.values().flatten().filter(|it| it.ready && it.cache == cache.name);

@@ -31,8 +31,13 @@ pub(super) fn discard(path: &Path, force: bool) -> Result<()> {
     let shown = path.display();
     let path = &path.canonicalize().with_context(|| format!("cannot find {shown}"))?;
     let is_kept = |parent: &Path| parent.ends_with("set-aside") || parent.ends_with("damaged");
+    // A user may call any folder `damaged`. A server ends each copy's name in seconds and nanoseconds.
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_dated = matches!(Vec::from_iter(name.rsplitn(3, '-'))[..], [nanos, seconds, _]
+        if nanos.len() == 9 && [nanos, seconds].iter().all(|it| it.parse::<u64>().is_ok()));
+    let is_data_folder = oncue_cache::Server::kept_map(path).exists();
     ensure!(
-        path.parent().is_some_and(is_kept) && !path.ends_with("draft"),
+        path.parent().is_some_and(is_kept) && is_dated && !is_data_folder,
         "{shown} is no copy that a server has kept; name something inside set-aside/ or damaged/"
     );
     ensure!(
@@ -66,6 +71,19 @@ mod tests {
         let value = Value { bytes: b"v".into(), flags: 7, ttl: ttl_ms.map(Duration::from_millis) };
         String::from_utf8(command(key.as_bytes(), &value, Duration::from_secs(1_000_000_000)))
             .unwrap()
+    }
+
+    #[test]
+    fn only_a_copy_that_a_server_has_kept_is_discarded() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_discarded = |(name, file): (&str, &str)| {
+            let path = folder.path().join("damaged").join(name);
+            fs::create_dir_all(&path).and_then(|()| fs::write(path.join(file), "")).unwrap();
+            assert_eq!(discard(&path, true).is_ok(), !path.exists());
+            !path.exists()
+        };
+        let things = [("photos", "a"), ("s0-1-000000002", "last.toml"), ("log-1-000000002", "a")];
+        assert_eq!(things.map(is_discarded), [false, false, true]);
     }
 
     #[test]

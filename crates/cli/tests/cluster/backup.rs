@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal::SIGKILL;
 use oncue_testing::{Need, require, wait_until};
+use pollster::block_on;
 
 use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
 
@@ -259,4 +260,31 @@ fn a_restore_that_the_disk_cannot_hold_deletes_nothing() {
     wait_until("it is full", || !to.http(0, "/ready").contains(" 200 "));
     printed(run(&to, &format!("restore {path}.small --replace")));
     to.connect(0).expect(&get, &values);
+}
+
+#[test]
+fn a_part_of_a_scan_that_comes_too_late_to_be_dated_is_read_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    cluster.connect(0).fill(1);
+    let map = oncue_cache::ShardMap::load(Path::new(&cluster.map)).unwrap();
+    let secret = oncue::Secret::load(folder.path().join("secret")).unwrap();
+    let config = oncue::Config { secret, ..oncue::Config::new(([127, 0, 0, 1], 0).into()) };
+    let host = oncue::Host::bind(config).unwrap().start().unwrap();
+    let client = host.client().with_timeout(Duration::from_secs(5));
+    let session = oncue_cache::Cache::new(&map, "default").unwrap().session(client.clone());
+    wait_until("it is read", || block_on(session.get_linearizable(b"k0")).into_result().is_ok());
+    let mut scan = oncue_cache::Scan::new(
+        &map,
+        (&map.caches[0], 0),
+        map.servers[0].address,
+        &session.position(),
+    );
+    let mut keys = 0;
+    wait_until("it is done", || {
+        assert!(block_on(scan.next_dated(&client, Duration::ZERO)).0.into_result().is_err());
+        keys += block_on(scan.next(&client)).into_result().ok().flatten().map_or(0, |it| it.len());
+        scan.is_done()
+    });
+    assert_eq!(keys, 1);
 }

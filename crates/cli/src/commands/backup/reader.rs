@@ -1,6 +1,6 @@
 //! Reading a shard's keys, with every write that was saved before.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, ensure};
 use oncue::{Client, ErrorKind, Outcome, Unanswered};
@@ -9,7 +9,6 @@ use oncue_fleet::MapSource;
 use pollster::block_on;
 
 use super::archive::Saved;
-use super::progress::unix_ms;
 
 pub(super) const CALL_TIME: Duration = Duration::from_secs(1);
 /// A replica that gives nothing for this long is left for another.
@@ -17,6 +16,8 @@ const REPLICA_PATIENCE: Duration = Duration::from_secs(3);
 pub(super) const SHARD_PATIENCE: Duration = Duration::from_secs(60);
 /// Each scan that breaks off stays in the file, so those of one shard must come to an end.
 const RECOVERIES_MAX: u32 = 30;
+/// A saved expiry is late by up to the length of its call, so a longer one is made again.
+const EXPIRY_ERROR_USUAL: Duration = Duration::from_millis(125);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 pub(super) struct Reader {
@@ -103,17 +104,20 @@ impl Reader {
     }
 
     pub(super) fn next_keys(&self, scan: &mut Scan) -> Result<Vec<Saved>> {
-        let started = Instant::now();
-        let values = loop {
-            match block_on(scan.next(&self.client)) {
-                Outcome::Busy(oncue::Refusal::Unreachable) => break None,
+        let (started, mut error_max) = (Instant::now(), EXPIRY_ERROR_USUAL);
+        let (values, date) = loop {
+            let (outcome, date) = block_on(scan.next_dated(&self.client, error_max));
+            // A network that is always slow must still be read.
+            error_max = CALL_TIME.min(2 * error_max);
+            match outcome {
+                Outcome::Busy(oncue::Refusal::Unreachable) => break (None, date),
                 Outcome::Busy(_) | Outcome::Timeout if started.elapsed() < REPLICA_PATIENCE => {
                     std::thread::sleep(RETRY_PAUSE)
                 }
-                outcome => break outcome.into_result()?,
+                outcome => break (outcome.into_result()?, date),
             }
         };
-        let now_ms = unix_ms();
+        let now_ms = date.duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let save = |(key, Value { bytes, flags, ttl })| {
             let expires_unix_ms = ttl.map(|ttl| now_ms.saturating_add(ttl.as_millis() as u64));
             Saved { key, value: bytes, flags, expires_unix_ms }

@@ -227,13 +227,11 @@ fn write_all<'a>(
     archive::read(BufReader::new(file), |frame| {
         let Frame::Keys(scan, keys) = frame else { return Ok(()) };
         let Some(session) = session_of(scan) else { return Ok(()) };
-        let (keys, now_ms) = (unexpired(keys), unix_ms());
+        let keys = unexpired(keys);
         let amount = Amount::of(&keys);
-        for Saved { key, value, flags, expires_unix_ms } in keys {
-            let ttl =
-                expires_unix_ms.map(|at_ms| Duration::from_millis(at_ms.saturating_sub(now_ms)));
-            let (shard, bytes) = (shard_of(&key, session.shard_count()), value.len());
-            let write = Write::new(key, Change::Restore(Value { bytes: value, flags, ttl }));
+        for (key, value) in with_time_left(keys, unix_ms) {
+            let (shard, bytes) = (shard_of(&key, session.shard_count()), value.bytes.len());
+            let write = Write::new(key, Change::Restore(value));
             open.push_back((session.write_retrying(shard, write, Retry::Patiently), bytes as u64));
             open_bytes += bytes as u64;
             while (open.len() > OPEN_WRITES_MAX || open_bytes > OPEN_BYTES_MAX)
@@ -249,4 +247,31 @@ fn write_all<'a>(
     })?;
     open.into_iter().try_for_each(|(write, _)| settle(block_on(write)))?;
     Ok(progress.done)
+}
+
+/// Reads the clock as each key is taken, since the one before may have waited out an outage.
+fn with_time_left(
+    keys: Vec<Saved>,
+    now_ms: impl Fn() -> u64,
+) -> impl Iterator<Item = (Vec<u8>, Value)> {
+    keys.into_iter().map(move |Saved { key, value, flags, expires_unix_ms }| {
+        let ttl =
+            expires_unix_ms.map(|at_ms| Duration::from_millis(at_ms.saturating_sub(now_ms())));
+        (key, Value { bytes: value, flags, ttl })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_between_two_keys_does_not_lengthen_the_life_of_the_second() {
+        let saved =
+            |key| Saved { key: vec![key], value: vec![], flags: 0, expires_unix_ms: Some(10_000) };
+        let now_ms = std::cell::Cell::new(0);
+        let keys = with_time_left([1, 2, 3].map(saved).into(), || now_ms.get());
+        let lives = keys.inspect(|_| now_ms.set(now_ms.get() + 8000)).map(|(_, value)| value.ttl);
+        assert_eq!(Vec::from_iter(lives), [10, 2, 0].map(|it| Some(Duration::from_secs(it))));
+    }
 }
