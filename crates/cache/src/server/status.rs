@@ -168,8 +168,15 @@ fn staying_ranks(shared: &Shared, slot: &Slot) -> Option<Vec<usize>> {
     (wish.to.since > slot.roster().version).then(|| ranks.collect())
 }
 
-fn explain_renewal(stayers: Option<String>, trust: &str) -> String {
-    let Some(stayers) = stayers else { return AWAITS_RENEWAL.into() };
+fn explain_renewal(
+    shared: &Shared,
+    slot: &Slot,
+    names: impl Fn(&[usize]) -> String,
+    trust: &str,
+) -> String {
+    let Some(stayers) = staying_ranks(shared, slot).map(|it| names(&it)) else {
+        return AWAITS_RENEWAL.into();
+    };
     format!(
         "this volatile shard is moving, so it begins again, empty, once {stayers} reach each \
          other; if one is lost for good, cancel the move with {trust}"
@@ -247,9 +254,7 @@ fn explain(
              or accept the loss with {trust}"
         ),
         Problem::QuotaFull => QUOTA_FULL.into(),
-        Problem::AwaitingRenewal => {
-            explain_renewal(staying_ranks(shared, slot).map(|it| names(&it)), &trust)
-        }
+        Problem::AwaitingRenewal => explain_renewal(shared, slot, names, &trust),
         Problem::DiskFull => DISK_FULL.into(),
         Problem::SnapshotsBehind => SNAPSHOTS_BEHIND.into(),
         Problem::MemoryFull => MEMORY_FULL.into(),
