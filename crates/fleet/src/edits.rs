@@ -27,7 +27,9 @@ pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), E
     if map.server_index(old).is_err() && map.servers.iter().any(is_heir) {
         return Ok(());
     }
-    let domain = new.domain.clone().or(map.servers[map.server_index(old)?].domain.clone());
+    // An heir that the map has already stays where it is.
+    let place = map.server_index(&new.name).unwrap_or(map.server_index(old)?);
+    let domain = new.domain.clone().or(map.servers[place].domain.clone());
     put(map, ServerEntry { domain, state: ServerState::Active, ..new.clone() })?;
     vacate(map, old, ServerState::ReplacedBy(new.name.clone()))
 }
@@ -83,6 +85,10 @@ pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> 
 }
 
 fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
+    if server.name.is_empty() || server.address.ip().is_unspecified() || server.address.port() == 0
+    {
+        return Err(invalid("give the server a name, and an address that others can call".into()));
+    }
     let Ok(index) = map.server_index(&server.name) else {
         map.servers.push(server);
         return Ok(());

@@ -13,6 +13,7 @@ mod export;
 mod fleet;
 mod gateway;
 mod grpc_gateway;
+mod homes;
 mod hostile;
 mod identity;
 mod logs;

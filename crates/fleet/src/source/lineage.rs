@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 
 use oncue_cache::{CacheEntry, ServerEntry, ShardMap};
 
+use crate::steward::Survey;
 use crate::{Error, invalid};
 
 const EDIT_THE_LATEST: &str = "to change the map by hand, copy the latest `last.toml` from the \
     servers' data folders, edit that, raise its version, and run `oncue cluster use-etcd` on it";
+const USE_THE_LATEST: &str = "copy the latest `last.toml` from the servers' data folders, and run \
+    `oncue cluster use-etcd` on that, with the etcd that the servers are to use";
 
 /// Fails unless `found` is a version of the map `own`.
 pub(super) fn check_kin(found: &ShardMap, own: &ShardMap) -> Result<(), Error> {
@@ -21,6 +24,26 @@ pub(super) fn check_kin(found: &ShardMap, own: &ShardMap) -> Result<(), Error> {
         return Ok(());
     };
     Err(invalid(format!("the map's place holds {problem}")))
+}
+
+/// Fails if a server has read a later version than `map`, which is in etcd or is to go there.
+pub(super) fn check_reaches(map: &ShardMap, seen_version: u64) -> Result<(), Error> {
+    if map.version >= seen_version {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "this map has version {}, and a server has read version {seen_version}; {USE_THE_LATEST}",
+        map.version
+    )))
+}
+
+/// The same, also if its version was raised by hand.
+pub(super) fn check_current(map: &ShardMap, survey: &Survey) -> Result<(), Error> {
+    check_reaches(map, survey.latest_version())?;
+    match survey.is_ahead_of(map) {
+        true => Err(invalid(format!("this map lacks moves that were made; {USE_THE_LATEST}"))),
+        false => Ok(()),
+    }
 }
 
 /// Fails unless `own` can take the place of `stored` and set no shard or server back.
@@ -36,11 +59,22 @@ pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result
     // Nobody writes a move by hand, so a copy that knows more of those is the later of the two.
     let is_later =
         own.caches.iter().any(|it| stored.cache(&it.name).is_ok() && lacks(stored, own, it));
-    let cache = stored.caches.iter().find(|it| lacks(own, stored, it));
+    let has_other_quota = |theirs: &CacheEntry| {
+        !is_later && own.cache(&theirs.name).is_ok_and(|ours| ours.quota_mib != theirs.quota_mib)
+    };
+    if let Some(cache) = stored.caches.iter().find(|it| misplaces(own, stored, it)) {
+        return Err(invalid(format!(
+            "this copy gives the cache {} another class or other servers than etcd's does, and the \
+             servers would refuse it; keep their order, and move shards with `oncue cluster`",
+            cache.name
+        )));
+    }
+    let cache = stored.caches.iter().find(|it| lacks(own, stored, it) || has_other_quota(it));
     let server = stored.servers.iter().find(is_changed).filter(|_| !is_later);
     let what = match (cache, server) {
         (Some(cache), _) => format!("cache {}", cache.name),
         (_, Some(server)) => format!("server {}", server.name),
+        _ if own.format() < stored.format() => "format".into(),
         _ => return Ok(()),
     };
     Err(invalid(format!(
@@ -80,11 +114,24 @@ fn lacks(map: &ShardMap, other: &ShardMap, theirs: &CacheEntry) -> bool {
     ours.shards.len() != theirs.shards.len() || (0..ours.shards.len()).any(is_behind)
 }
 
+/// Whether `map` simply puts a founded shard of `other` elsewhere, or changes its class.
+fn misplaces(map: &ShardMap, other: &ShardMap, theirs: &CacheEntry) -> bool {
+    let Ok(ours) = map.cache(&theirs.name) else { return false };
+    let shards = 0..ours.shards.len().min(theirs.shards.len());
+    shards.filter(|&shard| theirs.epoch(shard).number > 0).any(|shard| {
+        let (roster, their_roster) = (map.roster(ours, shard), other.roster(theirs, shard));
+        ours.class != theirs.class
+            || roster.version == their_roster.version && roster.members != their_roster.members
+    })
+}
+
 /// Fails if `own` has a cache, a server or an address that would be lost by taking `latest` for it.
 pub(super) fn check_unedited(own: &ShardMap, latest: &ShardMap) -> Result<(), Error> {
     let is_kept = |ours: &ServerEntry| {
         let theirs = latest.server_index(&ours.name).map(|index| &latest.servers[index]);
-        theirs.is_ok_and(|it| it.address == ours.address && it.domain == ours.domain)
+        theirs.is_ok_and(|it| {
+            (it.address, &it.host, &it.domain) == (ours.address, &ours.host, &ours.domain)
+        })
     };
     let servers = own.servers.iter().filter(|it| !is_kept(it)).map(|it| &it.name);
     let caches = own.caches.iter().map(|it| &it.name).filter(|it| latest.cache(it).is_err());
@@ -153,5 +200,17 @@ mod tests {
         assert_eq!(changes.map(|change| follows(&[change], &[change])), [true; 5]);
         // The latest copy takes the place of a backup.
         assert!(follows(&[ASK, ADD, DRAIN], &[]) && follows(&[SETTLE], &[ASK, ADD, DRAIN]));
+    }
+
+    #[test]
+    fn an_edit_may_not_shift_shards_change_a_class_or_undo_a_format_or_a_quota() {
+        let mistakes: [(&[Change], &[Change]); 4] = [
+            (&[|map| map.servers.insert(0, server(4))], &[]),
+            (&[|map| map.caches[0].class = oncue_cache::Class::Volatile], &[]),
+            (&[], &[|map| map.format = Some(map.format() + 1)]),
+            (&[], &[|map| map.caches[0].quota_mib = 64.try_into().ok()]),
+        ];
+        let passes = |(own, stored)| check_follows(&map(9, own), Some(&map(2, stored))).is_ok();
+        assert_eq!(mistakes.map(passes), [false; 4]);
     }
 }

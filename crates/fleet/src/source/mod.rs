@@ -5,6 +5,7 @@ mod etcd;
 mod file;
 mod follow;
 mod lineage;
+mod moving;
 #[cfg(test)]
 mod tests;
 
@@ -13,12 +14,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use oncue_cache::{EtcdEntry, MapHook, MapSeen, ShardMap};
+use oncue_cache::{MapHook, MapSeen, ShardMap};
 use parking_lot::Mutex;
 
 use self::etcd::{Etcd, Stored};
 use self::file::MapFile;
-use self::lineage::{check_follows, check_kin, check_unedited, count_relocations, describe_lag};
+use self::lineage::{check_kin, count_relocations, describe_lag};
 use crate::hosts::Hosts;
 use crate::{Error, invalid};
 
@@ -102,26 +103,6 @@ impl MapSource {
         })))
     }
 
-    /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
-    /// must be this cluster's, and the later of the two is kept. It fails, and changes neither, if
-    /// that would lose an edit of the file, or undo what etcd has of the shards and servers.
-    pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
-        let file = MapFile::new(path);
-        let own = ShardMap { etcd: Some(entry), ..file.load()? };
-        let source = Self::of(own.clone(), file)?;
-        let stored = source.edit_in_etcd(check_follows, |latest| check_unedited(&own, latest))?;
-        source.0.file.swap(|kept| {
-            if kept.version > stored.version || kept.is_foreign_to(&stored) {
-                return Err(invalid(format!(
-                    "{} has just changed; run this again",
-                    path.display()
-                )));
-            }
-            Ok(ShardMap::clone(&stored))
-        })?;
-        Ok(source)
-    }
-
     /// The latest version that this process has seen.
     pub fn latest(&self) -> Arc<ShardMap> {
         Arc::clone(&self.0.latest.lock())
@@ -148,11 +129,14 @@ impl MapSource {
         MapSeen { version: self.version(), file: *self.0.file_mark.lock() }
     }
 
-    /// Fails if the map's file is behind a version that somebody had read before this call. They
-    /// take only a higher one, so a change of that file would reach none of them.
+    /// Fails if the map's file, or its etcd, is behind a version that somebody had read before this
+    /// call. They take only a higher one, so a change there would reach none of them.
     pub fn check_not_set_back(&self, seen_version: u64) -> Result<(), Error> {
-        match self.0.etcd {
-            Some(_) => Ok(()),
+        match &self.0.etcd {
+            Some(_) if self.version() >= seen_version => Ok(()),
+            // Such an etcd is a trouble of its own, and confirms no copy.
+            Some(etcd) if self.ask(etcd).is_err() || self.etcd_lag().is_some() => Ok(()),
+            Some(_) => lineage::check_reaches(&self.latest(), seen_version),
             None => file::check_reaches(&self.0.file.load()?, seen_version),
         }
     }
@@ -216,7 +200,8 @@ impl MapSource {
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
     ) -> Result<Arc<ShardMap>, Error> {
         if self.0.etcd.is_some() {
-            self.edit_in_etcd(|own, stored| Err(invalid(describe_lag(stored, own))), change)?;
+            let refuse = |own: &_, stored: Option<&_>| Err(invalid(describe_lag(stored, own)));
+            self.edit_in_etcd(refuse, change, Etcd::swap)?;
             self.keep_copy();
         } else {
             let seen = self.latest();
@@ -239,6 +224,7 @@ impl MapSource {
         &self,
         check_copy: fn(&ShardMap, Option<&ShardMap>) -> Result<(), Error>,
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
+        mut swap: impl FnMut(&Etcd, &Stored, &Arc<ShardMap>) -> Result<bool, Error>,
     ) -> Result<Arc<ShardMap>, Error> {
         let etcd = self.0.etcd.as_ref().expect("the map lives in etcd");
         for _ in 0..SWAPS_MAX {
@@ -255,7 +241,7 @@ impl MapSource {
             let is_tied = in_etcd.is_some_and(|it| it.version == after.version && *it != after);
             after.version += u64::from(is_tied);
             let after = Arc::new(after);
-            if etcd.swap(&stored, &after)? {
+            if swap(etcd, &stored, &after)? {
                 self.learn(&after)?;
                 return Ok(self.latest());
             }

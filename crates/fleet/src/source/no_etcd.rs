@@ -16,6 +16,10 @@ pub(super) struct Stored {
 }
 
 impl Stored {
+    pub(super) fn moved_to(&self) -> Option<&str> {
+        match self.never {}
+    }
+
     pub(super) fn map(&self) -> Option<&Arc<ShardMap>> {
         match self.never {}
     }
@@ -35,6 +39,15 @@ impl Etcd {
     }
 
     pub(super) fn swap(&self, _: &Stored, _: &Arc<ShardMap>) -> Result<bool, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn swap_home(
+        &self,
+        _: &Stored,
+        _: &Arc<ShardMap>,
+        _: Option<&str>,
+    ) -> Result<bool, Error> {
         match self.never {}
     }
 

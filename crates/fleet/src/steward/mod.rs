@@ -47,6 +47,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const SET_BACK_PATIENCE: Duration = Duration::from_secs(30);
 /// For this long after it has seen that the others read its file, a steward may change it.
 const SHARING_TRUST: Duration = Duration::from_secs(5);
+/// A steward that hears only a minority may be coming back from a cut, with an old map. It listens
+/// for the others for this long before it refills etcd.
+const REFILL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The servers that act as [stewards](ShardMap::stewards).
 pub fn stewards(map: &ShardMap) -> Vec<usize> {
@@ -101,6 +104,20 @@ fn is_on_duty(map: &ShardMap, name: &str) -> bool {
     has_work && stewards(map).iter().any(|&server| map.servers[server].name == name)
 }
 
+/// Servers take only a later map than their own, so an old one in etcd would reach none of them, and
+/// yet be believed by commands and by whoever starts with an old copy.
+fn check_refill(own: &ShardMap, survey: &Survey, waited: Duration) -> Result<(), Error> {
+    let problem = if survey.latest_version() > own.version {
+        "a server has a later one than this steward; if that lasts, run `oncue cluster use-etcd` on \
+         the latest `last.toml`"
+    } else if 2 * survey.servers.len() <= own.servers.len() && waited < REFILL_PATIENCE {
+        "this steward waits a moment to hear from more servers"
+    } else {
+        return Ok(());
+    };
+    Err(crate::invalid(format!("etcd lacks the map, and {problem}")))
+}
+
 struct Steward {
     source: MapSource,
     ages: Ages,
@@ -108,6 +125,8 @@ struct Steward {
     /// The map's caches, and since when they have been so.
     caches: (Vec<CacheEntry>, Instant),
     set_back_at: Option<Instant>,
+    /// Since when etcd has answered, and lacked this steward's map.
+    lacking_since: Option<Instant>,
     /// When the others were last seen to read its map. Each change hides that for a moment.
     shared_at: Option<Instant>,
     is_troubled: bool,
@@ -122,6 +141,7 @@ impl Steward {
             checked_at: now,
             caches: (Vec::new(), now),
             set_back_at: None,
+            lacking_since: None,
             shared_at: None,
             is_troubled: false,
         }
@@ -152,12 +172,19 @@ impl Steward {
         if crate::hosts::Hosts::look_up(silent).apply_to(&mut planned) {
             deeds.push(plan::Deed::Routine("a server's host name has a new address".into()));
         }
-        if planned == *map && now - self.checked_at < CHECK_INTERVAL {
+        let lacking_since = self.lacking_since.take();
+        if planned == *map && now - self.checked_at < CHECK_INTERVAL && lacking_since.is_none() {
             return;
         }
         self.checked_at = now;
         let mut is_made = false;
         let result = self.source.edit(|latest| {
+            if self.source.etcd_lag().is_some() {
+                // `now` is from before the wait for etcd.
+                let since = lacking_since.unwrap_or_else(Instant::now);
+                check_refill(latest, survey, now - since)
+                    .inspect_err(|_| self.lacking_since = Some(since))?;
+            }
             // Otherwise another steward has just taken this step, or the wishes have changed.
             is_made = self.source.is_same(latest, map);
             if is_made {

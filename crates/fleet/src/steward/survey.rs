@@ -89,13 +89,27 @@ impl Survey {
     }
 
     /// Whether a replica knows of a move that the map has neither recorded nor asked for.
-    pub(super) fn is_ahead_of(&self, map: &ShardMap) -> bool {
+    pub(crate) fn is_ahead_of(&self, map: &ShardMap) -> bool {
         self.servers.values().flatten().any(|ReplicaStatus { cache, shard, roster, .. }| {
             map.cache(cache).is_ok_and(|cache| {
                 let recorded = cache.rosters.get(shard).map_or(0, |it| it.version);
                 roster.version > recorded + u32::from(cache.moves.contains_key(shard))
             })
         })
+    }
+
+    /// Whether a roster that the map has yet to record names this server.
+    pub fn has_unrecorded_replica(&self, map: &ShardMap, server: &ServerEntry) -> bool {
+        self.servers.values().flatten().any(|ReplicaStatus { cache, shard, roster, .. }| {
+            let recorded = |cache: &CacheEntry| cache.rosters.get(shard).map_or(0, |it| it.version);
+            map.cache(cache).ok().is_none_or(|cache| roster.version > recorded(cache))
+                && roster.members.iter().any(|member| member.server == server.id())
+        })
+    }
+
+    /// The highest version of the map that a server has read, or zero.
+    pub fn latest_version(&self) -> u64 {
+        self.maps.values().map(|seen| seen.version).max().unwrap_or(0)
     }
 
     /// Whether the server answered.

@@ -10,9 +10,9 @@ mod use_etcd;
 use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use oncue::Config;
-use oncue_cache::{MapSeen, ServerEntry, ShardMap};
+use oncue_cache::{ServerEntry, ShardMap};
 use oncue_fleet::steward::Survey;
 use oncue_fleet::{MapSource, edits};
 
@@ -53,7 +53,7 @@ pub(crate) enum Command {
     Replace {
         /// The name of the one that goes. It need not be running.
         old: String,
-        /// The one that comes. Without a domain, it takes the old one's.
+        /// The one that comes. If it is new and has no domain, it takes the old one's.
         #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server)]
         new: ServerEntry,
         #[command(flatten)]
@@ -124,8 +124,11 @@ pub(crate) fn run(command: Command) -> Result<()> {
             change.make(std::slice::from_ref(&old), Goal::Replaced(&new.name), replace)?
         }
         Command::Remove { server, map } => {
-            let source = open_to_change(&map)?;
-            let was_there = source.latest().server_index(&server).is_ok();
+            let (source, survey) = open_and_survey(&map)?;
+            let before = source.latest();
+            let entry = before.servers.iter().find(|it| it.name == server);
+            entry.into_iter().try_for_each(|it| check_vacated(&before, &survey, it))?;
+            let was_there = entry.is_some();
             source.edit(|map| edits::remove(map, &server))?;
             format!(
                 "{server} {}",
@@ -145,33 +148,37 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }
 
-/// Fails if the servers that answer would pass over a change of this file.
+/// Fails if the servers that answer would pass over a change of this map.
 pub(super) fn open_to_change(flag: &MapFlag) -> Result<MapSource> {
-    open_to_change_for(flag, |_| true)
+    open_and_survey(flag).map(|(source, _)| source)
 }
 
-/// The same, for only some of the servers.
-fn open_to_change_for(flag: &MapFlag, counts: fn(&MapSeen) -> bool) -> Result<MapSource> {
+fn open_and_survey(flag: &MapFlag) -> Result<(MapSource, Survey)> {
     let source = flag.open(None)?;
-    let map = source.latest();
-    if map.etcd.is_none() {
-        match flag.secret().and_then(|secret| node::calling_host(&map, secret, Config::new)) {
-            Ok(host) => {
-                let mut survey = Survey::take(&host.client(), &map);
-                survey.maps.retain(|_, seen| counts(seen));
-                check_not_set_back(&source, &survey)?;
-            }
-            Err(error) => {
-                oncue_log::say!("warning: cannot ask the servers for a later map: {error}")
-            }
+    let survey = survey(flag, &source.latest());
+    source.check_not_set_back(survey.latest_version())?;
+    Ok((source, survey))
+}
+
+fn survey(flag: &MapFlag, map: &ShardMap) -> Survey {
+    match flag.secret().and_then(|secret| node::calling_host(map, secret, Config::new)) {
+        Ok(host) => Survey::take(&host.client(), map),
+        Err(error) => {
+            oncue_log::say!("warning: cannot ask the servers for a later map: {error}");
+            Survey::default()
         }
     }
-    Ok(source)
 }
 
-fn check_not_set_back(source: &MapSource, survey: &Survey) -> Result<()> {
-    let latest = survey.maps.values().map(|seen| seen.version).max();
-    Ok(source.check_not_set_back(latest.unwrap_or(0))?)
+/// An operator wipes a server on a command's word, and a map's version may have been raised by hand.
+fn check_vacated(map: &ShardMap, survey: &Survey, server: &ServerEntry) -> Result<()> {
+    ensure!(
+        !survey.has_unrecorded_replica(map, server),
+        "{0} has a replica that the map has not recorded; keep it running, see `oncue cluster \
+         status`, and run `oncue cluster drain {0}`",
+        server.name
+    );
+    Ok(())
 }
 
 impl Change {
@@ -182,12 +189,27 @@ impl Change {
         edit: impl FnMut(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
     ) -> Result<String> {
         let source = open_to_change(&self.map)?;
+        let before = source.latest();
         let version = source.edit(edit)?.version;
+        // The map does not tell a replacement that is done from a name that was mistyped.
+        if let (Goal::Replaced(_), [old]) = (goal, servers)
+            && before.server_index(old).is_err()
+        {
+            progress::wait(&self.map, &source, old, goal)?;
+            return Ok(format!("{old} was not in the map, so nothing was changed"));
+        }
         if self.no_wait {
             return Ok(format!("the map is at version {version}; see `oncue cluster status`"));
         }
         // They all move at once, so the later ones are mostly done when their turn comes.
         let results = servers.iter().map(|it| progress::wait(&self.map, &source, it, goal));
-        Ok(results.collect::<Result<Vec<_>>>()?.join("\n"))
+        let results = results.collect::<Result<Vec<_>>>()?;
+        if !matches!(goal, Goal::Added) {
+            let map = source.latest();
+            let survey = survey(&self.map, &map);
+            let mut vacated = before.servers.iter().filter(|it| servers.contains(&it.name));
+            vacated.try_for_each(|it| check_vacated(&map, &survey, it))?;
+        }
+        Ok(results.join("\n"))
     }
 }

@@ -56,7 +56,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     }
     lines.extend(server_table(&map, &survey));
     lines.extend(silences.iter().map(silences::describe));
-    lines.extend(super::check_not_set_back(&source, &survey).err().map(|it| it.to_string()));
+    let set_back = source.check_not_set_back(survey.latest_version()).err();
+    lines.extend(set_back.iter().map(ToString::to_string));
     lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
     lines.extend(steward::unsaved_map(&map, &survey));
@@ -72,6 +73,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.push(format!("{} of {count} shards have all their replicas ready", count - short));
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
+    // Its shards serve now, but none would after a power cut.
+    ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::path::{PathBuf, absolute};
 
 use anyhow::Result;
-use oncue_cache::EtcdEntry;
+use oncue_cache::{EtcdEntry, ShardMap};
 use oncue_fleet::MapSource;
 
 use super::{DEFAULT_KEY, REPAIR_AFTER_SECONDS};
@@ -59,11 +59,18 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
         insecure: arguments.insecure,
     };
     let path = arguments.map.path();
-    if oncue_cache::ShardMap::load(path)?.etcd.is_none() {
+    let own = ShardMap::load(path)?;
+    let survey = if own.etcd.is_none() {
+        let source = arguments.map.open(None)?;
+        let survey = super::survey(&arguments.map, &source.latest());
         // Those that follow etcd already have their version from there, which the file then takes.
-        super::open_to_change_for(&arguments.map, |seen| seen.file.is_some())?;
-    }
-    MapSource::move_to_etcd(path, entry)?.edit(|map| {
+        let of_files = survey.maps.values().filter(|seen| seen.file.is_some());
+        source.check_not_set_back(of_files.map(|seen| seen.version).max().unwrap_or(0))?;
+        survey
+    } else {
+        super::survey(&arguments.map, &own)
+    };
+    MapSource::move_to_etcd_after(&survey, path, entry)?.edit(|map| {
         map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
         Ok(())
     })?;

@@ -20,6 +20,8 @@ use super::history::History;
 use crate::{Error, invalid};
 
 pub(super) const FORMAT: u32 = 1;
+/// The `write_format` of a map that has moved, which also stops a release that knows of no moves.
+pub(super) const CLOSED: u32 = u32::MAX;
 /// A shorter value gains little from compression, and is left for an operator to read.
 const PLAIN_BYTES_MAX: usize = 1024;
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
@@ -41,6 +43,9 @@ pub(super) struct Head {
     pub(super) digest: String,
     pub(super) snapshot: Snapshot,
     pub(super) history: History,
+    /// Where the map lives now, in words for an operator. Here it may then only be read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) moved_to: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,7 +119,11 @@ impl Head {
     }
 
     pub(super) fn check_writable(&self) -> Result<(), Error> {
-        check_format("change", self.write_format)
+        let Some(home) = &self.moved_to else { return check_format("change", self.write_format) };
+        Err(invalid(format!(
+            "the map has moved to {home}; run `oncue cluster use-etcd` with that on this file, and \
+             restart whatever uses the file. To stay with this etcd, delete its key first"
+        )))
     }
 }
 

@@ -53,6 +53,10 @@ impl Stored {
         self.version.as_ref().map(|version| &version.map)
     }
 
+    pub(super) fn moved_to(&self) -> Option<&str> {
+        self.head.as_ref()?.0.moved_to.as_deref()
+    }
+
     /// The head, if a change can be added to what it names.
     fn sound_head(&self) -> Option<&(Head, String)> {
         self.head.as_ref().filter(|_| !self.lacks_data)

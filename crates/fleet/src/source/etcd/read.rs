@@ -68,8 +68,17 @@ impl Etcd {
                 then: Vec::new(),
                 otherwise: vec![Step::get(&self.keys.head), Step::get(&self.keys.tag())],
             },
-        })?;
-        let (seen_at, mut pairs) = (answer.header.revision, answer.into_reads());
+        });
+        let (seen_at, pairs) = match answer {
+            Ok(answer) => (answer.header.revision, answer.into_reads().collect()),
+            // When it is full, etcd 3.4.16 refuses even a transaction that only reads.
+            Err(Error::Etcd(text)) if text.contains("database space exceeded") => {
+                let mut answer = self.fetch(&Keys::one(self.keys.head.clone()))?;
+                (answer.header.revision, vec![answer.pairs.pop()])
+            }
+            Err(error) => return Err(error),
+        };
+        let mut pairs = pairs.into_iter();
         let pair = match pairs.next() {
             None => return Ok(Some(Stored { seen_at, lacks_data: false, ..known })),
             Some(None) => return Ok(Some(Stored { seen_at, ..Stored::default() })),

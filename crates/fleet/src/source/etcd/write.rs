@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use oncue_cache::ShardMap;
 use oncue_etcd::api::{Compare, Keys, Step, Txn};
 
-use super::format::{FORMAT, Head, Snapshot, Version, hash};
+use super::format::{CLOSED, FORMAT, Head, Snapshot, Version, hash};
 use super::history::History;
 use super::{Etcd, Stored};
 use crate::Error;
@@ -31,12 +31,29 @@ impl Etcd {
         before: &Stored,
         map: &Arc<ShardMap>,
     ) -> Result<bool, Error> {
+        if let Some((head, _)) = before.head.as_ref().filter(|_| before.moved_to().is_some()) {
+            head.check_writable()?;
+        }
+        self.swap_home(before, map, None)
+    }
+
+    /// The same, but it also closes the map to changes if it has `moved_to` another etcd, and
+    /// otherwise opens it.
+    pub(in crate::source) fn swap_home(
+        &self,
+        before: &Stored,
+        map: &Arc<ShardMap>,
+        moved_to: Option<&str>,
+    ) -> Result<bool, Error> {
         let head = before.sound_head().map(|(head, _)| head);
         let (mut history, ended) = history_after(before);
-        if head.is_some() && before.map() == Some(map) && ended.is_none() {
+        let is_there = before.map() == Some(map) && before.moved_to() == moved_to;
+        if head.is_some() && is_there && ended.is_none() {
             return Ok(true);
         }
-        before.head.iter().try_for_each(|(head, _)| head.check_writable())?;
+        if before.moved_to().is_none() {
+            before.head.iter().try_for_each(|(head, _)| head.check_writable())?;
+        }
         map.check()?;
         ended.inspect(|period| self.compact(period.since_revision));
 
@@ -69,9 +86,15 @@ impl Etcd {
         }
 
         let change = change.map(|(_, bytes)| bytes).unwrap_or_default();
-        let (read_format, write_format, digest) = (FORMAT, FORMAT, next.digest);
-        let mut head =
-            Head { read_format, write_format, version: map.version, digest, snapshot, history };
+        let mut head = Head {
+            read_format: FORMAT,
+            write_format: if moved_to.is_some() { CLOSED } else { FORMAT },
+            version: map.version,
+            digest: next.digest,
+            snapshot,
+            history,
+            moved_to: moved_to.map(String::from),
+        };
         head.history.written_bytes += (head.to_value(&change).len() + change.len()) as u64;
         let value = head.to_value(&change);
         puts.extend([(self.keys.tag(), hash(&value).into()), (self.keys.head.clone(), value)]);

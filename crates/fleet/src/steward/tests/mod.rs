@@ -589,3 +589,21 @@ fn a_shard_moves_again_only_once_all_but_a_few_servers_have_saved_its_last_move(
     assert_eq!(fleet.held_by("s0") + fleet.held_by("s1"), 0);
     assert_eq!(unsaved_map(&fleet.map, &fleet.survey()), None);
 }
+
+#[test]
+fn an_heir_that_is_in_the_map_keeps_its_domain_and_a_new_one_takes_the_old_servers() {
+    let mut map = Fleet::new(5, 3).map;
+    let before = map.servers.clone();
+    edits::replace(&mut map, "s0", &ServerEntry { domain: None, ..before[4].clone() }).unwrap();
+    edits::replace(&mut map, "s2", &ServerEntry { domain: None, ..server(5, 3) }).unwrap();
+    assert_ne!(before[0].domain, before[4].domain);
+    assert_eq!([4, 5].map(|it| &map.servers[it].domain), [4, 2].map(|it| &before[it].domain));
+}
+
+#[test]
+fn no_server_is_added_without_a_name_or_an_address() {
+    let mut map = Fleet::new(3, 3).map;
+    for (name, address) in [("", "127.0.0.1:7"), ("s9", "0.0.0.0:7"), ("s9", "127.0.0.1:0")] {
+        assert!(edits::add(&mut map, &ServerEntry::new(name, address.parse().unwrap())).is_err());
+    }
+}

@@ -1,0 +1,116 @@
+//! A map that changes its etcd, and an etcd that is behind the servers.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use oncue::{Config, Host, Secret};
+use oncue_cache::{EtcdEntry, ShardMap};
+use oncue_fleet::MapSource;
+use oncue_testing::{Need, require, wait_until};
+
+use crate::support::{Cluster, oncue, printed};
+
+/// A cluster whose one shard has moved to `s3`.
+struct Story {
+    cluster: Cluster,
+    /// The map from before that.
+    old: ShardMap,
+    url: String,
+    folder: tempfile::TempDir,
+}
+
+impl Story {
+    fn begin() -> Option<Self> {
+        let folder = require(Need::Etcd).then(|| tempfile::tempdir().unwrap())?;
+        let cluster = Cluster::start(folder.path(), &["--etcd", "--servers", "4", "--shards", "1"]);
+        let old = ShardMap::load(Path::new(&cluster.map)).unwrap();
+        let url = cluster.nodes.etcd.clone().unwrap().url;
+        let story = Self { cluster, old, url, folder };
+        printed(story.run("map.toml", "drain s0"));
+        Some(story)
+    }
+
+    fn run(&self, file: &str, words: &str) -> Output {
+        let path = self.folder.path().join(file).display().to_string();
+        oncue(&Vec::from_iter(
+            ["cluster"].into_iter().chain(words.split(' ')).chain(["--map", &path]),
+        ))
+    }
+
+    fn refuses(&self, file: &str, words: &str, advice: &str) -> bool {
+        let output = self.run(file, words);
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(advice)
+    }
+
+    /// Writes the old map to `copy.toml`, with a key that nobody has used.
+    fn copy_astray(&self, version: u64) -> EtcdEntry {
+        let key = format!("/{}", rand::random::<u64>());
+        let entry = EtcdEntry { key, ..self.old.etcd.clone().unwrap() };
+        let map = ShardMap { version, etcd: Some(entry.clone()), ..self.old.clone() };
+        map.save(&self.folder.path().join("copy.toml")).unwrap();
+        entry
+    }
+
+    /// The same, and it puts the map under that key.
+    fn store_astray(&self, version: u64) -> MapSource {
+        let entry = self.copy_astray(version);
+        MapSource::move_to_etcd(&self.folder.path().join("copy.toml"), entry).unwrap()
+    }
+}
+
+#[test]
+fn a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed() {
+    let Some(story) = Story::begin() else { return };
+    let (copy, url) = (story.folder.path().join("copy.toml"), &story.url);
+    story.old.save(&copy).unwrap();
+    printed(story.run("copy.toml", &format!("use-etcd {url} --key /new")));
+    assert_eq!(ShardMap::load(&copy).unwrap().replica_counts(), [0, 1, 1, 1]);
+    for words in ["repair --after-seconds 777", &format!("use-etcd {url}")] {
+        assert!(story.refuses("map.toml", words, "has moved to the key /new"), "{words}");
+    }
+    assert!(MapSource::open(Path::new(&story.cluster.map), None).unwrap().is_confirmed());
+    // It may move back, and one etcd may be named in another way.
+    for endpoints in [url.clone(), format!("{url} {url}")] {
+        printed(story.run("copy.toml", &format!("use-etcd {endpoints}")));
+        printed(story.run("map.toml", &format!("repair --after-seconds 9{}", endpoints.len())));
+    }
+}
+
+/// A command goes ahead if no server answers it in time, so each try has a key of its own.
+#[test]
+fn no_command_believes_an_etcd_or_a_copy_that_is_behind_the_servers() {
+    let Some(story) = Story::begin() else { return };
+    for (version, advice) in [(story.old.version, "last.toml"), (999, "has not recorded")] {
+        wait_until("it is not put in etcd", || {
+            let words = format!("use-etcd {} --key {}", story.url, story.copy_astray(version).key);
+            story.refuses("copy.toml", &words, "last.toml")
+        });
+        for words in ["drain s3", "remove s3"] {
+            wait_until(words, || {
+                story.store_astray(version);
+                story.refuses("copy.toml", words, advice)
+            });
+        }
+    }
+}
+
+#[test]
+fn a_steward_with_an_old_map_does_not_refill_etcd() {
+    let Some(story) = Story::begin() else { return };
+    let source = story.store_astray(story.old.version);
+    source.refresh().unwrap();
+    let key = source.latest().etcd.clone().unwrap().key;
+    let etcdctl = |verb| {
+        printed(
+            Command::new("etcdctl").args(["--endpoints", &story.url, verb, &key]).output().unwrap(),
+        )
+    };
+    etcdctl("del");
+    let secret = Secret::follow(story.folder.path().join("secret")).unwrap();
+    let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    let host = Host::bind(config).unwrap().start().unwrap();
+    oncue_fleet::steward::start(source.clone(), host.client(), "s0".into()).unwrap();
+    wait_until("it has looked at etcd", || source.etcd_lag().is_some());
+    // A refill would follow at once.
+    (0..20).for_each(|_| assert_eq!(etcdctl("get"), ""));
+}

@@ -1,0 +1,100 @@
+//! Giving the map a new home in etcd. It must never have two in which it can be changed.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use oncue_cache::{EtcdEntry, ShardMap};
+
+use super::MapSource;
+use super::file::MapFile;
+use super::lineage::{check_current, check_follows, check_unedited};
+use crate::steward::Survey;
+use crate::{Error, invalid};
+
+impl MapSource {
+    /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
+    /// must be this cluster's, and the later of the two is kept. It fails, and changes neither, if
+    /// that would lose an edit of the file, or undo what etcd has of the shards and servers.
+    ///
+    /// If the file names another etcd, and that answers, its map counts likewise, and can no longer
+    /// be changed there.
+    pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
+        Self::move_to_etcd_after(&Survey::default(), path, entry)
+    }
+
+    /// The same, but it also fails if the servers in `survey` knew of a later map.
+    pub fn move_to_etcd_after(
+        survey: &Survey,
+        path: &Path,
+        entry: EtcdEntry,
+    ) -> Result<Self, Error> {
+        let file = MapFile::new(path);
+        let own = file.load()?;
+        let is_moving = (own.etcd.as_ref())
+            .is_some_and(|old| (&old.endpoints, &old.key) != (&entry.endpoints, &entry.key));
+        let home = format!("the key {} at {}", entry.key, entry.endpoints.join(" "));
+        let source = Self::of(ShardMap { etcd: Some(entry), ..own.clone() }, file)?;
+        let check = |latest: &mut ShardMap| {
+            check_unedited(&own, latest).and_then(|()| check_current(latest, survey))
+        };
+
+        let mut closed = None;
+        if is_moving {
+            // Nothing is closed for the sake of an etcd that cannot be used.
+            source.0.etcd.iter().try_for_each(|etcd| source.ask(etcd).map(drop))?;
+            closed = Self::close(&own, path, &home)?;
+        }
+        // The two may be one etcd under two names, which this opens again.
+        let carried = closed.iter().try_for_each(|it| source.learn_copy((*it.latest()).clone()));
+        let stored = carried.and_then(|()| {
+            source.edit_in_etcd(check_follows, check, |etcd, before, map| match is_moving {
+                true => etcd.swap_home(before, map, None),
+                false => etcd.swap(before, map),
+            })
+        });
+        if let (Err(_), Some(old)) = (&stored, &closed) {
+            // If this fails too, whoever tries a change there is told how to finish.
+            drop(old.set_home(&own, None));
+        }
+        let stored = stored?;
+        source.0.file.swap(|kept| {
+            if kept.version > stored.version || kept.is_foreign_to(&stored) {
+                let path = path.display();
+                return Err(invalid(format!("{path} has just changed; run this again")));
+            }
+            Ok(ShardMap::clone(&stored))
+        })?;
+        Ok(source)
+    }
+
+    /// Closes the map in the etcd that `own` names. Returns that, unless it showed no open map.
+    fn close(own: &ShardMap, path: &Path, new_home: &str) -> Result<Option<Self>, Error> {
+        // At version zero it takes what etcd has, so that no edit of the file is put there.
+        let shown =
+            Self::of(ShardMap { version: 0, ..own.clone() }, MapFile::new(path)).and_then(|old| {
+                let stored = old.ask(old.0.etcd.as_ref().expect("the map lives in etcd"))?;
+                Ok((stored.map().is_some() && stored.moved_to().is_none()).then_some(old))
+            });
+        let warn = |error: &Error| {
+            oncue_log::say!("warning: the former etcd is not closed, so keep it stopped: {error}");
+        };
+        let Ok(Some(old)) = shown.inspect_err(warn) else { return Ok(None) };
+        match old.set_home(own, Some(new_home)) {
+            Err(Error::Etcd(text)) => {
+                Err(Error::Etcd(format!("{text}. To leave that etcd as it is, stop it first")))
+            }
+            result => result.map(|_| Some(old)),
+        }
+    }
+
+    /// Leaves the map itself as it is. Fails if neither it nor `own` comes from the other.
+    fn set_home(&self, own: &ShardMap, moved_to: Option<&str>) -> Result<Arc<ShardMap>, Error> {
+        let check = |stored: &mut ShardMap| match stored.version > own.version || stored == own {
+            true => check_unedited(own, stored),
+            false => check_follows(own, Some(stored)),
+        };
+        self.edit_in_etcd(check_follows, check, |etcd, before, map| {
+            etcd.swap_home(before, map, moved_to)
+        })
+    }
+}
