@@ -6,6 +6,7 @@ mod file;
 mod follow;
 mod lineage;
 mod moving;
+mod reached;
 #[cfg(test)]
 mod tests;
 

@@ -162,7 +162,13 @@ fn open_and_survey(flag: &MapFlag) -> Result<(MapSource, Survey)> {
 
 fn survey(flag: &MapFlag, map: &ShardMap) -> Survey {
     match flag.secret().and_then(|secret| node::calling_host(map, secret, Config::new)) {
-        Ok(host) => Survey::take(&host.client(), map),
+        Ok(host) => {
+            let survey = Survey::take(&host.client(), map);
+            if let Err(error) = survey.check_allowed() {
+                oncue_log::say!("warning: cannot ask for a later map, since {error}");
+            }
+            survey
+        }
         Err(error) => {
             oncue_log::say!("warning: cannot ask the servers for a later map: {error}");
             Survey::default()
