@@ -102,15 +102,16 @@ impl Runtime {
             Lane::new(socket, server.with_brief_reads(), specs.len(), config.core_wait_max)
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));
-        let shared = Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers);
+        let shared =
+            Shared::new(config.clone(), dialer, lanes, scheduler, services, pollers, reactor);
         let shared = Arc::new(shared.with_direct(open_direct(config, &self.dialer)?));
         self.shared = Some(Arc::clone(&shared));
         self.dialer.notes.host.get_or_init(|| Arc::downgrade(&shared));
         for index in 0..config.cores.count() {
-            let (shared, reactor) = (Arc::clone(&shared), reactor.clone());
+            let shared = Arc::clone(&shared);
             let builder = std::thread::Builder::new().name(format!("oncue-{index}"));
             let thread = builder.spawn(move || {
-                let _entered = reactor.as_ref().map(Reactor::enter);
+                let _entered = shared.reactor.as_ref().map(Reactor::enter);
                 core::run(&shared, index);
             });
             self.threads.push(thread.map_err(|error| Error::System("start a thread", error))?);
@@ -118,8 +119,8 @@ impl Runtime {
         Ok(())
     }
 
-    /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end. Says
-    /// whether they did.
+    /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end, and
+    /// for their callers to have the answers. Says whether they ended.
     pub fn drain(&self, limit: Duration) -> bool {
         let Some(shared) = &self.shared else { return true };
         shared.drain(Drain::Leaving);
@@ -128,8 +129,9 @@ impl Runtime {
         let give_up_at = os::now() + limit;
         loop {
             let is_drained = !shared.has_unfinished_requests();
+            let is_awaited = shared.repeat_answers();
             sleep(DRAIN_LINGER);
-            if is_drained || os::now() >= give_up_at {
+            if is_drained && !is_awaited || os::now() >= give_up_at {
                 return is_drained;
             }
         }
@@ -148,8 +150,12 @@ impl Drop for Runtime {
         for thread in self.threads.drain(..).filter(|thread| thread.thread().id() != this_thread) {
             let _ = thread.join();
         }
+        // The destructors of the handlers that are left may use tokio.
+        let reactor = self.shared.as_ref().and_then(|shared| shared.reactor.clone());
+        let _entered = reactor.as_ref().map(Reactor::enter);
         self.dialer.end_all();
         self.dialer.tasks.drop_ready();
+        self.shared = None;
     }
 }
 
@@ -171,7 +177,8 @@ pub(crate) fn fresh_seed() -> [u8; 32] {
     seed
 }
 
-fn check_services(specs: &[ServiceSpec]) -> Result<(), Error> {
+/// Fails if a call could not tell two services or methods apart, or a share makes no sense.
+pub fn check_services(specs: &[ServiceSpec]) -> Result<(), Error> {
     let mut names = HashMap::new();
     let mut declare = |id: MethodId, name: String| match names.insert(id, name.clone()) {
         None => Ok(()),

@@ -39,13 +39,13 @@ pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{
-    Disk, Envelope, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises, Recovery,
-    Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WRITE_WEIGHT_BYTES,
+    Disk, Envelope, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
+    Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WRITE_WEIGHT_BYTES,
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
 pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
-pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table};
+pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };

@@ -56,6 +56,16 @@ fn endless_clients_that_never_expire_leave_room_for_others() {
 }
 
 #[test]
+fn neither_brief_clients_nor_endless_ones_keep_a_gateway_out() {
+    for (life_ms, count) in [(3000, 15), (u64::MAX, 100)] {
+        let mut shard = Shard::start(Limits { clients: 16, ..Limits::default() });
+        let write = || vec![Write::set("key", "value")];
+        (0..count).for_each(|client| _ = shard.takes(client, life_ms, write()));
+        assert!(shard.takes(100, 63_000, write()), "{life_ms}");
+    }
+}
+
+#[test]
 fn writes_that_no_replica_could_apply_never_reach_the_log() {
     let mut shard = Shard::start(Limits::default());
     let position = shard.replica.progress().position;
@@ -93,4 +103,65 @@ fn at_the_memory_limit_a_delete_is_parted_from_the_sets_beside_it() {
         endings.extend(writer.take_ended().into_iter().map(|(_, ending)| ending == Ending::Busy));
     }
     assert_eq!(endings, [true, true, false, true, false]);
+}
+
+#[test]
+fn at_the_memory_limit_a_write_is_judged_by_what_it_would_add() {
+    let mut shard = Shard::start(Limits::default());
+    assert!(shard.takes(0, 3000, vec![Write::set("n", "50"), Write::set("text", "abc")]));
+    shard.replica.set_room(Room { disk: true, memory: false });
+    let value = |bytes| Value { bytes: vec![b'v'; bytes], ..Value::default() };
+    let initial = Some((0, None));
+    let count =
+        |step| Change::edit(None, Edit::Count { step, is_down: false, touch: None, initial });
+    let cases = [
+        ("n", Change::Increment(1), true),
+        ("n", Change::Decrement(1), true),
+        ("n", Change::Increment(50), false),
+        ("n", count(49), true),
+        ("n", count(1), false),
+        ("absent", count(1), false),
+        ("absent", Change::Increment(1), true),
+        ("absent", Change::Replace(value(9)), true),
+        ("absent", Change::Append(b"v".into()), true),
+        ("absent", Change::Add(value(0)), false),
+        ("absent", Change::edit(None, Edit::Lease(None)), false),
+        ("text", Change::Add(value(9)), true),
+        ("text", Change::Cas(value(9), 1), true),
+        ("text", Change::Append(b"v".into()), false),
+        ("text", Change::edit(Some(1), Edit::Refill(value(9))), false),
+        ("text", Change::edit(Some(1), Edit::Refill(value(2))), true),
+    ];
+    for ((key, change, is_taken), client) in cases.into_iter().zip(1..) {
+        let write = Write::new(key, change);
+        assert_eq!(shard.takes(client, 3000, vec![write.clone()]), is_taken, "{write:?}");
+    }
+    let add = Write::new("text", Change::Add(value(9)));
+    assert!(!shard.takes(100, 3000, vec![Write::delete("text"), add]));
+}
+
+#[test]
+fn a_release_ends_its_own_claim_under_any_version_and_no_other() {
+    let edit = |cas, edit| Write::new("n", Change::edit(cas, edit));
+    let claim = edit(None, Edit::Visit { touch: None, claim: Claim::Always });
+    let count = Write::new("n", Change::Increment(1));
+    for (between, stays) in [
+        (vec![count.clone(), count.clone()], false),
+        (vec![edit(Some(1), Edit::Refill(Value::default()))], false),
+        (vec![count.clone(), Write::set("n", "1"), claim.clone(), count], true),
+        (vec![Write::delete("n"), edit(None, Edit::Lease(None))], true),
+    ] {
+        for applied_for_ms in [0, 10] {
+            let mut shard = Shard::start(Limits::default());
+            assert!(shard.takes(1, 3000, vec![Write::set("n", "50"), claim.clone()]));
+            let cas = shard.replica.view().unwrap().get(b"n").unwrap().cas;
+            let writes = between.clone();
+            let request = WriteRequest { client: 2, sequence: 1, expires_ms: u64::MAX, writes };
+            shard.replica.handle_write(0, request, Time::MAX, shard.now);
+            shard.run_for_ms(applied_for_ms);
+            assert!(shard.takes(3, 3000, vec![edit(Some(cas), Edit::Release)]));
+            let marks = shard.replica.view().unwrap().entry(b"n").unwrap().marks;
+            assert_eq!(marks.is_claimed, stays, "{between:?}, {applied_for_ms}");
+        }
+    }
 }

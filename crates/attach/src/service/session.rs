@@ -63,7 +63,7 @@ impl Session {
             seats,
             bays: BayReader::new(bays),
             line: Line::new(&socket)?,
-            requests: Requests::new(service),
+            requests: Requests::new(service, reactor),
             calls: Mutex::default(),
             budget: Budget::default(),
             is_released: false.into(),
@@ -110,7 +110,9 @@ impl Session {
             match line::read(socket, &mut buffer) {
                 Ok(ToService::Attached) => self.was_attached.store(true, SeqCst),
                 Ok(ToService::Released) => self.is_released.store(true, SeqCst),
-                Ok(ToService::Ended { call, verdict }) => self.end_call(call, verdict.into()),
+                Ok(it @ (ToService::Ended { .. } | ToService::EndedAmidSilence { .. })) => {
+                    self.take_ending(it)
+                }
                 Ok(ToService::Cancelled { request }) => self.requests.cancel(request),
                 _ => return self.end(),
             }
@@ -141,10 +143,17 @@ impl Session {
         self.welcome.hang_limit / 4
     }
 
-    /// Ends its calls, and waits for the handlers that are running. One that will not return may
-    /// hold any lock, so the process cannot go on.
+    /// Ends its calls and its workers. The writes that are waiting go on without it.
     pub(super) fn wind_up(&self) -> Result<(), Error> {
         self.end();
+        let result = self.await_workers();
+        self.end_all_calls();
+        self.requests.let_go();
+        result
+    }
+
+    /// A handler that will not return may hold any lock, so the process cannot go on.
+    fn await_workers(&self) -> Result<(), Error> {
         let workers = std::mem::take(&mut *self.workers.lock());
         let running = || workers.iter().filter(|(thread, _)| !thread.is_finished());
         let since = now();
@@ -163,8 +172,6 @@ impl Session {
             self.end_calls(Time::NEVER);
             std::thread::sleep(TICK / 10);
         }
-        self.end_calls(Time::NEVER);
-        self.requests.drop_all();
         Ok(())
     }
 }
@@ -195,7 +202,7 @@ fn greet(path: &Path, service: &Hosted) -> Result<(UnixStream, Welcome), Failure
     let methods = list_methods(service.spec.methods.iter().map(|it| (it.name, it.is_write)));
     let hello = ToHost::Hello { version: VERSION, name: service.spec.name, methods: &methods };
     // A host that refuses at once has closed the socket, and its reason is still there to read.
-    let _ = Letter::new(&hello, None).write_to(&socket);
+    let _ = Letter::new(&(hello, ToHost::TakesSilences), None).write_to(&socket);
     match line::read(&socket, &mut Vec::new())? {
         ToService::Welcome(welcome) => Ok((socket, welcome)),
         ToService::Refused { reason } => Err(lasting(reason.into())),

@@ -1,8 +1,11 @@
 //! The replicated state: what a shard's log amounts to.
 
+mod authors;
+mod claims;
 mod edits;
 mod eviction;
 mod flush;
+mod growth;
 mod offers;
 mod operations;
 mod results;
@@ -13,6 +16,9 @@ mod tests;
 
 use std::sync::Arc;
 
+use authors::Authors;
+pub(crate) use authors::is_name_of;
+use claims::Claims;
 pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
 pub(crate) use offers::Wants;
@@ -152,6 +158,8 @@ pub(crate) struct State {
     pub(crate) results: Results,
     pub(crate) table: Table,
     compaction: Compaction,
+    pub(crate) authors: Authors,
+    claims: Claims,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -280,7 +288,8 @@ impl State {
             age: 0,
             evictions: 0,
         };
-        Self { summary, results: Results::default(), table, compaction: Compaction::default() }
+        let (results, compaction, authors, claims) = Default::default();
+        Self { summary, results, table, compaction, authors, claims }
     }
 
     pub(crate) fn view(
@@ -386,10 +395,15 @@ impl State {
     }
 
     fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
+        let cas_before = self.summary.last_cas;
         let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
         self.table.compact(&mut self.compaction, request.writes.len());
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
-        self.results.insert(Record { client, sequence, expires_ms, replies: replies.clone() });
+        if self.summary.last_cas != cas_before {
+            self.authors.note(client, self.summary.time_ms);
+        }
+        let record = Record { client, sequence, expires_ms, replies: replies.clone() };
+        self.results.insert(record, self.summary.request_time_ms());
         replies
     }
 }
