@@ -20,4 +20,6 @@ The leader refuses the flush as `Overtaken` if another client has stored since i
 
 **Cost.** Where other clients keep writing, a `noreply` flush that waits for over 100 ms fails in that shard, and old values stay until it is sent again.
 
-**What is left.** A flush can be up to 100 ms late unjudged, and neither the time before the gateway starts it nor the time that the network holds an attempt back is counted. A leader that runs `0be6ce6b` judges none.
+**In the socket.** At first the wait began when the gateway started the flush, so one that a paused gateway had not read passed for a prompt one. It now begins when the socket's last byte came, which costs a system call for each such flush. The test is `a_flush_that_waits_in_its_socket_erases_no_later_value`.
+
+**What is left.** [Some waits are not counted](a-late-flush-can-pass-for-a-prompt-one.md).

@@ -3,6 +3,7 @@
 //! Writes start one by one. Reads are gathered into a *round*, whichever requests they are of, and
 //! leave together as one call for each shard.
 
+use std::borrow::Cow;
 use std::mem::take;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -129,7 +130,7 @@ impl<Session: Store> Calls<Session> {
         let (kind, stats) = (Kind::of(&change), Arc::clone(&self.stats));
         let write = Write::new(&step.key[..], change);
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
-        let call = self.session.write_retrying(step.deadline, step.shard, write, retry);
+        let call = self.session_for(&step).write_retrying(step.deadline, step.shard, write, retry);
         self.writes.push(Box::pin(async move {
             let result = result_of_write(call.await);
             result.iter().for_each(|&reply| stats.count_written(kind, reply));
@@ -142,6 +143,11 @@ impl<Session: Store> Calls<Session> {
             };
             Ended { result: result.map(Answer::Written), step }
         }));
+    }
+
+    fn session_for(&self, step: &Step) -> Cow<'_, Session> {
+        step.timed_at
+            .map_or(Cow::Borrowed(&self.session), |at| Cow::Owned(self.session.timed_from(at)))
     }
 
     fn seat(&mut self, step: Step, index: usize) {
@@ -244,7 +250,7 @@ impl<Session: Store> Calls<Session> {
         let result = match (&step.action, read) {
             (Action::Look(look), Ok(entry)) if look.change_for(entry.as_ref()).is_some() => {
                 let visit = Visit {
-                    session: self.session.clone(),
+                    session: self.session_for(&step).into_owned(),
                     look: (**look).clone(),
                     shard: step.shard,
                     key: step.key.clone(),

@@ -183,7 +183,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
-        let unix_time = LazyCell::new(unix_time);
+        let clocks = LazyCell::new(read_clocks);
         while !self.is_leaving
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
@@ -214,7 +214,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 break;
             }
             has_read = true;
-            self.parse_input(now, *unix_time);
+            self.parse_input(now, *clocks);
         }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);
@@ -288,10 +288,21 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         missing_bytes + guess.max(least)
     }
 
-    fn parse_input(&mut self, now: Time, unix_time: Duration) {
-        while !self.is_leaving
-            && let Some(request) = self.parser.next(&mut self.socket.input, unix_time)
-        {
+    fn parse_input(&mut self, now: Time, (read_at, unix_time): (Time, Duration)) {
+        while !self.is_leaving {
+            let request = self.parser.next(&mut self.socket.input, unix_time);
+            if self.parser.has_met_date() {
+                self.pipeline.count_times_from(read_at);
+            }
+            let Some(request) = request else { return };
+            if let Command::FlushAll(delay) = request.command
+                && request.is_unheeded()
+                && (delay.is_zero() || !self.parser.has_met_date())
+                && let Some(age) = self.socket.tcp().map(tcp::input_age)
+            {
+                // Its client has gone on while it lay in the socket, and others may have stored.
+                self.pipeline.count_times_from(oncue::now() - age);
+            }
             self.socket.note_whole_request();
             if request.command.is_write() && !self.socket.input.is_empty() {
                 self.pipeline.note_more(|| self.socket.unread_bytes());
@@ -308,6 +319,16 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.pipeline.add(request, now);
         }
         self.is_leaving |= self.pipeline.has_dropped_write();
+    }
+}
+
+/// The monotonic time and the Unix time of one moment, although the process may be paused at any.
+fn read_clocks() -> (Time, Duration) {
+    loop {
+        let (before, unix_time, after) = (oncue::now(), unix_time(), oncue::now());
+        if after - before < Duration::from_millis(1) {
+            return (after, unix_time);
+        }
     }
 }
 

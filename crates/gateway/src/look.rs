@@ -105,43 +105,35 @@ impl<Session: Store> Visit<Session> {
 
     /// Makes the change that `entry` calls for.
     async fn write(&self, change: Change, entry: Option<&Entry>) -> Result<Reply, Failure> {
+        let may_win =
+            entry.map_or(self.look.lease.is_some(), |it| self.look.claim(it) != Claim::Never);
+        let claim = may_win.then(|| change.clone());
         let write = Write::new(&self.key[..], change);
-        let (cas, claim) =
-            entry.map_or((ABSENT_CAS, Claim::Never), |it| (it.cas, self.look.claim(it)));
-        let may_win = claim != Claim::Never || entry.is_none() && self.look.lease.is_some();
-        let retry = if may_win { Retry::OnceInDoubt } else { Retry::Briefly };
+        let retry = if may_win { Retry::OrRelease } else { Retry::Briefly };
         let mut call = self.session.write_retrying(self.deadline, self.shard, write, retry);
         if let Ok(outcome) = tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
             return result_of_write(outcome);
         }
-        if may_win {
-            self.release_if_won(call, cas, claim);
+        if let Some(claim) = claim {
+            self.release_if_won(call, claim);
         }
         Err(Failure::Timeout)
     }
 
-    /// Undoes the lease, or the `claim` on version `cas`, if `call` turns out to have won it. Both
-    /// name the version, so a value that has been stored since is left alone.
-    fn release_if_won(&self, call: Call<Outcome<Reply>>, cas: u64, claim: Claim) {
+    /// Waits while the store's client releases what `change` has won. If that took the reply to be
+    /// in time, since it came just as the time ran out, the release is made here.
+    fn release_if_won(&self, mut call: Call<Outcome<Reply>>, mut change: Change) {
         // A copy, since the key may lie in a long line.
         let (session, shard, key) = (self.session.clone(), self.shard, self.key.to_vec());
         let permit = self.background.admit(shard, 2 * key.len(), oncue::now());
         tokio::spawn(async move {
-            let (cas, edits) = match result_of(call.await) {
-                // A stale refill may have put a value under the lease.
-                Ok(Reply::Stored { cas }) => (cas, vec![Edit::Delete, Edit::Release]),
-                Ok(Reply::Visited { was_claimed: false, old_ttl_s }) if claim.holds(old_ttl_s) => {
-                    (cas, vec![Edit::Release])
-                }
-                _ => return,
-            };
             // If even this fails, the claim stays until the value expires or is replaced.
-            for edit in edits {
-                let write = Write::new(&key[..], Change::edit(Some(cas), edit));
-                let call = session.write_retrying(Time::NEVER, shard, write, Retry::Patiently);
-                if result_of(call.await) != Ok(Reply::Exists) {
-                    break;
-                }
+            while let Some(next) =
+                result_of(call.await).ok().and_then(|it| change.release_after(it))
+            {
+                change = next;
+                let write = Write::new(&key[..], change.clone());
+                call = session.write_retrying(Time::NEVER, shard, write, Retry::Patiently);
             }
             drop(permit);
         });
@@ -218,7 +210,7 @@ mod tests {
             assert_eq!(line, "SERVER_ERROR timeout\r\n");
             drop(client);
             let (_, retry, answer) = writes.recv().await.unwrap();
-            assert_eq!(retry, Retry::OnceInDoubt);
+            assert_eq!(retry, Retry::OrRelease);
             answer.send(late_reply).unwrap();
             assert_eq!(writes.recv().await.map(|(change, ..)| change), release);
         }

@@ -174,7 +174,17 @@ mod tests {
     fn step(shard: usize, key: &'static str, action: Action) -> Step {
         let (place, deadline) = Default::default();
         let (hash, key) = (key.as_bytes()[0].into(), key.into());
-        Step { place, shard, key, hash, action, deadline, permit: None, paced_bytes: None }
+        Step {
+            place,
+            shard,
+            key,
+            hash,
+            action,
+            deadline,
+            timed_at: None,
+            permit: None,
+            paced_bytes: None,
+        }
     }
 
     /// Whether `second` may start beside `first`, in the same round of reads and in a later one.

@@ -74,6 +74,8 @@ pub(crate) struct Pipeline<'a, Session> {
     is_catching_up: bool,
     /// Of the last request that was read.
     deadline: Time,
+    /// What [`Self::count_times_from`] was told of the request that is being read.
+    dated_at: Option<Time>,
     /// Requests have waited for a turn in vain, and the socket has not been empty since. What is in
     /// it has waited with them, so it is refused at once while the gateway is full.
     is_turned_away: bool,
@@ -117,6 +119,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             turn: None,
             is_catching_up: false,
             deadline: Time::ZERO,
+            dated_at: None,
             is_turned_away: false,
             value_bytes_mean,
             requests_read,
@@ -319,8 +322,14 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         }
     }
 
+    /// Has the next request's times to live, or its delay, count from `at`.
+    pub(crate) fn count_times_from(&mut self, at: Time) {
+        self.dated_at = Some(at);
+    }
+
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
+        let dated_at = self.dated_at.take();
         // Its client will see it fail, and may send it again.
         if self.queue.is_cut() && !request.is_unheeded() {
             return;
@@ -348,26 +357,28 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         }
         let is_first = self.waiting.is_empty();
         if is_first && is_unheeded {
-            self.start(request, self.deadline, now);
+            self.start(request, (self.deadline, dated_at), now);
         } else if is_first && self.is_refusing(now) {
-            self.refuse(request, self.deadline, now);
+            self.refuse(request, (self.deadline, dated_at), now);
         } else if is_first && (self.turn.is_some() || !self.is_crowded() || steps == 0) {
-            self.start(request, self.deadline, now);
+            self.start(request, (self.deadline, dated_at), now);
         } else {
             let Request { command, frame, .. } = request;
             let (command, charge) = self.pay_for(command, is_unheeded, 0);
             let (steps, request) = (self.steps_in(&command), Request { command, noreply, frame });
-            let held = Held { request, steps, deadline: self.deadline, charge };
+            let timed_at = dated_at.or(is_unheeded.then_some(now));
+            let held = Held { request, steps, deadline: self.deadline, timed_at, charge };
             self.waiting.push(held, &self.shared.turns);
         }
     }
 
     /// Starts the requests that wait for a turn, or refuses them, once it is known which.
     fn poll_turn(&mut self, context: &mut Context) {
-        if let Some(Held { request, deadline, charge, .. }) = self.waiting.pass(&self.shared.turns)
+        if let Some(Held { request, deadline, timed_at, charge, .. }) =
+            self.waiting.pass(&self.shared.turns)
         {
             drop(charge);
-            return self.start(request, deadline, oncue::now());
+            return self.start(request, (deadline, timed_at), oncue::now());
         }
         let was_unread = !self.waiting.has_room();
         let Poll::Ready((requests, turn)) = self.waiting.poll(context) else { return };
@@ -377,19 +388,19 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if self.turn.is_some() {
             self.shared.turns.note_started(requests.iter().map(|held| held.steps).sum());
         }
-        for Held { request, deadline, charge, .. } in requests {
+        for Held { request, deadline, timed_at, charge, .. } in requests {
             drop(charge);
             match self.turn {
-                Some(_) => self.start(request, deadline, now),
-                None => self.refuse(request, deadline, now),
+                Some(_) => self.start(request, (deadline, timed_at), now),
+                None => self.refuse(request, (deadline, timed_at), now),
             }
         }
     }
 
     /// Says `busy`, unless the request needs nothing of the store, or nobody would hear it.
-    fn refuse(&mut self, request: Request, deadline: Time, now: Time) {
+    fn refuse(&mut self, request: Request, (deadline, timed_at): (Time, Option<Time>), now: Time) {
         if request.is_unheeded() || self.steps_in(&request.command) == 0 {
-            return self.start(request, deadline, now);
+            return self.start(request, (deadline, timed_at), now);
         }
         self.count(&request.command);
         let mut charge = Charge::new(&self.account);
@@ -400,7 +411,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Starts as much of a request as may start.
-    fn start(&mut self, request: Request, deadline: Time, now: Time) {
+    fn start(&mut self, request: Request, (deadline, timed_at): (Time, Option<Time>), now: Time) {
         let is_unheeded = request.is_unheeded();
         let Request { command, noreply, frame } = request;
         let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
@@ -445,12 +456,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
                 Box::new(self.calls.background.admit(shard, 2 * key.len() + write_bytes, now))
             });
             let (place, hash) = (Place { request, index }, self.order.hash_of(shard, &key));
-            let step = Step { place, shard, key, hash, action, deadline, permit, paced_bytes };
+            let step =
+                Step { place, shard, key, hash, action, deadline, timed_at, permit, paced_bytes };
             let blocked = match self.order.has_waiting_for(shard) {
                 true => Some(step),
                 false => self.try_start(step, now).err(),
             };
-            blocked.into_iter().for_each(|step| self.order.wait_last(step));
+            if let Some(step) = blocked {
+                // The store counts a `noreply` write's wait only from when it is started.
+                let timed_at = timed_at.or(is_unheeded.then_some(now));
+                self.order.wait_last(Step { timed_at, ..step });
+            }
         }
         if is_unheeded {
             // One with no reply has left by the time that it would stop the reading.

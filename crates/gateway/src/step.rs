@@ -21,6 +21,8 @@ pub(crate) struct Step {
     pub(crate) hash: u64,
     pub(crate) action: Action,
     pub(crate) deadline: Time,
+    /// When its times to live count from, unless the store is left to say.
+    pub(crate) timed_at: Option<Time>,
     /// Only a `noreply` write has one. It goes on after its deadline.
     pub(crate) permit: Option<Box<Permit>>,
     /// The size of its value, if it is a write beyond the short part of its pipeline.

@@ -38,6 +38,12 @@ pub trait Store: Clone + Send + Sync + 'static {
         self.write_by(deadline, shard, write)
     }
 
+    /// As [`Session::timed_from`]. In a store that is in memory no write waits.
+    #[must_use]
+    fn timed_from(&self, _: Time) -> Self {
+        self.clone()
+    }
+
     /// As [`Session::get_batch`].
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions;
 
@@ -74,6 +80,10 @@ impl Store for Session {
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions {
         let batch = Box::new(self.with_deadline(deadline).get_batch(keys));
         Box::pin(stream::unfold(batch, |mut batch| async { Some((batch.next().await?, batch)) }))
+    }
+
+    fn timed_from(&self, time: Time) -> Self {
+        Session::timed_from(self, time)
     }
 
     fn within(self, quota: Arc<dyn Quota>) -> Self {

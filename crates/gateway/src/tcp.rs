@@ -31,6 +31,9 @@ const TCP_FIN_WAIT2: u8 = 5;
 /// A kernel takes no less than two of its ticks.
 const ACKNOWLEDGEMENT_DELAYS_US: [usize; 3] = [2_000, 8_000, 20_000];
 
+/// The longest that one of those ticks can be.
+const TICK_MS_MAX: u32 = 10;
+
 /// Since Linux 6.15.
 const TCP_DELACK_MAX_US: c_int = 46;
 
@@ -47,7 +50,8 @@ pub struct InfoStart {
     _congestion: u8,
     retransmits: u8,
     probes: u8,
-    _others: [u32; 13],
+    _others: [u32; 12],
+    last_data_received_ms: u32,
     last_ack_received_ms: u32,
 }
 
@@ -130,6 +134,12 @@ pub(crate) fn stop_handshakes(listener: &TcpListener) -> io::Result<()> {
         step(libc::BPF_RET, 0, 0),
         step(libc::BPF_RET, 0, u32::MAX),
     ])
+}
+
+/// How long ago, at least, all that has arrived did so.
+pub(crate) fn input_age(stream: &TcpStream) -> Duration {
+    let age_ms = getsockopt(stream, Info).map_or(0, |info| info.last_data_received_ms);
+    Duration::from_millis(age_ms.saturating_sub(TICK_MS_MAX).into())
 }
 
 /// How much has arrived and is still to be read.

@@ -65,6 +65,21 @@ impl Change {
     pub fn edit(cas: Option<u64>, edit: Edit) -> Self {
         Self::Conditional(Box::new(Conditional { cas, edit }))
     }
+
+    /// The next step in giving back a claim, after this change, which made the claim or was the
+    /// last such step, has had `reply`. Each names its version, and so leaves a later value alone.
+    pub fn release_after(&self, reply: Reply) -> Option<Self> {
+        let Self::Conditional(change) = self else { return None };
+        match (&change.edit, reply) {
+            (Edit::Lease(_), Reply::Stored { cas }) => Some(Self::edit(Some(cas), Edit::Delete)),
+            // A stale refill may have put a value under the lease.
+            (Edit::Delete, Reply::Exists) => Some(Self::edit(change.cas, Edit::Release)),
+            (Edit::Visit { claim, .. }, Reply::Visited { was_claimed: false, old_ttl_s }) => {
+                claim.holds(old_ttl_s).then(|| Self::edit(change.cas, Edit::Release))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A value to store.
@@ -162,6 +177,11 @@ impl Write {
         Self::new(key, Change::Delete)
     }
 
+    /// Changes nothing, since no value has the version that it names.
+    pub(crate) fn nothing(key: &[u8]) -> Self {
+        Self::new(key, Change::edit(Some(0), Edit::Visit { touch: None, claim: Claim::Never }))
+    }
+
     /// Checks the lengths of the key and the value.
     pub fn check(&self) -> Result<(), InvalidWrite> {
         check_key(&self.key)?;
@@ -197,16 +217,38 @@ impl Write {
         self.key == key || matches!(self.change, Change::FlushAll(_))
     }
 
-    /// Whether what it does depends on what its key has.
-    pub(crate) fn depends_on_old_value(&self) -> bool {
-        use Change::{Delete, FlushAll, Restore, Set};
-        !matches!(self.change, Set(_) | Restore(_) | Delete | FlushAll(_))
+    /// Whether it still matters, once a value has expired, that this write found it.
+    pub(crate) fn outlasts_old_value(&self) -> bool {
+        match &self.change {
+            Change::Add(_) | Change::Replace(_) | Change::Cas(..) | Change::Touch(_) => true,
+            Change::Conditional(change) => !matches!(
+                change.edit,
+                Edit::Append(_)
+                    | Edit::Prepend(_)
+                    | Edit::Delete
+                    | Edit::Release
+                    | Edit::Invalidate { touch: None }
+                    | Edit::Visit { touch: None, .. }
+                    | Edit::Count { touch: None, initial: None, .. }
+            ),
+            _ => false,
+        }
     }
 
     /// Whether it leaves nothing of what earlier writes did to its key, or to its shard, at once or
     /// after its delay.
     pub(crate) fn erases(&self) -> bool {
         matches!(self.change, Change::Delete | Change::FlushAll(_))
+    }
+
+    /// Whether it could claim any value.
+    pub(crate) fn may_claim(&self) -> bool {
+        let Change::Conditional(change) = &self.change else { return false };
+        match change.edit {
+            Edit::Visit { claim, .. } => claim != Claim::Never,
+            Edit::Lease(_) => true,
+            _ => false,
+        }
     }
 
     /// Whether it could claim a value that is not stored yet.

@@ -454,3 +454,66 @@ fn a_late_value_lives_for_the_writes_that_were_sent_in_its_time() {
         assert!(world.shard.log.contains(&set(left)), "{later:?} after {after_ms} ms");
     }
 }
+
+/// It knows the log time, so its next attempt is no probe.
+fn warm_world() -> World {
+    let mut world = World::new(0);
+    world.push(append("first"), Retry::Briefly);
+    world.run(Health::Well, 10);
+    world.shard.log.clear();
+    world
+}
+
+const LEADERLESS: Health = Health::Refusing(Refusal::NotLeader(None));
+
+#[test]
+fn a_write_that_has_timed_out_is_not_sent_again_with_a_patient_one() {
+    for retry in [Retry::Patiently, Retry::OnceInDoubt] {
+        for write in [flush(1), Write::set("k", "old")] {
+            let mut world = warm_world();
+            let brief = world.push(write, Retry::Briefly);
+            let patient = world.push(append("other"), retry);
+            world.run(Health::Away, 1);
+            world.delayed.clear();
+            world.run(LEADERLESS, 3000);
+            world.run(Health::Well, 100);
+            assert!(world.ended[&brief].0 == Ending::Timeout && world.is_saved(patient));
+            world.shard.log.retain(|it| !matches!(it.change, Change::Conditional(_)));
+            assert_eq!(world.shard.log, [append("other")]);
+        }
+    }
+}
+
+#[test]
+fn a_waiting_flush_that_was_replaced_in_its_time_erases_nothing() {
+    for (after_ms, erases) in [(0, false), (1950, false), (2050, true)] {
+        let mut world = warm_world();
+        let first = world.push(flush(2), Retry::Patiently);
+        world.run(LEADERLESS, after_ms);
+        let second = world.push(flush(3600), Retry::Patiently);
+        world.run(LEADERLESS, 3000);
+        world.run(Health::Well, 100);
+        assert!(world.is_saved(first) && world.is_saved(second));
+        assert_eq!(world.shard.log.contains(&flush(0)), erases, "after {after_ms} ms");
+    }
+}
+
+#[test]
+fn a_late_expiry_is_put_off_only_for_a_write_that_needs_it() {
+    let touch =
+        |seconds: Option<u64>| Write::new("k", Change::Touch(seconds.map(Duration::from_secs)));
+    for (ttl_s, later, left_s) in
+        [(2, touch(None), 2.0), (2, append("k"), 0.0), (1000, touch(None), 997.0)]
+    {
+        let mut world = warm_world();
+        world.push(touch(Some(ttl_s)), Retry::Patiently);
+        world.push(append("k"), Retry::Patiently);
+        world.push(later, Retry::Patiently);
+        world.run(LEADERLESS, 3000);
+        world.run(Health::Well, 100);
+        let Change::Touch(Some(left)) = world.shard.log[0].change else {
+            panic!("it is not first")
+        };
+        assert_eq!(left.as_secs_f64().round(), left_s);
+    }
+}

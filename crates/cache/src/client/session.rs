@@ -32,6 +32,7 @@ pub struct Session {
     page_reader: Arc<PageReader>,
     writers: ShardWriters,
     deadline: Time,
+    timed_at: Option<Time>,
     quota: Option<Arc<dyn Quota>>,
 }
 
@@ -50,6 +51,7 @@ impl Session {
             page_reader,
             writers: ShardWriters::own(),
             deadline: Time::NEVER,
+            timed_at: None,
             quota: None,
         }
     }
@@ -60,6 +62,14 @@ impl Session {
     #[must_use]
     pub fn with_deadline(&self, deadline: Time) -> Self {
         Self { deadline: deadline.min(self.deadline), ..self.clone() }
+    }
+
+    /// The same session, but the times to live and the delays of the result's writes count from
+    /// `time`, and not from when they are saved. That keeps an expiry which was given as a date.
+    /// An overdue flush fails if it could erase what another client has stored since.
+    #[must_use]
+    pub fn timed_from(&self, time: Time) -> Self {
+        Self { timed_at: Some(time), ..self.clone() }
     }
 
     // Off by default. It bounds the memory of values on their way. It is off because only the
@@ -237,7 +247,12 @@ impl Session {
             }
             return done(Outcome::Response(error));
         }
-        self.writers.of(&self.routes, shard).write(write, self.deadline, retry, done);
+        self.writers.of(&self.routes, shard).write(
+            (write, self.timed_at),
+            self.deadline,
+            retry,
+            done,
+        );
     }
 
     /// Empties every shard after `delay`. Shards do so one by one, so it is `Busy` only if it runs

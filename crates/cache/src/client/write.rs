@@ -35,6 +35,9 @@ const OVERTAKEN: &str =
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
+/// With the moment from which its times count, if its caller has named one.
+type Timed = (Write, Option<Time>);
+
 /// Where a session finds its writers.
 #[derive(Clone)]
 pub(super) enum ShardWriters {
@@ -60,7 +63,7 @@ pub(super) struct ShardWriter {
 }
 
 enum Input {
-    Write(Write, Time, Retry, Done),
+    Write(Timed, Time, Retry, Done),
     /// With its server's notice, if the answer is the replica's own.
     Answer(Answer, Option<Notice>),
     /// It had no answer in time, from a server that is saving other writes or is flooded.
@@ -154,7 +157,7 @@ impl ShardWriters {
 }
 
 impl ShardWriter {
-    pub(super) fn write(self: &Arc<Self>, write: Write, deadline: Time, retry: Retry, done: Done) {
+    pub(super) fn write(self: &Arc<Self>, write: Timed, deadline: Time, retry: Retry, done: Done) {
         self.handle(0, Input::Write(write, deadline, retry, done));
     }
 
@@ -325,7 +328,7 @@ impl ShardWriter {
     fn push(
         &self,
         writers: &mut WriterSet<Done>,
-        write: Write,
+        (write, timed_at): Timed,
         (deadline, retry): (Time, Retry),
         done: Done,
     ) -> usize {
@@ -344,7 +347,8 @@ impl ShardWriter {
             Retry::Patiently => crate::now() + RETRY_TIME,
             _ => oncue_store::Time::from_nanos(deadline.as_nanos()),
         };
-        writers.push(write, deadline, retry, done)
+        let timed_at = timed_at.map(|at| oncue_store::Time::from_nanos(at.as_nanos()));
+        writers.push_timed((write, timed_at), deadline, retry, done)
     }
 
     fn hear(&self, writer: &mut Writer<Option<Done>>, answer: Answer) {

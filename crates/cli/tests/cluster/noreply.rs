@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
@@ -223,6 +223,47 @@ fn a_waiting_flush_is_given_up_before_it_erases_a_later_write_of_another_gateway
     wait_until("both end", || watcher.stat("pending_noreply") == 0);
     assert!(matches!(&*outage.counter(), "7" | "8"));
     assert_eq!(watcher.stat("failed_noreply"), 1);
+}
+
+#[test]
+fn a_flush_that_waits_in_its_socket_erases_no_later_value() {
+    flush_at_a_paused_gateway("");
+}
+
+#[test]
+#[ignore = "known bug, at times: a-late-flush-can-pass-for-a-prompt-one"]
+fn a_flush_that_waits_in_a_busy_socket_erases_no_later_value() {
+    flush_at_a_paused_gateway("delete other noreply\r\n");
+}
+
+/// Its client sends `more` just before the gateway goes on.
+fn flush_at_a_paused_gateway(more: &str) {
+    let outage = Outage::begin(&[]);
+    outage.end();
+    let (client, mut watcher) = (outage.connect(), outage.connect());
+    signal(outage.gateway.pid(), Signal::SIGSTOP);
+    wait_until("it stops", || is_frozen(outage.gateway.pid()));
+    client.send("flush_all noreply\r\n");
+    thread::sleep(TIMEOUT);
+    assert_eq!(insist(&mut outage.cluster.connect(0), "set n 0 0 1\r\n7\r\n"), ["STORED"]);
+    client.send(more);
+    signal(outage.gateway.pid(), Signal::SIGCONT);
+    wait_until("it ends", || {
+        watcher.stat("cmd_flush") == 1 && watcher.stat("pending_noreply") == 0
+    });
+    assert_eq!(outage.counter(), "7");
+}
+
+#[test]
+fn a_value_that_comes_after_its_unix_time_has_expired() {
+    let outage = Outage::begin(&[]);
+    outage.end();
+    let (mut client, expiry) = (outage.connect(), UNIX_EPOCH.elapsed().unwrap().as_secs() + 3);
+    client.send(&format!("set n 0 {expiry} 1 noreply\r\n"));
+    thread::sleep(Duration::from_millis(3100));
+    client.send("7\r\n");
+    wait_until("it ends", || client.stat("pending_noreply") == 0);
+    assert_eq!(insist(&mut client, "get n\r\n"), ["END"]);
 }
 
 #[test]

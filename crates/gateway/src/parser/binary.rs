@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use oncue_cache::{Change, Edit, KEY_BYTES_MAX, VALUE_BYTES_MAX, Write};
 
 use super::line::{Storage, Verb, ttl_of};
-use super::{Command, Echo, Look, Rejection, Request, Topic};
+use super::{Command, Echo, Look, Rejection, Request, Topic, UnixTime};
 
 /// Starts each request.
 pub(super) const MAGIC: u8 = 0x80;
@@ -129,7 +129,7 @@ impl Header {
     }
 
     /// The command, or what waits for its value.
-    fn command(&self, mut extras: &[u8], key: &[u8], now: Duration) -> Result<Command, Storage> {
+    fn command(&self, mut extras: &[u8], key: &[u8], now: &UnixTime) -> Result<Command, Storage> {
         let ttl = |extras: &mut &[u8]| ttl_of(extras.get_u32(), now);
         let read = |touch| {
             let look = Look { touch, ..Look::default() };
@@ -193,7 +193,7 @@ impl Parser {
     pub(super) fn next(
         &mut self,
         input: &mut BytesMut,
-        unix_time: Duration,
+        unix_time: &UnixTime,
         deletes_oversized: bool,
     ) -> Option<Request> {
         loop {
@@ -226,7 +226,7 @@ impl Parser {
     fn take_header(
         &mut self,
         input: &mut BytesMut,
-        now: Duration,
+        now: &UnixTime,
         deletes_oversized: bool,
     ) -> Option<Option<Request>> {
         let mut header = Header::parse(input.get(..HEADER_BYTES)?);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use oncue_cache::{Change, Edit, KEY_BYTES_MAX, Ttl, VALUE_BYTES_MAX, Value, Write};
 
-use super::{Command, Echo, Keys, Rejection, Request, Topic, meta};
+use super::{Command, Echo, Keys, Rejection, Request, Topic, UnixTime, meta};
 
 /// A larger expiry is a Unix time.
 const RELATIVE_SECONDS_MAX: u64 = 30 * 24 * 60 * 60;
@@ -77,7 +77,7 @@ impl Storage {
     }
 }
 
-pub(super) fn parse(line: &[u8], unix_time: Duration) -> Line {
+pub(super) fn parse(line: &[u8], unix_time: &UnixTime) -> Line {
     let text = line.strip_suffix(b"\n").unwrap_or(line);
     let text = text.strip_suffix(b"\r").unwrap_or(text);
     let (name, rest) = first_word(text);
@@ -138,7 +138,7 @@ fn split_noreply<'a>(name: &[u8], words: &'a [&'a [u8]]) -> (&'a [&'a [u8]], boo
     }
 }
 
-fn get(name: &[u8], rest: &[u8], unix_time: Duration) -> Result<Command, Rejection> {
+fn get(name: &[u8], rest: &[u8], unix_time: &UnixTime) -> Result<Command, Rejection> {
     let (touch, rest) = match (name.starts_with(b"gat"), first_word(rest)) {
         (_, (b"", _)) => return Err(Rejection::Unknown),
         (true, (expiry, rest)) => {
@@ -154,7 +154,7 @@ fn storage(
     name: &[u8],
     words: &[&[u8]],
     noreply: bool,
-    unix_time: Duration,
+    unix_time: &UnixTime,
 ) -> Result<Storage, Rejection> {
     let verb = match name {
         b"set" => Verb::Set,
@@ -168,7 +168,7 @@ fn storage(
     Ok(Storage { verb, key, flags, ttl, length: number(words[3])?, noreply, echo: None })
 }
 
-fn without_value(name: &[u8], words: &[&[u8]], unix_time: Duration) -> Result<Command, Rejection> {
+fn without_value(name: &[u8], words: &[&[u8]], unix_time: &UnixTime) -> Result<Command, Rejection> {
     let write = |word, change| Ok(Command::Write(Write { key: key(word)?.to_vec(), change }));
     let delta = |word| number(word).map_err(|_| Rejection::BadDelta);
     let time = |word| ttl(word, unix_time).map_err(|_| Rejection::BadExpiry);
@@ -205,17 +205,17 @@ pub(super) fn number<T: FromStr>(word: &[u8]) -> Result<T, Rejection> {
 }
 
 /// `None` never expires, and zero has expired already.
-pub(super) fn ttl(word: &[u8], unix_time: Duration) -> Result<Ttl, Rejection> {
+pub(super) fn ttl(word: &[u8], unix_time: &UnixTime) -> Result<Ttl, Rejection> {
     match number::<i64>(word)? {
         ..0 => Ok(Some(Duration::ZERO)),
         seconds => Ok(ttl_of(seconds.try_into().map_err(|_| Rejection::BadFormat)?, unix_time)),
     }
 }
 
-pub(super) fn ttl_of(seconds: u32, unix_time: Duration) -> Ttl {
+pub(super) fn ttl_of(seconds: u32, unix_time: &UnixTime) -> Ttl {
     match seconds.into() {
         0 => None,
         seconds @ ..=RELATIVE_SECONDS_MAX => Some(Duration::from_secs(seconds)),
-        seconds => Some(Duration::from_secs(seconds).saturating_sub(unix_time)),
+        seconds => Some(Duration::from_secs(seconds).saturating_sub(unix_time.read())),
     }
 }

@@ -3,13 +3,11 @@
 //! After the key come flags, each a letter and maybe a token. As in memcached, they act in order,
 //! and a command ignores those that are meant for another.
 
-use std::time::Duration;
-
 use base64::prelude::{BASE64_STANDARD, Engine};
 use oncue_cache::{Change, Edit, Ttl, Write};
 
 use super::line::{Storage, Verb, WORDS_MAX, key, number, ttl};
-use super::{Command, Rejection};
+use super::{Command, Rejection, UnixTime};
 use crate::look::{Look, Recache};
 
 /// With its letter.
@@ -74,7 +72,7 @@ impl Flags {
         key_word: &[u8],
         words: &[&[u8]],
         shown: &[u8],
-        now: Duration,
+        now: &UnixTime,
     ) -> Result<Self, Rejection> {
         let (mut flags, mut seen) = (Self::default(), [false; 256]);
         let is_base64 = words.iter().any(|word| word[0] == b'b');
@@ -108,7 +106,7 @@ impl Flags {
         Ok(flags)
     }
 
-    fn set(&mut self, letter: u8, token: &[u8], now: Duration) -> Result<(), Rejection> {
+    fn set(&mut self, letter: u8, token: &[u8], now: &UnixTime) -> Result<(), Rejection> {
         let time = || ttl(token, now).map_err(|_| Rejection::BadToken);
         let count = || number(token).map_err(|_| Rejection::BadToken);
         match (letter, token) {
@@ -139,7 +137,7 @@ impl Flags {
         key: &[u8],
         words: &[&[u8]],
         shown: &[u8],
-        now: Duration,
+        now: &UnixTime,
     ) -> Result<Self, Rejection> {
         self::key(key)?;
         let brief = |why| if why == Rejection::LongOpaque { why } else { Rejection::BadFlags };
@@ -151,7 +149,7 @@ impl Flags {
     }
 }
 
-pub(super) fn get(key: &[u8], words: &[&[u8]], now: Duration) -> Result<Command, Rejection> {
+pub(super) fn get(key: &[u8], words: &[&[u8]], now: &UnixTime) -> Result<Command, Rejection> {
     let Flags { key, echo, ttl, creates, recache, .. } = Flags::parse(key, words, b"cfst", now)?;
     let lease = ttl.if_new.filter(|_| creates);
     let look = Look { touch: ttl.if_found, lease, claims_stale: true, recache };
@@ -167,7 +165,7 @@ pub(super) fn may_be_flags(words: &[&[u8]]) -> bool {
 pub(super) fn set(
     (key, length): (&[u8], &[u8]),
     words: &[&[u8]],
-    now: Duration,
+    now: &UnixTime,
 ) -> Result<Storage, Rejection> {
     let length = number(length)?;
     let Flags { key, mut echo, ttl, cas, mode, invalidates, client_flags: flags, .. } =
@@ -195,7 +193,7 @@ pub(super) fn set(
     })
 }
 
-pub(super) fn delete(key: &[u8], words: &[&[u8]], now: Duration) -> Result<Command, Rejection> {
+pub(super) fn delete(key: &[u8], words: &[&[u8]], now: &UnixTime) -> Result<Command, Rejection> {
     let flags = Flags::parse_briefly(key, words, b"", now)?;
     let change = match (flags.invalidates, flags.cas) {
         (true, cas) => Change::edit(cas, Edit::Invalidate { touch: flags.ttl.if_found }),
@@ -205,7 +203,7 @@ pub(super) fn delete(key: &[u8], words: &[&[u8]], now: Duration) -> Result<Comma
     Ok(flags.into_write(change))
 }
 
-pub(super) fn count(key: &[u8], words: &[&[u8]], now: Duration) -> Result<Command, Rejection> {
+pub(super) fn count(key: &[u8], words: &[&[u8]], now: &UnixTime) -> Result<Command, Rejection> {
     let flags = Flags::parse_briefly(key, words, b"ct", now)?;
     let is_down = match flags.mode {
         None | Some(b'I' | b'+') => false,

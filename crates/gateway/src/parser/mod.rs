@@ -11,6 +11,7 @@ mod meta;
 mod tests;
 mod text;
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -207,11 +208,25 @@ pub(crate) enum Begun {
     Value,
 }
 
+/// The time that a date becomes a duration from, and whether any has.
+struct UnixTime {
+    now: Duration,
+    is_used: Cell<bool>,
+}
+
+impl UnixTime {
+    fn read(&self) -> Duration {
+        self.is_used.set(true);
+        self.now
+    }
+}
+
 /// The state of one connection's input. Its first byte says which protocol it speaks.
 #[derive(Debug)]
 pub struct Parser {
     protocol: Protocol,
     has_begun: bool,
+    has_met_date: bool,
     deletes_oversized: bool,
 }
 
@@ -235,6 +250,7 @@ impl Parser {
         Self {
             protocol: Protocol::Text(text::Parser::new(bytes)),
             has_begun: false,
+            has_met_date: false,
             deletes_oversized: false,
         }
     }
@@ -253,14 +269,23 @@ impl Parser {
             self.protocol = Protocol::Binary(binary::Parser::default());
         }
         self.has_begun = true;
-        let mut request = match &mut self.protocol {
-            Protocol::Text(parser) => parser.next(input, unix_time)?,
-            Protocol::Binary(parser) => parser.next(input, unix_time, self.deletes_oversized)?,
+        let time = UnixTime { now: unix_time, is_used: Cell::new(false) };
+        let request = match &mut self.protocol {
+            Protocol::Text(parser) => parser.next(input, &time),
+            Protocol::Binary(parser) => parser.next(input, &time, self.deletes_oversized),
         };
+        self.has_met_date = time.is_used.get();
+        let mut request = request?;
         if matches!(request.command, Command::Oversized(_)) && !self.deletes_oversized {
             request.command = Command::Rejected(Rejection::TooLarge);
         }
         Some(request)
+    }
+
+    /// Whether the last call of [`Self::next`] turned a Unix time into a duration. That is in the
+    /// request that it gave, or else in the one whose value is still to come.
+    pub(crate) fn has_met_date(&self) -> bool {
+        self.has_met_date
     }
 
     /// How many more bytes are known to belong to the unfinished request in `input`.

@@ -1,11 +1,11 @@
 //! The text protocol: where each line and each value ends.
 
-use std::time::Duration;
-
 use bytes::{Buf, BytesMut};
 
 use super::line::{self, Line, Storage};
-use super::{BUFFERED_BYTES_MAX, Command, END, LINE_BYTES_MAX, Rejection, Request, binary};
+use super::{
+    BUFFERED_BYTES_MAX, Command, END, LINE_BYTES_MAX, Rejection, Request, UnixTime, binary,
+};
 
 /// The state of one connection's input.
 #[derive(Debug)]
@@ -35,7 +35,7 @@ impl Parser {
         Self { expecting: Expecting::Line, searched_bytes: 0, get_line_bytes_max }
     }
 
-    pub(super) fn next(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Request> {
+    pub(super) fn next(&mut self, input: &mut BytesMut, unix_time: &UnixTime) -> Option<Request> {
         loop {
             let request = match std::mem::take(&mut self.expecting) {
                 Expecting::Line => self.take_line(input, unix_time)?,
@@ -86,7 +86,7 @@ impl Parser {
     }
 
     /// `Some(None)` when the line was taken but its value is still to come.
-    fn take_line(&mut self, input: &mut BytesMut, unix_time: Duration) -> Option<Option<Request>> {
+    fn take_line(&mut self, input: &mut BytesMut, unix_time: &UnixTime) -> Option<Option<Request>> {
         // A binary request's value must not be read as lines.
         if input.first() == Some(&binary::MAGIC) {
             return Some(Some(self.skip_line(input, Rejection::Unknown)));

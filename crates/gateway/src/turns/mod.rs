@@ -109,6 +109,8 @@ pub(crate) struct Held {
     pub(crate) request: Request,
     pub(crate) steps: usize,
     pub(crate) deadline: Time,
+    /// As in its [steps](crate::step::Step).
+    pub(crate) timed_at: Option<Time>,
     pub(crate) charge: Charge,
 }
 

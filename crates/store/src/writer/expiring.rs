@@ -1,8 +1,11 @@
 //! Which waiting writes must not have their wait taken from their time to live.
 //!
 //! A late value normally expires when its caller meant. But a later write to its key, such as a
-//! touch, may have been sent while it lived, and must then find it. Such a value gets all its time,
-//! so that the two end as they would if both had been sent when they are saved.
+//! touch, may have been sent while it lived, and must then find it. Such a value keeps enough of its
+//! time that the two end as they would if both had been sent when they are saved.
+//!
+//! Likewise a later flush may have been sent in time to replace a delayed one, which must then
+//! erase nothing.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -10,9 +13,11 @@ use std::sync::{Arc, Weak};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::backlog::is_flush;
 use crate::{Time, Write};
 
-/// Set once a later write relies on the value of the write that holds this.
+/// Set once a later write relies on the value of the write that holds this, or replaces
+/// its flush.
 #[derive(Debug)]
 pub(super) struct Reliance(Arc<AtomicBool>);
 
@@ -28,24 +33,30 @@ pub(super) struct Expiring(FxHashMap<u64, (Time, Weak<AtomicBool>)>);
 
 impl Expiring {
     /// Takes a write that was sent no earlier than `sent_at`.
-    pub(super) fn note_follower(&mut self, write: &Write, sent_at: Time) {
+    pub(super) fn note_follower(&mut self, write: &Write, sent_at: Time, is_patient: bool) {
+        // A flush that is not patient may well be refused, and then replaces nothing.
         if !self.0.is_empty()
-            && write.depends_on_old_value()
-            && let Some((expires_at, reliance)) = self.0.remove(&xxh3_64(&write.key))
+            && (write.outlasts_old_value() || is_flush(write) && is_patient)
+            && let Some((expires_at, reliance)) = self.0.remove(&hash_of(write))
             && let Some(reliance) = reliance.upgrade()
         {
             reliance.store(sent_at < expires_at, Relaxed);
         }
     }
 
-    /// Takes a write that gives `key` an expiry. At most `open_max` writes have not ended.
-    pub(super) fn watch(&mut self, key: &[u8], expires_at: Time, open_max: usize) -> Reliance {
+    /// Takes a write that has an expiry or a delay. At most `open_max` writes have not ended.
+    pub(super) fn watch(&mut self, write: &Write, expires_at: Time, open_max: usize) -> Reliance {
         if self.0.len() > 2 * open_max {
             self.0.retain(|_, (_, reliance)| reliance.strong_count() > 0);
             self.0.shrink_to(2 * open_max);
         }
         let reliance = Arc::default();
-        self.0.insert(xxh3_64(key), (expires_at, Arc::downgrade(&reliance)));
+        self.0.insert(hash_of(write), (expires_at, Arc::downgrade(&reliance)));
         Reliance(reliance)
     }
+}
+
+/// Flushes go by the empty key, which no value has.
+fn hash_of(write: &Write) -> u64 {
+    xxh3_64(if is_flush(write) { &[] } else { &write.key })
 }

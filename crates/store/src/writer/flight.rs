@@ -84,10 +84,11 @@ impl<Tag> Flight<Tag> {
         writes.filter(|(_, callers)| !callers.is_empty())
     }
 
-    /// [Ages](Callers::age) the writes of an attempt.
-    pub(super) fn age(&mut self, now: Time) {
+    /// [Updates](Callers::update) the writes of an attempt.
+    pub(super) fn update(&mut self, now: Time) {
         let writes = self.request.writes.iter_mut().zip(&mut self.callers).zip(0..);
-        let overdue = writes.filter_map(|((write, it), index)| Some((it.age(write, now)?, index)));
+        let overdue =
+            writes.filter_map(|((write, it), index)| Some((it.update(write, now)?, index)));
         self.overdue = overdue.max();
     }
 

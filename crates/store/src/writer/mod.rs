@@ -61,6 +61,9 @@ pub enum Retry {
     /// The same, unless it may have run by then. If so it goes on for [`RETRY_TIME`], so that its
     /// caller learns the outcome.
     OnceInDoubt,
+    /// The same, for a claim that is of no use after its deadline. One that turns out later to have
+    /// won is released, ahead of the writes that wait, and then ends as `Timeout`.
+    OrRelease,
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
     /// full shard refuses it and a later write would erase it, it ends unrun with that one, or as
     /// `Busy` if that is a delayed flush. A flush that is overdue is given up if it could erase
@@ -79,7 +82,7 @@ pub enum Ending {
     Timeout,
     /// It was patient and has not run, and a later write that would have erased it is saved.
     Superseded,
-    /// It is a patient flush that never runs, since another client has stored after it was due.
+    /// It is an overdue flush that never runs, since another client has stored after it was due.
     Overtaken,
 }
 
@@ -224,7 +227,17 @@ impl<Tag> Writer<Tag> {
 
     /// The same, for one that may be tried for longer. A patient write's deadline is
     /// [`RETRY_TIME`] from now.
-    pub fn push_with(&mut self, mut write: Write, deadline: Time, retry: Retry, tag: Tag) {
+    pub fn push_with(&mut self, write: Write, deadline: Time, retry: Retry, tag: Tag) {
+        self.push_timed((write, None), deadline, retry, tag);
+    }
+
+    fn push_timed(
+        &mut self,
+        (mut write, timed_at): (Write, Option<Time>),
+        deadline: Time,
+        retry: Retry,
+        tag: Tag,
+    ) {
         if retry != Retry::Patiently {
             self.latest_deadline = self.latest_deadline.max(deadline);
         }
@@ -232,14 +245,15 @@ impl<Tag> Writer<Tag> {
             return self.ended.push((tag, Ending::Busy));
         }
         self.writes_taken += 1;
-        let mut callers = Callers::new(deadline, retry, tag, self.writes_taken);
-        self.expiring.note_follower(&write, callers.timed_at().unwrap_or(self.polled_at));
-        if let Some(sent_at) = callers.timed_at().filter(|_| !backlog::is_flush(&write))
+        let mut callers = Callers::new((&write, timed_at), deadline, retry, tag, self.writes_taken);
+        let sent_at = callers.timed_at().unwrap_or(self.polled_at);
+        self.expiring.note_follower(&write, sent_at, callers.has_patient());
+        if callers.has_patient()
             && let Some(&mut ttl) = write.times().max()
         {
             let (at, open_max) =
                 (sent_at.saturating_add(ttl), self.waiting.len() + REQUEST_WRITES_MAX);
-            callers.reliance = Some(self.expiring.watch(&write.key, at, open_max));
+            callers.reliance = Some(self.expiring.watch(&write, at, open_max));
         }
         self.waiting.push((write, callers));
     }
@@ -457,10 +471,7 @@ impl<Tag> Writer<Tag> {
                 flight.held_until = now + ATTEMPT_TIME + size_time(flight.bytes);
             }
         }
-        // A flush that may have run stays in its request, even after its own caller has gone.
-        if flight.is_patient || flight.overdue.is_some() {
-            flight.age(now);
-        }
+        flight.update(now);
         let overdue = flight.overdue.filter(|_| flight.probe.is_none()).map(|(time, _)| time);
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
@@ -512,7 +523,7 @@ impl<Tag> Writer<Tag> {
                     self.waiting.put_back(flight.split_off(replies.len()));
                 }
                 self.take_time(Hints { time_ms, heard_at, ..self.hints() });
-                self.end(replies.into_iter().map(Ending::Saved));
+                self.end(replies);
             }
             Answer::Done(..) | Answer::Unknown => {
                 self.is_settled = false;
@@ -541,7 +552,7 @@ impl<Tag> Writer<Tag> {
                 let was_probe = flight.probe.take().is_some();
                 if flight.unknown > 0 {
                     // The shard has forgotten whether it ran.
-                    return self.end(std::iter::repeat(Ending::Timeout));
+                    return self.run_out(Due::ALL);
                 }
                 // No copy of the old request can run, so the same writes may go as a new one.
                 // Those that came during a probe join them, instead of waiting for a whole write.
@@ -598,7 +609,7 @@ impl<Tag> Writer<Tag> {
                     && matches!(&flight.request.writes[..], [it] if backlog::is_flush(it))
                     && flight.callers.len() == 1
                 {
-                    flight.end_due(Due { by: Time::MAX, patient_by: Time::MAX }, &mut self.ended);
+                    flight.end_due(Due::ALL, &mut self.ended);
                 }
                 // The fault may be that one server's, so the next write starts with another.
                 self.leader = after(self.leader);
@@ -630,10 +641,14 @@ impl<Tag> Writer<Tag> {
         self.phase = Phase::Ready;
     }
 
-    fn end(&mut self, endings: impl Iterator<Item = Ending>) {
+    fn end(&mut self, replies: Vec<Reply>) {
         let flight = self.flight.take().expect("only a flight can end");
-        for (callers, ending) in flight.callers.into_iter().zip(endings) {
-            callers.end(ending, &mut self.ended);
+        // Each write is followed by a poll, so any that came after a claim's deadline shows here.
+        let hear =
+            |(callers, reply)| Callers::hear(callers, reply, self.polled_at, &mut self.ended);
+        let releases: Vec<_> = flight.callers.into_iter().zip(replies).filter_map(hear).collect();
+        if !releases.is_empty() {
+            self.waiting.put_back(releases.into_iter());
         }
         self.phase = Phase::Ready;
     }

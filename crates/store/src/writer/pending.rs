@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use super::backlog::is_flush;
 use super::expiring::Reliance;
 use super::{Ending, RETRY_TIME, Retry};
-use crate::{Time, Write};
+use crate::{Reply, Time, Write};
 
 /// A write that is less late than this counts as prompt, as any other write does.
 const AGE_MIN: Duration = Duration::from_millis(100);
@@ -25,6 +25,8 @@ pub(super) struct Due {
 }
 
 impl Due {
+    pub(super) const ALL: Self = Self { by: Time::MAX, patient_by: Time::MAX };
+
     pub(super) fn unless_patient(by: Time) -> Self {
         Self { by, patient_by: Time::ZERO }
     }
@@ -44,6 +46,12 @@ impl<Tag> Caller<Tag> {
         self.retry == Retry::Patiently
     }
 
+    fn go_on_in_doubt(&mut self) {
+        if matches!(self.retry, Retry::OnceInDoubt | Retry::OrRelease) {
+            (self.deadline, self.retry) = (self.deadline + RETRY_TIME, Retry::Patiently);
+        }
+    }
+
     fn is_due(&self, due: Due) -> bool {
         self.deadline <= if self.is_patient() { due.patient_by } else { due.by }
     }
@@ -54,21 +62,42 @@ impl<Tag> Caller<Tag> {
 #[derive(Debug)]
 pub(super) struct Callers<Tag> {
     list: SmallVec<[Caller<Tag>; 1]>,
-    /// The time from which the write's times to live count, if that is known.
+    /// The time from which the write's times to live count, unless that is when it is saved.
     timed_at: Option<Time>,
+    /// Its caller has named that time, so even a short wait counts.
+    is_timed_exactly: bool,
     /// Those times as they were given, once any has been shortened.
     full_times: Option<Box<[Duration]>>,
     pub(super) reliance: Option<Reliance>,
+    /// It was a delayed flush, which a later one has replaced before it ran.
+    is_replaced: bool,
+    /// For [`Retry::OrRelease`], when its caller stops waiting, and the write as it was last asked.
+    claim: Option<Box<(Time, Write)>>,
     /// The write's place among all that its writer has been given.
     pub(super) number: u64,
     pub(super) was_refused: bool,
 }
 
 impl<Tag> Callers<Tag> {
-    pub(super) fn new(deadline: Time, retry: Retry, tag: Tag, number: u64) -> Self {
-        let timed_at = (retry == Retry::Patiently).then(|| deadline.saturating_sub(RETRY_TIME));
-        let list = smallvec![Caller { deadline, retry, is_adopted: false, tag }];
-        Self { list, timed_at, full_times: None, reliance: None, number, was_refused: false }
+    pub(super) fn new(
+        (write, timed_at): (&Write, Option<Time>),
+        deadline: Time,
+        retry: Retry,
+        tag: Tag,
+        number: u64,
+    ) -> Self {
+        let pushed_at = (retry == Retry::Patiently).then(|| deadline.saturating_sub(RETRY_TIME));
+        Self {
+            list: smallvec![Caller { deadline, retry, is_adopted: false, tag }],
+            timed_at: timed_at.or(pushed_at),
+            is_timed_exactly: timed_at.is_some(),
+            full_times: None,
+            reliance: None,
+            is_replaced: false,
+            claim: (retry == Retry::OrRelease).then(|| Box::new((deadline, write.clone()))),
+            number,
+            was_refused: false,
+        }
     }
 
     pub(super) fn timed_at(&self) -> Option<Time> {
@@ -104,14 +133,35 @@ impl<Tag> Callers<Tag> {
     pub(super) fn end(self, ending: Ending, ended: &mut Ended<Tag>) {
         ended.extend(self.list.into_iter().map(|caller| match ending {
             Ending::Saved(_) if caller.is_adopted => (caller.tag, Ending::Superseded),
+            Ending::Saved(_) if self.is_replaced => (caller.tag, Ending::Saved(Reply::Flushed)),
             _ => (caller.tag, ending),
         }));
     }
 
+    /// Takes the write's reply. If that has won a claim too late, it gives the release.
+    pub(super) fn hear(
+        mut self,
+        reply: Reply,
+        now: Time,
+        ended: &mut Ended<Tag>,
+    ) -> Option<Pending<Tag>> {
+        let Some(claim) = self.claim.as_mut().filter(|claim| claim.0 <= now) else {
+            self.end(Ending::Saved(reply), ended);
+            return None;
+        };
+        let Some(change) = claim.1.change.release_after(reply) else {
+            self.end(Ending::Timeout, ended);
+            return None;
+        };
+        claim.1.change = change;
+        self.list.iter_mut().for_each(Caller::go_on_in_doubt);
+        Some((claim.1.clone(), self))
+    }
+
     pub(super) fn end_due(&mut self, due: Due, may_have_run: bool, ended: &mut Ended<Tag>) {
         for caller in &mut self.list {
-            if may_have_run && caller.retry == Retry::OnceInDoubt && caller.is_due(due) {
-                (caller.deadline, caller.retry) = (caller.deadline + RETRY_TIME, Retry::Patiently);
+            if may_have_run && caller.is_due(due) {
+                caller.go_on_in_doubt();
             }
         }
         let count = self.list.iter().filter(|caller| caller.is_due(due)).count();
@@ -129,18 +179,41 @@ impl<Tag> Callers<Tag> {
         }
     }
 
-    /// Takes the time that `write` has waited from its times to live, so that a late value expires,
-    /// and a late flush comes, when its caller meant. Returns how long a flush is overdue.
-    pub(super) fn age(&mut self, write: &mut Write, now: Time) -> Option<Duration> {
-        let waited = now.saturating_sub(*self.timed_at.get_or_insert(now));
-        if waited < AGE_MIN {
+    /// Makes `write` what an attempt should carry now. Returns how long a flush is overdue.
+    ///
+    /// A request that may have run keeps its ID and its count of writes, so one that is no longer
+    /// wanted leaves another in its place, which changes nothing.
+    pub(super) fn update(&mut self, write: &mut Write, now: Time) -> Option<Duration> {
+        let overdue = self.age(write, now);
+        self.is_replaced |= overdue.is_some() && self.is_relied_on() && self.list.len() == 1;
+        let is_late_claim = self.claim.as_ref().is_some_and(|it| it.0 <= now) && write.may_claim();
+        if self.is_empty() || self.is_replaced || is_late_claim {
+            *write = Write::nothing(&write.key);
             return None;
         }
-        let is_relied_on = self.reliance.as_ref().is_some_and(Reliance::is_set);
-        let taken = if is_relied_on { Duration::ZERO } else { waited };
+        overdue.filter(|&overdue| overdue >= AGE_MIN)
+    }
+
+    fn is_relied_on(&self) -> bool {
+        self.reliance.as_ref().is_some_and(Reliance::is_set)
+    }
+
+    /// Takes the time that `write` has waited from its times to live, so that a late value expires,
+    /// and a late flush comes, when its caller meant. Returns how long ago a flush was due.
+    fn age(&mut self, write: &mut Write, now: Time) -> Option<Duration> {
+        // A flush that has adopted patient writes may go on long after its own caller has gone.
+        self.timed_at = self.timed_at.or(self.has_patient().then_some(now));
+        let waited = now.saturating_sub(self.timed_at?);
+        if waited < AGE_MIN && !self.is_timed_exactly {
+            return None;
+        }
+        // No write that relies on the value waits for longer than this.
+        let kept =
+            if self.is_relied_on() && !is_flush(write) { RETRY_TIME } else { Duration::ZERO };
         let full = self.full_times.get_or_insert_with(|| write.times().map(|it| *it).collect());
-        write.times().zip(&*full).for_each(|(time, full)| *time = full.saturating_sub(taken));
-        let delay = full.first().filter(|_| is_flush(write))?;
-        waited.checked_sub(*delay).filter(|&overdue| overdue >= AGE_MIN)
+        for (time, &full) in write.times().zip(&*full) {
+            *time = full.saturating_sub(waited).max(full.min(kept));
+        }
+        waited.checked_sub(*full.first().filter(|_| is_flush(write))?)
     }
 }

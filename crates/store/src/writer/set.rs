@@ -7,7 +7,7 @@
 
 use super::{Ending, RETRY_TIME, Retry, Writer};
 use crate::request::CLIENT_NAMES_MAX;
-use crate::{Change, Claim, Edit, Time, Write};
+use crate::{Change, Time, Write};
 
 /// With more writes than this under way, it is cheaper for the next ones to gather and go together.
 const WRITES_APART_MAX: usize = CLIENT_NAMES_MAX;
@@ -47,13 +47,24 @@ impl<Tag> WriterSet<Tag> {
 
     /// As [`Writer::push_with`]. Returns the number of the writer that is to be polled.
     pub fn push(&mut self, write: Write, deadline: Time, retry: Retry, tag: Tag) -> usize {
+        self.push_timed((write, None), deadline, retry, tag)
+    }
+
+    /// The same, for a write whose times to live, or whose delay, may count from a given moment.
+    pub fn push_timed(
+        &mut self,
+        (write, timed_at): (Write, Option<Time>),
+        deadline: Time,
+        retry: Retry,
+        tag: Tag,
+    ) -> usize {
         for bypass in &mut self.bypasses {
             bypass.is_awaited |= bypass.key.as_ref().is_some_and(|key| write.affects(key));
             self.main.is_held |= bypass.is_awaited;
         }
         let may_pass = retry == Retry::Briefly && self.may_pass(&write);
         let number = may_pass.then(|| self.take_bypass(&write.key)).flatten().unwrap_or(0);
-        self.writer(number).push_with(write, deadline, retry, Some(tag));
+        self.writer(number).push_timed((write, timed_at), deadline, retry, Some(tag));
         number
     }
 
@@ -98,10 +109,8 @@ impl<Tag> WriterSet<Tag> {
         {
             *is_awaited &= key.is_some() && self.main.waiting.len() > 0;
             if let Some(key) = key.as_ref().filter(|_| *needs_fence && (*is_awaited || is_saving)) {
-                let nothing = Change::edit(None, Edit::Visit { touch: None, claim: Claim::Never });
-                let fence = Write::new(&key[..], nothing);
                 writer.learn(self.main.hints());
-                writer.push_with(fence, now + RETRY_TIME, Retry::Patiently, None);
+                writer.push_with(Write::nothing(key), now + RETRY_TIME, Retry::Patiently, None);
                 *needs_fence = false;
                 stirred.push(number);
             }

@@ -47,6 +47,17 @@ impl Faults {
         }
     }
 
+    /// A monotonic clock that jumps takes values with it, so that fault is left out.
+    pub(crate) fn strike_without_jumps(&mut self, world: &mut World) {
+        let clocks = |world: &World| [0, 1, 2].map(|rank| world.servers[rank].clock_offset);
+        let starts = |world: &World| [0, 1, 2].map(|rank| world.status(rank).is_some());
+        let (before, ran, harmed) = (clocks(world), starts(world), self.disks_harmed);
+        self.strike(world);
+        if (ran, harmed) == (starts(world), self.disks_harmed) {
+            (0..3).for_each(|rank| world.servers[rank].clock_offset = before[rank]);
+        }
+    }
+
     fn harm_disk(&mut self, world: &mut World, rank: usize) {
         world.crash(rank);
         let (mut disk, random) = (world.servers[rank].disk.clone(), &mut world.random);

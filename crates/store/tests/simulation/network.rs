@@ -20,6 +20,12 @@ pub(crate) enum Packet {
         /// How long its caller waits.
         time: Time,
     },
+    /// The same, with how long its flush is overdue.
+    Attempt {
+        ticket: u64,
+        attempt: (WriteRequest, Option<Duration>),
+        time: Time,
+    },
     Barrier {
         ticket: u64,
     },

@@ -205,6 +205,10 @@ impl Server {
                     let deadline = arrived_at + self.clock_offset + time;
                     replica.handle_write(ticket, request, deadline, clock)
                 }
+                Packet::Attempt { ticket, attempt, time } => {
+                    let deadline = arrived_at + self.clock_offset + time;
+                    replica.handle_attempt(ticket, attempt, deadline, clock)
+                }
                 Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
                 Packet::Answer { .. } => unreachable!("answers go to clients"),
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use oncue_store::*;
 
 use crate::expiry::idle_world;
+use crate::gateway::{Gateway, run_ms};
 use crate::world::World;
 
 const TICKET: u64 = u64::MAX;
@@ -74,4 +75,27 @@ fn a_replica_that_is_cut_off_tells_no_client_its_old_time() {
     world.network.severed.extend([(0, 1), (0, 2), (1, 0), (2, 0)]);
     world.run_ms(2_000);
     assert!(matches!(ask(&mut world, 0, probe), Some(Refusal::NotLeader(_))));
+}
+
+#[test]
+fn a_lease_that_has_timed_out_is_undone_before_later_writes_to_its_key() {
+    for has_run in [false, true] {
+        let (mut world, mut gateway) = (idle_world(), [Gateway::new(0, Duration::from_millis(40))]);
+        gateway[0].push(Write::set("first", "v"), Retry::Briefly, false, world.now);
+        run_ms(&mut world, &mut gateway, 50);
+        let cut_until = world.now + Duration::from_millis(300);
+        match has_run {
+            true => gateway[0].deaf_until = cut_until,
+            false => gateway[0].mute_until = cut_until,
+        }
+        let lease = Write::new("k", Change::edit(None, Edit::Lease(None)));
+        gateway[0].push(lease, Retry::OrRelease, false, world.now);
+        run_ms(&mut world, &mut gateway, 50);
+        let add = Change::Add(Value { bytes: b"mine".into(), ..Value::default() });
+        gateway[0].push(Write::new("k", add), Retry::Patiently, false, world.now);
+        run_ms(&mut world, &mut gateway, 1_000);
+        assert!(matches!(gateway[0].sent[1].end, Some((Ending::Timeout, ..))));
+        let view = world.servers[0].readable_view(world.now).unwrap();
+        assert_eq!(view.get(b"k").map(|it| it.value), Some(&b"mine"[..]));
+    }
 }

@@ -1,0 +1,110 @@
+//! The shared writers that a gateway has, on a link of their own to the shard.
+
+use std::time::Duration;
+
+use oncue_store::*;
+
+use crate::network::Packet;
+use crate::world::World;
+
+const WRITERS: usize = 4;
+
+/// A write, and what has become of it.
+pub(crate) struct Sent {
+    pub(crate) write: Write,
+    pub(crate) retry: Retry,
+    pub(crate) at: Time,
+    /// With when it ended, and a position that has it if it was saved.
+    pub(crate) end: Option<(Ending, Time, Seen)>,
+}
+
+pub(crate) struct Gateway {
+    writers: WriterSet<usize>,
+    /// The last of them that has had a write.
+    last_writer: usize,
+    timeout: Duration,
+    /// Until then its attempts are lost.
+    pub(crate) mute_until: Time,
+    /// Until then their answers are.
+    pub(crate) deaf_until: Time,
+    /// With the rank that each was for.
+    pub(crate) lost: Vec<(usize, Packet)>,
+    pub(crate) sent: Vec<Sent>,
+    /// These two are by writer.
+    attempts: [Option<(u64, Time)>; WRITERS],
+    is_paused: [bool; WRITERS],
+    last_ticket: u64,
+}
+
+impl Gateway {
+    pub(crate) fn new(number: u64, timeout: Duration) -> Self {
+        let name = (number + 1) << 40;
+        let (mute_until, deaf_until, lost, sent, attempts, is_paused) = Default::default();
+        let writers = WriterSet::new(Writer::new(name.into(), 3).shared(true));
+        Self {
+            writers,
+            timeout,
+            mute_until,
+            deaf_until,
+            lost,
+            sent,
+            attempts,
+            is_paused,
+            last_ticket: name,
+            last_writer: 0,
+        }
+    }
+
+    /// If it `is_dated`, its times count from now.
+    pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
+        let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
+        let timed = (write.clone(), is_dated.then_some(now));
+        let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
+        self.last_writer = self.last_writer.max(number);
+        self.sent.push(Sent { write, retry, at: now, end: None });
+    }
+
+    fn drive(&mut self, number: usize, world: &mut World, answers: &[(u64, Answer)]) {
+        let (now, writer) = (world.now, self.writers.writer(number));
+        if let Some((ticket, deadline)) = self.attempts[number] {
+            let answer = answers.iter().find(|it| it.0 == ticket).map(|it| it.1.clone());
+            if let Some(answer) = answer.or((deadline <= now).then_some(Answer::Unknown)) {
+                self.attempts[number] = None;
+                writer.handle_answer(answer);
+            }
+        }
+        if std::mem::take(&mut self.is_paused[number]) {
+            writer.resume();
+        }
+        match writer.poll(now) {
+            Step::Send(Attempt { replica, request, overdue, deadline, spare, .. }) => {
+                self.last_ticket += 1;
+                self.attempts[number] = Some((self.last_ticket, deadline));
+                let (attempt, time) = ((request.clone(), overdue), deadline - spare - now);
+                let packet = Packet::Attempt { ticket: self.last_ticket, attempt, time };
+                match now < self.mute_until {
+                    true => self.lost.push((replica, packet)),
+                    false => world.servers[replica].deliver(packet, now),
+                }
+            }
+            Step::Pause => self.is_paused[number] = true,
+            Step::Wait => {}
+        }
+        let seen = writer.progress().seen();
+        for (tag, ending) in self.writers.take_ended(number, now).0 {
+            assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
+        }
+    }
+}
+
+pub(crate) fn run_ms(world: &mut World, gateways: &mut [Gateway], milliseconds: u64) {
+    for _ in 0..milliseconds {
+        world.answers = Some(Vec::new());
+        world.run_ms(1);
+        let answers = world.answers.take().unwrap();
+        for gateway in &mut *gateways {
+            let heard = if world.now < gateway.deaf_until { &[] } else { &answers[..] };
+            (0..=gateway.last_writer).for_each(|number| gateway.drive(number, world, heard));
+        }
+    }
+}

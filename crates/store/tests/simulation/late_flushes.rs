@@ -1,0 +1,186 @@
+//! Two gateways whose writes wait out faults, while flushes of every kind come among them.
+//!
+//! Every other write counts up a key of its own, which so shows how often it ran and when it went.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use oncue_store::*;
+use rand::prelude::*;
+
+use crate::expiry::{idle_world, is_read};
+use crate::faults::{self, Faults};
+use crate::gateway::{Gateway, Sent, run_ms};
+use crate::world::World;
+
+/// A flush is judged once it is 100 ms overdue, and comes up to 40 ms late.
+const LATENESS_MAX: Duration = Duration::from_millis(140);
+const TIMEOUT: Duration = Duration::from_millis(40);
+
+fn flush(delay_ms: u64) -> Write {
+    Write::new("*", Change::FlushAll(Duration::from_millis(delay_ms)))
+}
+
+pub(crate) fn run(seed: u64) -> [u64; 4] {
+    let (mut world, mut faults) = (World::new(seed, 3), Faults::default());
+    // Its own clients expect no key to go.
+    (world.clients.writing, world.clients.reading) = (false, false);
+    world.run_ms(100);
+    world.proof_odds = 0.7;
+    let timeout = [TIMEOUT, Duration::from_secs(2)][seed as usize % 2];
+    let (mut gateways, mut erased) = ([0, 1].map(|it| Gateway::new(it, timeout)), BTreeSet::new());
+    for step in 0..1_200 {
+        if step < 700 {
+            strike(&mut world, &mut faults, &mut gateways);
+            write(&mut world, &mut gateways);
+        } else {
+            faults::heal(&mut world);
+        }
+        run_ms(&mut world, &mut gateways, 10);
+        if step % 5 == 0 {
+            check(&world, &gateways, &mut erased);
+        }
+    }
+    let mut totals = [0, erased.len() as u64, 0, 0];
+    for sent in gateways.iter().flat_map(|it| &it.sent) {
+        match sent.end.expect("each write ends once the faults have") {
+            (Ending::Saved(Reply::Flushed), ..) => totals[2] += 1,
+            (Ending::Saved(_), at, _) => totals[0] += u64::from(at > sent.at + LATENESS_MAX),
+            (Ending::Overtaken, ..) if sent.write.key == b"*" => totals[3] += 1,
+            (ending, ..) => assert!(sent.retry == Retry::Briefly, "a patient write is {ending:?}"),
+        }
+    }
+    totals
+}
+
+fn strike(world: &mut World, faults: &mut Faults, gateways: &mut [Gateway]) {
+    if world.random.random_bool(0.03) {
+        faults.strike_without_jumps(world);
+    }
+    if world.random.random_bool(0.02) {
+        faults::heal(world);
+    }
+    for until in gateways.iter_mut().flat_map(|it| [&mut it.mute_until, &mut it.deaf_until]) {
+        if world.random.random_bool(0.004) {
+            *until = world.now + Duration::from_millis(world.random.random_range(0..1_500));
+        }
+    }
+}
+
+fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
+    for (index, gateway) in gateways.iter_mut().enumerate() {
+        while random.random_bool(0.4) {
+            let count =
+                Edit::Count { step: 1, is_down: false, touch: None, initial: Some((1, None)) };
+            let write = match random.random_bool(0.02) {
+                true => flush(*[0, 0, 50, 500].choose(random).unwrap()),
+                false => {
+                    Write::new(format!("{index}-{}", gateway.sent.len()), Change::edit(None, count))
+                }
+            };
+            let retry = *[Retry::Briefly, Retry::Patiently].choose(random).unwrap();
+            gateway.push(write, retry, true, *now);
+        }
+    }
+}
+
+/// Holds the latest view against each write that has ended.
+fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<Vec<u8>>) {
+    let views = world.servers.iter().filter_map(|server| server.readable_view(world.now));
+    let Some(view) = views.max_by_key(View::position) else { return };
+    let (flushes, counts): (Vec<_>, Vec<_>) =
+        gateways.iter().flat_map(|it| &it.sent).partition(|sent| sent.write.key == b"*");
+    let is_in_view = |sent: &Sent| matches!(sent.end, Some((Ending::Saved(_), _, seen)) if seen.position <= view.position());
+    let may_run = |sent: &Sent| !matches!(sent.end, Some((Ending::Busy | Ending::Overtaken, ..)));
+    let due_at = |sent: &&Sent| match sent.write.change {
+        Change::FlushAll(delay) => sent.at + delay,
+        _ => unreachable!("it is a flush"),
+    };
+    let last_due_at =
+        flushes.iter().filter(|it| may_run(it)).map(due_at).filter(|&at| at <= world.now).max();
+    let emptied_at =
+        flushes.iter().filter(|it| it.write == flush(0) && is_in_view(it)).map(due_at).max();
+    for sent in counts {
+        let (key, name) = (&sent.write.key, sent.write.key.escape_ascii());
+        if let Some(item) = view.get(key) {
+            assert!(item.value == b"1" && may_run(sent), "{name} has run too often");
+            let is_older = sent.end.is_some_and(|(_, at, _)| Some(at) < emptied_at);
+            assert!(!(is_older && is_in_view(sent)), "{name} has outlived a flush");
+        } else if is_in_view(sent) && !erased.contains(key) {
+            let is_older = last_due_at.is_some_and(|at| sent.at <= at + LATENESS_MAX);
+            assert!(is_older, "{name} of {:?} is erased by a flush of {last_due_at:?}", sent.at);
+            erased.insert(key.clone());
+        }
+    }
+}
+
+/// Each has had a write saved.
+fn two_gateways() -> (World, [Gateway; 2]) {
+    let (mut world, mut gateways) = (idle_world(), [0, 1].map(|it| Gateway::new(it, TIMEOUT)));
+    world.clients.reading = false;
+    (0..2).for_each(|index| save(&mut world, &mut gateways, index, Write::set("first", "v")));
+    (world, gateways)
+}
+
+fn save(world: &mut World, gateways: &mut [Gateway], index: usize, write: Write) {
+    gateways[index].push(write, Retry::Briefly, false, world.now);
+    run_ms(world, gateways, 30);
+    assert!(matches!(gateways[index].sent.last().unwrap().end, Some((Ending::Saved(_), ..))));
+}
+
+/// Whether a value stays that one gateway saves while the other's flush waits out a cut. At its
+/// end the network may deliver what it has held back.
+fn later_value_stays(cut_ms: u64, is_held_back: bool) -> bool {
+    let (mut world, mut gateways) = two_gateways();
+    gateways[0].mute_until = world.now + Duration::from_millis(cut_ms);
+    gateways[0].push(flush(0), Retry::Patiently, false, world.now);
+    run_ms(&mut world, &mut gateways, cut_ms - 30);
+    save(&mut world, &mut gateways, 1, Write::set("k", "v"));
+    for (rank, packet) in gateways[0].lost.drain(..).filter(|_| is_held_back) {
+        world.servers[rank].deliver(packet, world.now);
+    }
+    run_ms(&mut world, &mut gateways, 1_000);
+    assert!(gateways[0].sent.iter().all(|it| it.end.is_some()));
+    is_read(&world, 0, "k")
+}
+
+#[test]
+fn a_flush_that_waits_for_a_second_erases_no_later_value() {
+    assert!(later_value_stays(1_000, false));
+}
+
+#[test]
+#[ignore = "known bug: a-late-flush-can-pass-for-a-prompt-one"]
+fn a_flush_that_waits_for_under_100_ms_erases_no_later_value() {
+    assert!(later_value_stays(50, false));
+}
+
+#[test]
+#[ignore = "known bug: a-late-flush-can-pass-for-a-prompt-one"]
+fn a_flush_that_the_network_holds_back_erases_no_later_value() {
+    assert!(later_value_stays(1_000, true));
+}
+
+/// Whether `k` stays, if a saved write would take it in a second, and a `reprieve` waits for two.
+fn reprieved_value_stays(saved: Write, reprieve: Write) -> bool {
+    let (mut world, mut gateways) = two_gateways();
+    save(&mut world, &mut gateways, 0, Write::set("k", "v"));
+    save(&mut world, &mut gateways, 0, saved);
+    gateways[0].mute_until = world.now + Duration::from_secs(2);
+    gateways[0].push(reprieve, Retry::Patiently, false, world.now);
+    run_ms(&mut world, &mut gateways, 3_000);
+    is_read(&world, 0, "k")
+}
+
+#[test]
+#[ignore = "known bug: a-saved-value-expires-under-its-waiting-touch"]
+fn a_saved_value_lives_for_a_touch_that_waits() {
+    let touch = |ttl| Write::new("k", Change::Touch(ttl));
+    assert!(reprieved_value_stays(touch(Some(Duration::from_secs(1))), touch(None)));
+}
+
+#[test]
+#[ignore = "known bug: a-saved-value-expires-under-its-waiting-touch"]
+fn a_saved_flush_is_put_off_by_a_flush_that_waits() {
+    assert!(reprieved_value_stays(flush(1_000), flush(3_600_000)));
+}
