@@ -1,8 +1,8 @@
 //! Which waiting writes must not have their wait taken from their time to live.
 //!
 //! A late value normally expires when its caller meant. But a later write to its key, such as a
-//! touch, may have been sent while it lived, and must then find it. Such a value keeps enough of its
-//! time that the two end as they would if both had been sent when they are saved.
+//! touch, may have been sent while it lived, and must then find it. Such a value keeps enough of
+//! its time that the two end as they would if both had been sent when they are saved.
 //!
 //! Likewise a later flush may have been sent in time to replace a delayed one, which must then
 //! erase nothing.

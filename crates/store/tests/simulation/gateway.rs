@@ -13,6 +13,7 @@ const WRITERS: usize = 4;
 pub(crate) struct Sent {
     pub(crate) write: Write,
     pub(crate) retry: Retry,
+    pub(crate) is_dated: bool,
     pub(crate) at: Time,
     /// With when it ended, and a position that has it if it was saved.
     pub(crate) end: Option<(Ending, Time, Seen)>,
@@ -61,7 +62,7 @@ impl Gateway {
         let timed = (write.clone(), is_dated.then_some(now));
         let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
-        self.sent.push(Sent { write, retry, at: now, end: None });
+        self.sent.push(Sent { write, retry, is_dated, at: now, end: None });
     }
 
     fn drive(&mut self, number: usize, world: &mut World, answers: &[(u64, Answer)]) {

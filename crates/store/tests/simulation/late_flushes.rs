@@ -79,7 +79,7 @@ fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
                 }
             };
             let retry = *[Retry::Briefly, Retry::Patiently].choose(random).unwrap();
-            gateway.push(write, retry, true, *now);
+            gateway.push(write, retry, random.random(), *now);
         }
     }
 }
@@ -90,14 +90,22 @@ fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<Vec<u8>>) {
     let Some(view) = views.max_by_key(View::position) else { return };
     let (flushes, counts): (Vec<_>, Vec<_>) =
         gateways.iter().flat_map(|it| &it.sent).partition(|sent| sent.write.key == b"*");
-    let is_in_view = |sent: &Sent| matches!(sent.end, Some((Ending::Saved(_), _, seen)) if seen.position <= view.position());
+    let is_in_view = |sent: &Sent| match sent.end {
+        Some((Ending::Saved(_), _, seen)) => seen.position <= view.position(),
+        _ => false,
+    };
     let may_run = |sent: &Sent| !matches!(sent.end, Some((Ending::Busy | Ending::Overtaken, ..)));
     let due_at = |sent: &&Sent| match sent.write.change {
         Change::FlushAll(delay) => sent.at + delay,
         _ => unreachable!("it is a flush"),
     };
-    let last_due_at =
-        flushes.iter().filter(|it| may_run(it)).map(due_at).filter(|&at| at <= world.now).max();
+    // A plain delay may begin at any time while its caller waits for the reply.
+    let leeway = |sent: &Sent| match (sent.retry, sent.is_dated) {
+        (Retry::Briefly, false) => sent.end.map_or(world.now, |(_, at, _)| at) - sent.at,
+        _ => Duration::ZERO,
+    };
+    let due = flushes.iter().filter(|it| may_run(it) && due_at(it) <= world.now);
+    let last_due_at = due.map(|it| due_at(it) + leeway(it)).max();
     let emptied_at =
         flushes.iter().filter(|it| it.write == flush(0) && is_in_view(it)).map(due_at).max();
     for sent in counts {

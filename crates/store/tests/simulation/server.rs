@@ -196,18 +196,16 @@ impl Server {
         let (replica, clock) = (&mut process.replica, now + self.clock_offset);
         let mut stirred = !process.inbox.is_empty();
         for (packet, arrived_at) in process.inbox.drain(..) {
+            let arrived_at = arrived_at + self.clock_offset;
             match packet {
                 Packet::Envelope { from, bytes, .. } => {
-                    let arrived_at = arrived_at + self.clock_offset;
                     replica.handle_envelope(from, decode(&bytes).unwrap(), arrived_at, clock)
                 }
                 Packet::Write { ticket, request, time } => {
-                    let deadline = arrived_at + self.clock_offset + time;
-                    replica.handle_write(ticket, request, deadline, clock)
+                    replica.handle_write(ticket, request, arrived_at + time, clock)
                 }
                 Packet::Attempt { ticket, attempt, time } => {
-                    let deadline = arrived_at + self.clock_offset + time;
-                    replica.handle_attempt(ticket, attempt, deadline, clock)
+                    replica.handle_attempt(ticket, attempt, arrived_at + time, clock)
                 }
                 Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
                 Packet::Answer { .. } => unreachable!("answers go to clients"),
