@@ -133,9 +133,8 @@ mod tests {
     }
 
     #[test]
-    fn the_readme_names_just_the_bugs_that_can_lose_data() {
-        let issues = read("docs/known-issues.md");
-        let worst = issues.split("\n## ").find(|it| it.starts_with("Can lose")).unwrap();
-        assert_eq!(bugs_linked_from(&read("README.md")), bugs_linked_from(worst));
+    fn the_readme_names_every_open_bug_in_the_same_order() {
+        let (readme, issues) = (read("README.md"), read("docs/known-issues.md"));
+        assert_eq!(bugs_linked_from(&readme), bugs_linked_from(&issues));
     }
 }
