@@ -6,10 +6,10 @@
 
 **Cause.** Nothing closed the old etcd, and `status` compared etcd only with its own file.
 
-**Fix.** `use-etcd` first marks the old head with `moved_to` and a `write_format` that no release has, so the release before also follows that map and cannot change it. It then writes the new etcd, and opens the old one again if that fails. Writing a new home always opens it, so one etcd under two names needs no telling apart. `status` fails if etcd is behind a server.
+**Fix.** `use-etcd` first marks the old head with `moved_to` and a `write_format` that no release has, so the release before also follows that map and cannot change it. It then writes the new etcd, and opens the old one again if that fails. Writing a new home always opens it, so one etcd under two names needs no telling apart. A follower that finds the mark reads the new etcd, by its file if that has changed, and else with its old login. `status` fails if etcd is behind a server.
 
-**Other options.** Deleting the old key would have the stewards refill it. Comparing etcd's cluster ids would not do, since two etcds with the same settings have the same.
+**Other options.** Closing alone was tried first. When a server died half way through the restarts, the others never saw its repair, and three of them could not be stopped without it. Deleting the old key would have the stewards refill it. Comparing etcd's cluster ids would not do, since two etcds with the same settings have the same.
 
 **Test.** `a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed`.
 
-**Cost.** Nothing is repaired until a steward has restarted. An old etcd that takes no writes must be stopped first. A steward of the release before logs that it needs an upgrade, where it needs a restart.
+**Cost.** Nothing is repaired until a steward has restarted. An old etcd that takes no writes must be stopped first. A steward of the release before logs that it needs an upgrade, where it needs a restart, and no node of that release follows to the new etcd by itself.

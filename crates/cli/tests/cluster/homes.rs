@@ -69,6 +69,11 @@ fn a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed() {
         assert!(story.refuses("map.toml", words, "has moved to the key /new"), "{words}");
     }
     assert!(MapSource::open(Path::new(&story.cluster.map), None).unwrap().is_confirmed());
+    printed(story.run("copy.toml", "repair --after-seconds 777"));
+    let last = story.cluster.nodes.servers[1].data_dir.join("last.toml");
+    wait_until("a server follows without a restart", || {
+        ShardMap::load(&last).is_ok_and(|it| it.repair_after_seconds == Some(777))
+    });
     // It may move back, and one etcd may be named in another way.
     for endpoints in [url.clone(), format!("{url} {url}")] {
         printed(story.run("copy.toml", &format!("use-etcd {endpoints}")));

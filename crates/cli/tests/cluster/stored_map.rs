@@ -64,7 +64,7 @@ is_called_off = true
 "#;
 
 struct Etcd {
-    _process: Process,
+    process: Process,
     url: String,
     folder: TempDir,
 }
@@ -72,8 +72,8 @@ struct Etcd {
 impl Etcd {
     fn start() -> Option<Self> {
         let folder = require(Need::Etcd).then(|| tempfile::tempdir().unwrap())?;
-        let (_process, url) = plain_etcd(&folder.path().join("etcd"));
-        let etcd = Self { _process, url, folder };
+        let (process, url) = plain_etcd(&folder.path().join("etcd"));
+        let etcd = Self { process, url, folder };
         wait_until("etcd is up", || etcd.ctl("endpoint health").output().unwrap().status.success());
         Some(etcd)
     }
@@ -226,7 +226,7 @@ fn a_follower_is_sent_only_changes_and_nothing_while_there_are_none() {
 }
 
 #[test]
-fn a_process_that_starts_fetches_only_what_its_copy_lacks() {
+fn aprocess_that_starts_fetches_only_what_its_copy_lacks() {
     let Some(etcd) = Etcd::start() else { return };
     let writer = etcd.store(&fleet(300));
     let old = writer.latest();
@@ -374,4 +374,23 @@ fn a_role_that_has_only_the_maps_key_reads_an_unconverted_map_and_is_told_what_i
     let grant = complaint.split('`').find(|it| it.contains("grant-permission")).expect(&complaint);
     printed(etcd.administer(&grant.replace("etcdctl", "").replace("ROLE", "oncue")));
     set_repair(&source, 1).unwrap();
+}
+
+#[test]
+fn a_follower_looks_names_up_while_etcd_is_down_and_its_saved_copy_is_confirmed_later() {
+    let Some(mut etcd) = Etcd::start() else { return };
+    let mut map = fleet(4);
+    map.servers[0].host = Some("127.0.0.9".into());
+    let (source, last) = (etcd.store(&map), etcd.folder.path().join("last.toml"));
+    let (stored, path) = (source.refresh().unwrap(), last.clone());
+    source.follow(move |map| map.save(&path)).unwrap();
+    etcd.process.kill();
+    wait_until("it has the name's address", || {
+        ShardMap::load(&last).is_ok_and(|it| it.servers[0].address.ip().to_string() == "127.0.0.9")
+    });
+    let copy = etcd.copy(&ShardMap::load(&last).unwrap(), &etcd.url).0;
+    let restarted = MapSource::open(&copy, None).unwrap();
+    etcd.process.restart().unwrap();
+    wait_until("etcd is back", || restarted.refresh().is_ok());
+    assert!(restarted.is_confirmed() && restarted.latest() == stored);
 }

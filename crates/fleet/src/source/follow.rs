@@ -1,32 +1,46 @@
 //! Keeping up with the map.
 
 use std::fs;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use oncue_cache::ShardMap;
 use oncue_etcd::Backoff;
+use parking_lot::Mutex;
 
-use super::etcd::Etcd;
+use super::etcd::{Etcd, Stored};
 use super::{MapSource, file};
 use crate::Error;
+use crate::hosts::{self, Hosts};
 
 const FILE_POLL: Duration = Duration::from_millis(250);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+/// Thousands may lose etcd together, so each of them rests this long for each name.
+const LOOKUP_REST: Duration = Duration::from_millis(50);
+/// Once etcd is back, the stewards have this long to put a new address there.
+const ADDRESS_GRACE: Duration = Duration::from_secs(30);
 const FILE_RETRY: Duration = Duration::from_secs(1);
 
 struct Follower<Take> {
     source: MapSource,
-    take: Take,
-    taken_version: Option<u64>,
-    is_troubled: bool,
+    taker: Mutex<Taker<Take>>,
+    is_troubled: AtomicBool,
     /// Wakes the thread that copies a map from etcd to the file.
     copier: Option<SyncSender<()>>,
 }
 
+struct Taker<Take> {
+    take: Take,
+    /// The version that it last took, with its addresses.
+    taken: Option<(u64, Vec<SocketAddr>)>,
+}
+
 impl MapSource {
-    /// Gives `take` the latest map, and then later ones, on a thread that lasts as long as the
+    /// Gives `take` the latest map, and then later ones, on threads that last as long as the
     /// process. It may skip versions. After an error it is called again. If the map lives in etcd,
     /// `take` gets nothing until etcd has shown one that is no older than this process's copy.
     pub fn follow(
@@ -35,13 +49,14 @@ impl MapSource {
     ) -> Result<(), Error> {
         let source = self.clone();
         let copier = self.0.etcd.as_ref().map(|_| self.start_copier()).transpose()?;
-        let mut follower = Follower {
+        let follower = Arc::new(Follower {
             source: source.clone(),
-            take,
-            taken_version: None,
-            is_troubled: false,
+            taker: Mutex::new(Taker { take, taken: None }),
+            is_troubled: false.into(),
             copier,
-        };
+        });
+        let resolver = Arc::clone(&follower);
+        crate::spawn("map-resolver", move || resolver.follow_hosts())?;
         crate::spawn("map-follower", move || {
             let mut backoff = Backoff::default();
             loop {
@@ -49,7 +64,7 @@ impl MapSource {
                     Some(etcd) => (follower.follow_etcd(etcd, &mut backoff), backoff.next_wait()),
                     None => (follower.follow_file(), FILE_RETRY),
                 };
-                if !std::mem::replace(&mut follower.is_troubled, true) {
+                if !follower.is_troubled.swap(true, Ordering::Relaxed) {
                     tracing::warn!("cannot follow the shard map, and will keep trying: {error}");
                 }
                 sleep(wait);
@@ -71,25 +86,58 @@ impl MapSource {
 }
 
 impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
-    fn hand_over(&mut self) -> Result<(), Error> {
-        let (is_confirmed, map) = (self.source.is_confirmed(), self.source.latest());
-        if !is_confirmed {
+    fn hand_over(&self) -> Result<(), Error> {
+        if !self.source.is_confirmed() {
             self.source.etcd_lag().inspect(|advice| tracing::warn!("{advice}"));
-        } else if self.taken_version != Some(map.version) {
-            (self.take)(&map)?;
-            tracing::info!("using version {} of the shard map", map.version);
-            self.taken_version = Some(map.version);
-            // If the copier has been woken already, it will take this version too.
-            self.copier.iter().for_each(|copier| _ = copier.try_send(()));
         }
-        self.is_troubled = false;
+        self.give_news()?;
+        self.is_troubled.store(false, Ordering::Relaxed);
         Ok(())
     }
 
-    fn follow_file(&mut self) -> Result<std::convert::Infallible, Error> {
+    fn give_news(&self) -> Result<(), Error> {
+        // The map is read under the lock, so that neither thread gives an earlier one.
+        let mut taker = self.taker.lock();
+        let (is_confirmed, map) = (self.source.is_confirmed(), self.source.located());
+        let news = Some((map.version, map.servers.iter().map(|it| it.address).collect()));
+        if is_confirmed && taker.taken != news {
+            (taker.take)(&map)?;
+            tracing::info!("using version {} of the shard map", map.version);
+            taker.taken = news;
+            // If the copier has been woken already, it will take this version too.
+            self.copier.iter().for_each(|copier| _ = copier.try_send(()));
+        }
+        Ok(())
+    }
+
+    /// It has a thread of its own, since a silent resolver must not hold up the map.
+    fn follow_hosts(&self) {
+        let (source, mut troubled_at) = (&self.source, Instant::now());
+        loop {
+            sleep(LOOKUP_INTERVAL);
+            let (map, is_troubled) = (source.latest(), self.is_troubled.load(Ordering::Relaxed));
+            let names = map.servers.iter().filter(|it| it.host.is_some()).count();
+            let is_in_etcd = source.0.etcd.is_some();
+            if is_troubled || !is_in_etcd {
+                let found = hosts::look_up(&map.servers);
+                source.change_hosts(|known| known.update(found));
+                troubled_at = Instant::now();
+            } else if troubled_at.elapsed() > ADDRESS_GRACE {
+                source.change_hosts(|known| *known = Hosts::default());
+            }
+            if names > 0 {
+                // The other thread reports a map that is refused, and this one tries again.
+                drop(self.give_news());
+            }
+            if is_troubled && is_in_etcd {
+                sleep(LOOKUP_REST * names as u32);
+            }
+        }
+    }
+
+    fn follow_file(&self) -> Result<std::convert::Infallible, Error> {
         let path = self.source.0.file.path.clone();
         let stamp = || (fs::metadata(&path).ok().map(|it| it.len()), file::mark(&path));
-        let mut looked_up_at = Instant::now();
         loop {
             let (seen, version) = (stamp(), self.source.version());
             *self.source.0.file_mark.lock() = seen.1;
@@ -100,17 +148,27 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             }
             while stamp() == seen {
                 sleep(FILE_POLL);
-                if looked_up_at.elapsed() >= LOOKUP_INTERVAL {
-                    self.taken_version.take_if(|_| self.source.look_up_hosts());
-                    self.hand_over()?;
-                    looked_up_at = Instant::now();
-                }
             }
         }
     }
 
+    /// For the time of one watch. If a server dies before all have restarted, its repair needs those
+    /// that have not, and they cannot restart without it.
+    fn follow_successor(&self, old: &Etcd, new: &Etcd) -> Result<(), Error> {
+        let with_way_to = |etcd: &Etcd, map: &ShardMap| {
+            Arc::new(ShardMap { etcd: Some(etcd.entry().clone()), ..map.clone() })
+        };
+        let learn = |stored: &Stored| {
+            let map = stored.map().map(|map| with_way_to(old, map));
+            self.source.learn_stored(map.as_ref()).and_then(|()| self.hand_over())
+        };
+        let stored = new.get(&with_way_to(new, &self.source.latest()))?;
+        learn(&stored)?;
+        new.watch(stored, learn)
+    }
+
     fn follow_etcd(
-        &mut self,
+        &self,
         etcd: &Etcd,
         backoff: &mut Backoff,
     ) -> Result<std::convert::Infallible, Error> {
@@ -118,9 +176,14 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
         // last, without a word, and a revision of the one before would mean nothing to it.
         loop {
             let stored = self.source.ask(etcd)?;
+            if let Some(home) = stored.moved_to() {
+                self.give_news()?;
+                self.follow_successor(etcd, &self.source.successor(etcd, home)?)?;
+                continue;
+            }
             self.hand_over()?;
             etcd.watch(stored, |stored| {
-                self.source.learn_stored(stored).and_then(|()| self.hand_over())
+                self.source.learn_stored(stored.map()).and_then(|()| self.hand_over())
             })?;
             // Not before, since an etcd that is overloaded may answer a read and drop the watch.
             backoff.reset();

@@ -83,6 +83,19 @@ pub(super) fn check_follows(own: &ShardMap, stored: Option<&ShardMap>) -> Result
     )))
 }
 
+/// Whether `own` is `stored`, with addresses that a server looked up and saved while etcd was away.
+pub(super) fn differs_only_by_look_ups(own: &ShardMap, stored: &ShardMap) -> bool {
+    let mut pairs = own.servers.iter().zip(&stored.servers);
+    if own.version != stored.version
+        || !pairs.any(|(ours, theirs)| ours.host.is_some() && ours.address != theirs.address)
+    {
+        return false;
+    }
+    let mut own = own.clone();
+    own.servers.iter_mut().zip(&stored.servers).for_each(|(ours, it)| ours.address = it.address);
+    own == *stored
+}
+
 /// Notes in `map` each address or domain that it changes in `stored`. Nothing else shows which of
 /// two addresses is the older.
 pub(super) fn count_relocations(map: &mut ShardMap, stored: Option<&ShardMap>) {

@@ -15,13 +15,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use oncue_cache::{MapHook, MapSeen, ShardMap};
+use oncue_cache::{MapHook, MapSeen, ServerEntry, ShardMap};
 use parking_lot::Mutex;
 
 use self::etcd::{Etcd, Stored};
 use self::file::MapFile;
 use self::lineage::{check_kin, count_relocations, describe_lag};
-use crate::hosts::Hosts;
+use crate::hosts::{self, Hosts};
 use crate::{Error, invalid};
 
 /// Beyond this many lost races, somebody is writing the map without pause.
@@ -42,36 +42,65 @@ struct Inner {
     lag: Mutex<Option<String>>,
     /// As of the follower's last look.
     file_mark: Mutex<Option<file::Mark>>,
-    /// Empty if the map lives in etcd.
+    /// With a file, `latest` has these addresses. With etcd it stays as stored, and only those who
+    /// follow get them.
     hosts: Mutex<Hosts>,
 }
 
 impl MapSource {
     /// Reads the file. If the map lives in etcd, it takes the latest of that, `other_copy` and what
-    /// etcd has. etcd need not be up.
+    /// etcd has. etcd need not be up. Otherwise `other_copy` has the addresses of host names that
+    /// cannot be looked up now.
     pub fn open(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
         let file = MapFile::new(path);
         let source = Self::of(file.load()?, file)?;
-        if let Some(etcd) = &source.0.etcd {
-            if let Some(map) = other_copy.and_then(|path| ShardMap::load(path).ok()) {
-                // The server names the folder that it came from, if that is another cluster's.
-                drop(source.learn_copy(map));
-            }
-            if let Err(error) = source.ask(etcd) {
-                tracing::warn!("going on with version {} of the map: {error}", source.version());
-            }
+        let other_copy = other_copy.and_then(|path| ShardMap::load(path).ok());
+        let Some(etcd) = &source.0.etcd else {
+            source.look_up_first(other_copy);
+            return Ok(source);
+        };
+        // The server names the folder that it came from, if that is another cluster's.
+        drop(other_copy.map(|map| source.learn_copy(map)));
+        if let Err(error) = source.ask(etcd) {
+            tracing::warn!("going on with version {} of the map: {error}", source.version());
         }
-        source.look_up_hosts();
         Ok(source)
     }
 
-    /// Says whether any address has changed.
-    fn look_up_hosts(&self) -> bool {
-        let found = Hosts::look_up(self.latest().servers.iter().filter(|_| self.0.etcd.is_none()));
+    fn look_up_first(&self, other_copy: Option<ShardMap>) {
+        let map = self.latest();
+        let found = hosts::look_up(&map.servers);
+        // A later file may have an address that was corrected by hand.
+        let copy = other_copy.filter(|it| !it.is_foreign_to(&map) && it.version >= map.version);
+        self.change_hosts(|known| {
+            known.update(found.clone());
+            let moved = map.servers.iter().filter(|it| hosts::new_address(&found, it).is_some());
+            moved.for_each(|server| known.note_arrival(server));
+            copy.inspect(|copy| known.remember(&copy.servers));
+        });
+    }
+
+    pub(crate) fn change_hosts(&self, change: impl FnOnce(&mut Hosts)) {
         let (mut latest, mut hosts) = (self.0.latest.lock(), self.0.hosts.lock());
-        hosts.update(found);
+        change(&mut hosts);
         let mut map = ShardMap::clone(&latest);
-        hosts.apply_to(&mut map).then(|| *latest = Arc::new(map)).is_some()
+        if self.0.etcd.is_none() && hosts.apply_to(&mut map) {
+            *latest = Arc::new(map);
+        }
+    }
+
+    /// The latest version, with the addresses that this process has looked up.
+    fn located(&self) -> ShardMap {
+        let mut map = ShardMap::clone(&self.latest());
+        self.0.hosts.lock().apply_to(&mut map);
+        map
+    }
+
+    /// The servers whose names point to an address that another has kept, each at that address.
+    pub(crate) fn contenders(&self) -> Vec<ServerEntry> {
+        let map = self.located();
+        let hosts = self.0.hosts.lock();
+        map.servers.iter().filter_map(|server| hosts.moved(server)).collect()
     }
 
     /// Whether a map as it is stored is the one that was `seen`, whose addresses may be newer.
@@ -83,10 +112,13 @@ impl MapSource {
     /// Where this server should listen. That is where its host name now points, if it has one, even
     /// if the stewards have yet to notice.
     pub fn own_address(&self, server: &str) -> Result<SocketAddr, Error> {
-        let mut map = ShardMap::clone(&self.latest());
-        let index = map.server_index(server)?;
-        Hosts::look_up([&map.servers[index]]).apply_to(&mut map);
-        Ok(map.servers[index].address)
+        let map = self.latest();
+        let entry = &map.servers[map.server_index(server)?];
+        let moved = match self.0.etcd {
+            Some(_) => hosts::new_address(&hosts::look_up([entry]), entry),
+            None => self.0.hosts.lock().moved(entry).map(|it| it.address),
+        };
+        Ok(moved.unwrap_or(entry.address))
     }
 
     fn of(map: ShardMap, file: MapFile) -> Result<Self, Error> {
@@ -168,9 +200,17 @@ impl MapSource {
         let mut latest = self.0.latest.lock();
         check_kin(map, &latest)?;
         if map.version > latest.version {
-            *latest = Arc::clone(map);
-            if self.0.etcd.is_none() {
-                self.0.hosts.lock().apply_to(Arc::make_mut(&mut latest));
+            let (before, mut hosts) =
+                (std::mem::replace(&mut *latest, Arc::clone(map)), self.0.hosts.lock());
+            match self.0.etcd {
+                None => _ = hosts.apply_to(Arc::make_mut(&mut latest)),
+                // A steward's word is later than what was looked up while etcd was away.
+                Some(_) => {
+                    let pairs = map.servers.iter().zip(&before.servers);
+                    pairs
+                        .filter(|(now, then)| now.address != then.address)
+                        .for_each(|it| hosts.forget(it.0));
+                }
             }
         }
         Ok(())
@@ -178,15 +218,22 @@ impl MapSource {
 
     fn ask(&self, etcd: &Etcd) -> Result<Stored, Error> {
         let stored = etcd.get(&self.latest())?;
-        self.learn_stored(&stored).map(|()| stored)
+        self.learn_stored(stored.map()).map(|()| stored)
     }
 
-    fn learn_stored(&self, stored: &Stored) -> Result<(), Error> {
-        stored.map().into_iter().try_for_each(|map| self.learn(map))?;
+    /// Takes in what etcd holds.
+    fn learn_stored(&self, stored: Option<&Arc<ShardMap>>) -> Result<(), Error> {
+        if let Some(map) = stored {
+            self.learn(map)?;
+            let mut latest = self.0.latest.lock();
+            if lineage::differs_only_by_look_ups(&latest, map) {
+                *latest = Arc::clone(map);
+            }
+        }
         let own = self.latest();
-        let agrees = stored.map() == Some(&own);
+        let agrees = stored == Some(&own);
         self.0.is_confirmed.fetch_or(agrees, Ordering::Release);
-        *self.0.lag.lock() = (!agrees).then(|| describe_lag(stored.map().map(Arc::as_ref), &own));
+        *self.0.lag.lock() = (!agrees).then(|| describe_lag(stored.map(Arc::as_ref), &own));
         Ok(())
     }
 

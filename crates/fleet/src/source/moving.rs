@@ -6,6 +6,7 @@ use std::sync::Arc;
 use oncue_cache::{EtcdEntry, ShardMap};
 
 use super::MapSource;
+use super::etcd::Etcd;
 use super::file::MapFile;
 use super::lineage::{check_current, check_follows, check_unedited};
 use crate::steward::Survey;
@@ -30,9 +31,8 @@ impl MapSource {
     ) -> Result<Self, Error> {
         let file = MapFile::new(path);
         let own = file.load()?;
-        let is_moving = (own.etcd.as_ref())
-            .is_some_and(|old| (&old.endpoints, &old.key) != (&entry.endpoints, &entry.key));
-        let home = format!("the key {} at {}", entry.key, entry.endpoints.join(" "));
+        let home = home_of(&entry);
+        let is_moving = own.etcd.as_ref().is_some_and(|old| home_of(old) != home);
         let source = Self::of(ShardMap { etcd: Some(entry), ..own.clone() }, file)?;
         let check = |latest: &mut ShardMap| {
             check_unedited(&own, latest).and_then(|()| check_current(latest, survey))
@@ -67,8 +67,17 @@ impl MapSource {
         Ok(source)
     }
 
+    /// The way to a map that has left `old`: that of this process's file, once that has changed, and
+    /// until then the old login. The old `ca_file` decides who may be shown that.
+    pub(super) fn successor(&self, old: &Etcd, moved_to: &EtcdEntry) -> Result<Etcd, Error> {
+        let EtcdEntry { endpoints, key, .. } = moved_to.clone();
+        let in_file = self.0.file.load().ok().and_then(|map| map.etcd);
+        let changed = in_file.filter(|it| home_of(it) != home_of(old.entry()));
+        Etcd::new(changed.unwrap_or(EtcdEntry { endpoints, key, ..old.entry().clone() }))
+    }
+
     /// Closes the map in the etcd that `own` names. Returns that, unless it showed no open map.
-    fn close(own: &ShardMap, path: &Path, new_home: &str) -> Result<Option<Self>, Error> {
+    fn close(own: &ShardMap, path: &Path, new_home: &EtcdEntry) -> Result<Option<Self>, Error> {
         // At version zero it takes what etcd has, so that no edit of the file is put there.
         let shown =
             Self::of(ShardMap { version: 0, ..own.clone() }, MapFile::new(path)).and_then(|old| {
@@ -88,7 +97,11 @@ impl MapSource {
     }
 
     /// Leaves the map itself as it is. Fails if neither it nor `own` comes from the other.
-    fn set_home(&self, own: &ShardMap, moved_to: Option<&str>) -> Result<Arc<ShardMap>, Error> {
+    fn set_home(
+        &self,
+        own: &ShardMap,
+        moved_to: Option<&EtcdEntry>,
+    ) -> Result<Arc<ShardMap>, Error> {
         let check = |stored: &mut ShardMap| match stored.version > own.version || stored == own {
             true => check_unedited(own, stored),
             false => check_follows(own, Some(stored)),
@@ -97,4 +110,9 @@ impl MapSource {
             etcd.swap_home(before, map, moved_to)
         })
     }
+}
+
+/// Without the login, which is each machine's own.
+fn home_of(entry: &EtcdEntry) -> EtcdEntry {
+    EtcdEntry { endpoints: entry.endpoints.clone(), key: entry.key.clone(), ..Default::default() }
 }

@@ -17,7 +17,7 @@ pub(super) struct Stored {
 }
 
 impl Stored {
-    pub(super) fn moved_to(&self) -> Option<&str> {
+    pub(super) fn moved_to(&self) -> Option<&EtcdEntry> {
         match self.never {}
     }
 
@@ -47,7 +47,7 @@ impl Etcd {
         &self,
         _: &Stored,
         _: &Arc<ShardMap>,
-        _: Option<&str>,
+        _: Option<&EtcdEntry>,
     ) -> Result<bool, Error> {
         match self.never {}
     }

@@ -123,3 +123,17 @@ fn a_file_is_not_edited_once_its_map_has_moved_to_etcd() {
     assert!(source.edit(count).unwrap_err().to_string().contains("has moved to etcd"));
     assert_eq!(fs::read_to_string(&path).unwrap(), text);
 }
+
+/// A name with a NUL in it fails at once, and no resolver is asked.
+#[test]
+fn a_name_that_cannot_be_looked_up_keeps_the_address_that_the_server_last_saved() {
+    let (folder, path) = saved();
+    let (mut map, last) = (founded(1), folder.path().join("last.toml"));
+    map.servers[0].host = Some("\0".into());
+    map.save(&path).unwrap();
+    map.servers[0].address.set_ip([10, 0, 0, 2].into());
+    map.save(&last).unwrap();
+    let source = MapSource::open(&path, Some(&last)).unwrap();
+    assert_eq!(source.own_address("s0").unwrap(), map.servers[0].address);
+    assert_eq!(source.edit(count).unwrap().servers, map.servers);
+}

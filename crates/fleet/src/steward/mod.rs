@@ -7,6 +7,7 @@
 
 mod cuts;
 mod health;
+mod locator;
 mod memory;
 mod peers;
 mod placing;
@@ -32,6 +33,7 @@ pub use saved_moves::unsaved_map;
 pub use sharing::unshared_file;
 pub use survey::Survey;
 
+use self::locator::Locator;
 use self::survey::Ages;
 use crate::{Error, MapSource};
 
@@ -60,10 +62,16 @@ pub fn stewards(map: &ShardMap) -> Vec<usize> {
 /// as the process. Something must [follow](MapSource::follow) `source`.
 ///
 /// One thread talks to the servers and the other to etcd. Stragglers wait only briefly to be told
-/// of a later map, so a hung etcd must not hold that up.
+/// of a later map, so a hung etcd must not hold that up. A third waits for DNS.
 pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
     let (sender, rounds) = sync_channel::<Option<(Arc<ShardMap>, Survey)>>(0);
     let mut steward = Steward::new(source.clone(), Instant::now());
+    if source.latest().etcd.is_some() {
+        let (source, client) = (source.clone(), client.clone());
+        let (locator, work) = Locator::new(move |it| locator::find(&client, &source.latest(), &it));
+        spawn("locator", work)?;
+        steward.locator = Some(locator);
+    }
     spawn("steward", move || {
         for round in rounds {
             match round {
@@ -74,6 +82,7 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
     })?;
     spawn("surveyor", move || {
         loop {
+            locator::settle_contests(&client, &source);
             let (is_confirmed, map) = (source.is_confirmed(), source.latest());
             let survey = is_on_duty(&map, &name).then(|| Survey::take(&client, &map));
             survey.iter().for_each(|survey| survey.tell_stragglers(&client, &map));
@@ -121,6 +130,8 @@ fn check_refill(own: &ShardMap, survey: &Survey, waited: Duration) -> Result<(),
 struct Steward {
     source: MapSource,
     ages: Ages,
+    /// Only for a map in etcd.
+    locator: Option<Locator>,
     checked_at: Instant,
     /// The map's caches, and since when they have been so.
     caches: (Vec<CacheEntry>, Instant),
@@ -138,6 +149,7 @@ impl Steward {
         Self {
             source,
             ages,
+            locator: None,
             checked_at: now,
             caches: (Vec::new(), now),
             set_back_at: None,
@@ -168,8 +180,7 @@ impl Steward {
         }
         let mut planned = map.clone();
         let mut deeds = plan::step(&mut planned, survey, &self.ages);
-        let silent = map.servers.iter().filter(|it| map.etcd.is_some() && !survey.hears(&it.name));
-        if crate::hosts::Hosts::look_up(silent).apply_to(&mut planned) {
+        if self.locator.as_ref().is_some_and(|it| it.relocate(&mut planned, survey)) {
             deeds.push(plan::Deed::Routine("a server's host name has a new address".into()));
         }
         let lacking_since = self.lacking_since.take();

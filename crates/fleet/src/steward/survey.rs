@@ -17,7 +17,7 @@ use crate::{Error, call_all, invalid};
 
 /// A server that is busy refuses at once, so it is asked again.
 const ATTEMPTS: usize = 2;
-const CALL_TIME: Duration = Duration::from_millis(200);
+pub(super) const CALL_TIME: Duration = Duration::from_millis(200);
 /// With four caches their answers are up to 4 MB.
 const ASKED_AT_ONCE: usize = 128;
 

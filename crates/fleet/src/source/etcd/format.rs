@@ -43,9 +43,9 @@ pub(super) struct Head {
     pub(super) digest: String,
     pub(super) snapshot: Snapshot,
     pub(super) history: History,
-    /// Where the map lives now, in words for an operator. Here it may then only be read.
+    /// Where the map lives now, as endpoints and a key. Here it may then only be read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) moved_to: Option<String>,
+    pub(super) moved_to: Option<EtcdEntry>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -120,6 +120,7 @@ impl Head {
 
     pub(super) fn check_writable(&self) -> Result<(), Error> {
         let Some(home) = &self.moved_to else { return check_format("change", self.write_format) };
+        let home = format!("the key {} at {}", home.key, home.endpoints.join(" "));
         Err(invalid(format!(
             "the map has moved to {home}; run `oncue cluster use-etcd` with that on this file, and \
              restart whatever uses the file. To stay with this etcd, delete its key first"

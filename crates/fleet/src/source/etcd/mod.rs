@@ -55,8 +55,8 @@ impl Stored {
         self.version.as_ref().map(|version| &version.map)
     }
 
-    pub(super) fn moved_to(&self) -> Option<&str> {
-        self.head.as_ref()?.0.moved_to.as_deref()
+    pub(super) fn moved_to(&self) -> Option<&EtcdEntry> {
+        self.head.as_ref()?.0.moved_to.as_ref()
     }
 
     /// The head, if a change can be added to what it names.

@@ -27,8 +27,8 @@ impl Etcd {
         Err(damaged("some of its keys are missing"))
     }
 
-    /// Hands over what etcd holds after `stored`. It returns when the watch is due for renewal, or
-    /// when the head alone does not tell what the map has become.
+    /// Hands over what etcd holds after `stored`. It returns when the watch is due for renewal,
+    /// when the map moves, or when the head alone does not tell what the map has become.
     pub(in crate::source) fn watch(
         &self,
         mut stored: Stored,
@@ -46,7 +46,7 @@ impl Etcd {
                 stored = Stored::new(pair, Some(head), version);
             }
             self.known.lock().clone_from(&stored);
-            take(&stored).map(|()| true)
+            take(&stored).map(|()| stored.moved_to().is_none())
         };
         let mut goes_on = Ok(true);
         // Calls go on by an old map, so a silent member can wait for the watch's renewal.

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use oncue_cache::ShardMap;
+use oncue_cache::{EtcdEntry, ShardMap};
 use oncue_etcd::api::{Compare, Keys, Step, Txn};
 
 use super::format::{CLOSED, FORMAT, Head, Snapshot, Version, hash};
@@ -43,7 +43,7 @@ impl Etcd {
         &self,
         before: &Stored,
         map: &Arc<ShardMap>,
-        moved_to: Option<&str>,
+        moved_to: Option<&EtcdEntry>,
     ) -> Result<bool, Error> {
         let head = before.sound_head().map(|(head, _)| head);
         let (mut history, ended) = history_after(before);
@@ -93,7 +93,7 @@ impl Etcd {
             digest: next.digest,
             snapshot,
             history,
-            moved_to: moved_to.map(String::from),
+            moved_to: moved_to.cloned(),
         };
         head.history.written_bytes += (head.to_value(&change).len() + change.len()) as u64;
         let value = head.to_value(&change);

@@ -1,0 +1,107 @@
+//! Finds servers that have new addresses. Where two names point to one, it asks who answers there.
+
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+use futures_lite::future::block_on;
+use oncue::Client;
+use oncue_cache::{ServerEntry, ShardMap};
+
+use super::survey::{CALL_TIME, Survey};
+use crate::{MapSource, hosts};
+
+/// A steward's end of a thread that may wait long for DNS.
+pub(super) struct Locator {
+    questions: SyncSender<Vec<ServerEntry>>,
+    answers: Receiver<Vec<ServerEntry>>,
+}
+
+impl Locator {
+    /// Also returns the thread's work. `find` gives those servers that have moved, as they are now.
+    pub(super) fn new(
+        find: impl Fn(Vec<ServerEntry>) -> Vec<ServerEntry>,
+    ) -> (Self, impl FnOnce()) {
+        let ((questions, asked), (answer, answers)) = (sync_channel(0), sync_channel(1));
+        let work = move || asked.into_iter().for_each(|silent| drop(answer.send(find(silent))));
+        (Self { questions, answers }, work)
+    }
+
+    /// Gives silent servers the addresses that have been found for them, and says whether there were
+    /// any. It never waits.
+    pub(super) fn relocate(&self, map: &mut ShardMap, survey: &Survey) -> bool {
+        let mut has_moved = false;
+        for found in self.answers.try_recv().into_iter().flatten() {
+            // The map may have changed during the look-up.
+            let is_it = |it: &ServerEntry| {
+                (&it.name, &it.host, it.relocations)
+                    == (&found.name, &found.host, found.relocations)
+                    && it.address != found.address
+            };
+            let is_heard = |it: &ServerEntry| {
+                (it.name == found.name || it.address == found.address) && survey.hears(&it.name)
+            };
+            if let Some(index) = map.servers.iter().position(is_it)
+                && !map.servers.iter().any(is_heard)
+            {
+                hosts::relocate(map, index, found.address);
+                has_moved = true;
+            }
+        }
+        let silent = map.servers.iter().filter(|it| it.host.is_some() && !survey.hears(&it.name));
+        drop(self.questions.try_send(silent.cloned().collect()));
+        has_moved
+    }
+}
+
+/// Those of these servers whose names point to an address that is free, or at which they answer.
+pub(super) fn find(client: &Client, map: &ShardMap, silent: &[ServerEntry]) -> Vec<ServerEntry> {
+    let found = hosts::look_up(silent);
+    let moved = silent.iter().filter_map(|server| {
+        Some(ServerEntry { address: hosts::new_address(&found, server)?, ..server.clone() })
+    });
+    let (contenders, mut free): (Vec<_>, Vec<_>) =
+        moved.partition(|server| map.servers.iter().any(|it| it.address == server.address));
+    free.extend(answering(client, map, contenders));
+    free
+}
+
+/// Settles which server has an address, among the names that this process looks up for itself.
+pub(super) fn settle_contests(client: &Client, source: &MapSource) {
+    for server in answering(client, &source.latest(), source.contenders()) {
+        source.change_hosts(|hosts| hosts.note_arrival(&server));
+    }
+}
+
+fn answering(client: &Client, map: &ShardMap, mut servers: Vec<ServerEntry>) -> Vec<ServerEntry> {
+    let survey = block_on(Survey::ask(client, map, &Vec::from_iter(&servers), CALL_TIME));
+    servers.retain(|server| survey.hears(&server.name));
+    servers
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn a_steward_goes_on_while_a_look_up_waits_and_gets_its_answer_later() {
+        let at = |last| ServerEntry {
+            host: Some("h".into()),
+            ..ServerEntry::new("s0", ([127, 0, 0, last], 1).into())
+        };
+        let (mut map, survey) = (ShardMap::spread(vec![at(1)], &["a"], 1), Survey::default());
+        let ((begin, begun), (answer, answers)) = (channel(), channel());
+        let (locator, work) = Locator::new(move |_| {
+            _ = begin.send(());
+            answers.recv().unwrap_or_default()
+        });
+        std::thread::spawn(work);
+        while begun.try_recv().is_err() {
+            assert!(!locator.relocate(&mut map, &survey));
+        }
+        assert!(!locator.relocate(&mut map, &survey));
+        answer.send(vec![at(2)]).unwrap();
+        while !locator.relocate(&mut map, &survey) {}
+        assert_eq!(map.servers, [at(2)]);
+    }
+}
