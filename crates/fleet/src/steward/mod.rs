@@ -18,6 +18,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod unfounded;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -32,6 +33,8 @@ pub use plan::is_braked;
 pub use saved_moves::unsaved_map;
 pub use sharing::unshared_file;
 pub use survey::Survey;
+pub use unfounded::has_never_served;
+pub(crate) use unfounded::may_have_served;
 
 use self::locator::Locator;
 use self::survey::Ages;
