@@ -91,7 +91,7 @@ impl Drop for Accepted {
             self.cancel_reset();
         }
         // A client that is reading then finds an ordinary end ahead of the reset.
-        let _ = SockRef::from(&self.0).shutdown(Shutdown::Write);
+        stop_sending(&self.0);
     }
 }
 
@@ -140,6 +140,10 @@ pub(crate) fn stop_handshakes(listener: &TcpListener) -> io::Result<()> {
 pub(crate) fn input_age(stream: &TcpStream) -> Duration {
     let age_ms = getsockopt(stream, Info).map_or(0, |info| info.last_data_received_ms);
     Duration::from_millis(age_ms.saturating_sub(TICK_MS_MAX).into())
+}
+
+pub(crate) fn stop_sending(stream: &TcpStream) {
+    let _ = SockRef::from(stream).shutdown(Shutdown::Write);
 }
 
 /// How much has arrived and is still to be read.

@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use oncue::{Access, Buffer, Client, Context, Failure, Service};
 use oncue_store::gate::Notice;
 use oncue_store::hot::Heat;
+use oncue_store::link::link_id_of;
 use oncue_store::wire::{Addressed, Get, Known};
 use oncue_store::{Answer, Holds, Malformed, Refusal, Time, View, batch, decode, encode};
 use serde::de::DeserializeOwned;
@@ -18,13 +19,14 @@ use zerocopy::FromBytes;
 use super::answers::{self, Waiter};
 use super::config::{ReadHook, ServerConfig};
 use super::inbox::{Heard, Input};
+use super::inventory::Inventory;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::{exchange, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, REACH, REPLICATE, RESERVE, SCAN, STATUS,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, REACH, REPLICATE, RESERVE, SCAN, SET_ASIDE, STATUS,
     STORE_SERVICE, ScanRequest, compress, join,
 };
 
@@ -91,21 +93,23 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
 }
 
 pub(super) fn store_service(
-    shared: &Arc<Shared>,
+    (shared, inventory): (&Arc<Shared>, &Arc<Inventory>),
     client: Client,
     config: &ServerConfig,
 ) -> Service {
     let (memory_limit_bytes, map_hook) = (config.memory_limit_bytes, config.map_hook.clone());
-    let for_room = Arc::clone(shared);
+    let (for_room, inventory) = (Arc::clone(shared), Arc::clone(inventory));
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
     let for_scans = Arc::clone(shared);
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
+            let link_id = link_id_of(&payload);
             for_frames.hear(Heard::Frame { payload, arrived_at })?;
             for_frames.driver.visit();
-            Ok(Buffer::new())
+            let rebuffs = link_id.and_then(|it| for_frames.rebuffs.try_lock()?.respond(it));
+            Ok(rebuffs.map_or_else(Buffer::new, Buffer::from))
         })
         .handle(STATUS, move |_, _| {
             let capacity = status::capacity(&for_status, memory_limit_bytes);
@@ -131,6 +135,11 @@ pub(super) fn store_service(
             let usable_bytes = for_room.disk_verdict.load().usable_bytes;
             Ok(encode(&if for_room.is_log_blocked() { 0 } else { usable_bytes }).into())
         })
+        .handle_async(SET_ASIDE, move |_, request| {
+            let (inventory, shard_ids) = (Arc::clone(&inventory), decode(&request));
+            async move { Ok(encode(&inventory.ask(shard_ids.map_err(malformed)?).await?).into()) }
+        })
+        .requiring(SET_ASIDE, Access::Read)
         .requiring(DISK_ROOM, Access::Read)
         .requiring(STATUS, Access::Read)
         .requiring(SCAN, Access::Read)

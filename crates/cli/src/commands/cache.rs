@@ -5,7 +5,7 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Client, Config};
 use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
@@ -15,6 +15,9 @@ use super::cluster::{found, open_to_change};
 use crate::flags::{MapFlag, NewCacheFlags};
 use crate::{node, output};
 
+const FINISH: &str =
+    "start any server that is down, or drain it if it is dead for good, and run this again";
+const ANSWER_TIME: Duration = Duration::from_secs(1);
 const SERVING_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -51,14 +54,14 @@ pub(crate) fn run(command: Command) -> Result<()> {
     let done = match command {
         Command::Add { name, cache, map } => {
             let source = open_to_change(&map)?;
-            let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry(&name, &map.servers));
+            check_all_answer(&map, &*source.refresh()?)?;
+            let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry_in(&name, map));
             warn_of_small_shards(source.edit(add)?.cache(&name)?);
-            found::found(&map, &source, Default::default(), true).with_context(|| {
-                format!("{name} is in the map, but is not founded; run this again")
-            })?;
+            found::found(&map, &source, Default::default(), true)
+                .with_context(|| format!("{name} is in the map, but is not founded; {FINISH}"))?;
             let latest = source.latest();
             let host = node::calling_host(&latest, map.secret()?, Config::new)?;
-            match survey_once_serving(&latest, &host.client(), latest.cache(&name)?) {
+            match survey_once_serving(&latest, &host.client(), latest.cache(&name)?)? {
                 Some(_) => format!("{name} is ready; use it with `--cache {name}`"),
                 None => format!("{name} is founded, and serves once its servers have this map"),
             }
@@ -73,23 +76,41 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }
 
+/// A cache cannot be founded beside a silent server, and no command takes one out of the map.
+fn check_all_answer(flag: &MapFlag, map: &ShardMap) -> Result<()> {
+    let (host, started) = (node::calling_host(map, flag.secret()?, Config::new)?, Instant::now());
+    loop {
+        let survey = Survey::take_within(&host.client(), map, ANSWER_TIME);
+        survey.check_allowed()?;
+        let mut takers = map.servers.iter().filter(|it| it.state.takes_shards());
+        let Some(silent) = takers.find(|it| !survey.hears(&it.name)) else { return Ok(()) };
+        ensure!(
+            started.elapsed() < SERVING_WAIT,
+            "no answer from {}, so nothing was changed; {FINISH}",
+            silent.name
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
 /// Waits a little for each shard to have a ready replica, since a map takes a moment to spread.
 pub(super) fn survey_once_serving(
     map: &ShardMap,
     client: &Client,
     cache: &CacheEntry,
-) -> Option<Survey> {
+) -> Result<Option<Survey>> {
     let started = Instant::now();
     while started.elapsed() < SERVING_WAIT {
-        let survey = Survey::take(client, map);
+        let survey = Survey::take_within(client, map, ANSWER_TIME);
+        survey.check_allowed()?;
         let ready =
             survey.servers.values().flatten().filter(|it| it.ready && it.cache == cache.name);
         if BTreeSet::from_iter(ready.map(|it| it.shard)).len() == cache.shards.len() {
-            return Some(survey);
+            return Ok(Some(survey));
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    None
+    Ok(None)
 }
 
 pub(super) fn warn_of_small_shards(cache: &CacheEntry) {
@@ -99,10 +120,24 @@ pub(super) fn warn_of_small_shards(cache: &CacheEntry) {
     }
 }
 
+pub(super) fn map_lacks(name: &str) -> anyhow::Error {
+    anyhow!(
+        "the servers have the cache {name}, which this map lacks; point --map at the latest copy, \
+         or bring etcd back"
+    )
+}
+
 fn list(flag: &MapFlag) -> Result<String> {
-    let map = flag.open(None)?.refresh()?;
+    let source = flag.open(None)?;
+    let map = source.refresh()?;
     let host = node::calling_host(&map, flag.secret()?, Config::new)?;
     let survey = Survey::take(&host.client(), &map);
+    survey.check_allowed()?;
+    // A cache may have been added meanwhile.
+    let map = source.refresh()?;
+    if let Some(name) = survey.caches.values().flatten().find(|name| map.cache(name).is_err()) {
+        return Err(map_lacks(name));
+    }
     let ready = survey.servers.values().flatten().filter(|replica| replica.ready);
     let shards = BTreeMap::from_iter(ready.map(|it| ((&it.cache, it.shard), it)));
     let row = |cache: &CacheEntry| {

@@ -1,5 +1,6 @@
 //! The `oncue` command, run as a user runs it.
 
+mod adding;
 mod backup;
 mod binary;
 mod caches;
@@ -13,6 +14,7 @@ mod export;
 mod fleet;
 mod gateway;
 mod grpc_gateway;
+mod homes;
 mod hostile;
 mod identity;
 mod logs;

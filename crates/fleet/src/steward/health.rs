@@ -8,6 +8,7 @@ use oncue_cache::{CacheEntry, ReplicaStatus, Roster, ServerEntry, ShardMap, admi
 
 use super::cuts::{self, Pair};
 use super::survey::Survey;
+use super::unfounded;
 
 const GET_THE_LATEST: &str = "get the latest map, which is `last.toml` in a server's data folder";
 
@@ -49,7 +50,9 @@ pub async fn reasons_not_to_stop(
     let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
     let survey = Survey::ask(&client, map, &servers, time).await;
     let mut reasons = shards_that_need(map, &survey, name);
-    if reasons.is_empty() && survey.servers.is_empty() {
+    if let Err(denial) = survey.check_allowed() {
+        reasons = vec![denial.to_string()];
+    } else if reasons.is_empty() && survey.servers.is_empty() {
         reasons.push("no server answers; check the map and the secret".into());
     } else if reasons.is_empty() && is_reserved != survey.hears(name) {
         reasons.push(format!("{name} answers only at times; ask again"));
@@ -109,7 +112,7 @@ pub fn unfinished_caches(map: &ShardMap, survey: &Survey) -> Vec<String> {
             ));
         }
         let is_unfounded = (0..cache.shards.len()).any(|it| is_new(map, survey, (cache, it)));
-        is_unfounded.then(|| format!("the cache {name} is not founded; run `oncue cluster found`"))
+        is_unfounded.then(|| format!("the cache {name} is not founded; run `oncue cluster found`, after draining any server that is dead for good"))
     };
     map.caches.iter().filter_map(explain).collect()
 }
@@ -122,6 +125,7 @@ fn is_new(map: &ShardMap, survey: &Survey, (cache, shard): (&CacheEntry, usize))
         survey.hears(name) && replica.is_none_or(|it| it.latest_epoch.number == 0)
     };
     cache.epoch(shard).number == 0 && holders(cache, shard).all(knows_no_epoch)
+        || unfounded::is_unused(map, survey, (cache, shard))
 }
 
 /// A line for each shard that has the server as a member, although the map does not say so.

@@ -11,6 +11,9 @@ use oncue_fleet::steward::{self, Survey};
 use crate::flags::{self, MapFlag};
 use crate::{node, output, silences};
 
+const TOO_FEW_REPLICAS: &str = "was added with too few replicas, so one crash stops it and it cannot \
+    move; stop the writers, run `oncue backup`, and restore that into a new cluster";
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -27,7 +30,11 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let time = Duration::from_millis(arguments.timeout_ms);
     let survey = Survey::take_within(&host.client(), &map, time);
     drop(host);
-    let is_silent = |server: &&ServerEntry| !survey.servers.contains_key(&server.name);
+    if survey.servers.is_empty() {
+        survey.check_allowed()?;
+    }
+    let is_silent =
+        |it: &&ServerEntry| !survey.hears(&it.name) && !survey.denials.contains_key(&it.name);
     let silences = silences::examine(&Vec::from_iter(map.servers.iter().filter(is_silent)));
     // With the wrong secret every server is silent, and nothing can be said of any.
     let may_be_secret = |(_, why): &&(_, Silence)| match why {
@@ -49,29 +56,41 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
     lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
-    if doubt.is_none() && map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
+    let is_sure = doubt.is_none() && survey.denials.is_empty();
+    if is_sure && map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
         let advice = "drain those whose machines are gone for good";
         lines
             .push(format!("too many servers are silent or unready, so none is given up; {advice}"));
     }
     lines.extend(server_table(&map, &survey));
+    lines.extend(survey.denials.iter().map(|(server, why)| format!("{server}: {why}")));
     lines.extend(silences.iter().map(silences::describe));
-    lines.extend(super::check_not_set_back(&source, &survey).err().map(|it| it.to_string()));
+    let set_back = source.check_not_set_back(survey.latest_version()).err();
+    lines.extend(set_back.iter().map(ToString::to_string));
     lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
     lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {
+        let lacks_replicas = oncue_fleet::edits::lacks_replicas(&map, cache);
+        if lacks_replicas {
+            lines.push(format!("{} {TOO_FEW_REPLICAS}", cache.name));
+        }
         for shard in 0..cache.shards.len() {
             let (ready, remarks) = examine(&map, &survey, cache, shard);
-            (count, short) = (count + 1, short + usize::from(ready < cache.shards[shard].len()));
+            (count, short) = (
+                count + 1,
+                short + usize::from(lacks_replicas || ready < cache.shards[shard].len()),
+            );
             lines.extend(remarks.iter().map(|it| format!("{}/{shard} {it}", cache.name)));
         }
     }
     lines.push(format!("{} of {count} shards have all their replicas ready", count - short));
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
+    // Its shards serve now, but none would after a power cut.
+    ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
     Ok(())
 }
 
@@ -102,6 +121,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
         };
         let capacity = survey.capacities.get(&server.name);
         let duty = if stewards.contains(&index) { "steward" } else { "" };
+        let absence = if survey.denials.contains_key(&server.name) { "denies" } else { "silent" };
         rows.push([
             server.name.clone(),
             server.address.to_string(),
@@ -112,7 +132,7 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             sum(|replica| replica.leads.into(), 1),
             sum(|replica| replica.memory_bytes, 1 << 20),
             capacity.map_or("-".into(), |it| (it.memory_limit_bytes >> 20).to_string()),
-            if replicas.is_some() { duty } else { "silent" }.into(),
+            if replicas.is_some() { duty } else { absence }.into(),
         ]);
     }
     output::table(header, rows)
