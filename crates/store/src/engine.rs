@@ -6,12 +6,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::link::{Arrival, Departure, Parcel};
 use crate::{
-    Answer, Envelope, Headroom, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table,
-    Time, decode,
+    Answer, Envelope, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time, Usage,
+    decode,
 };
-
-/// Log in memory and snapshots on their way in may take a server this far past its memory limit.
-const HEADROOM_BYTES: u64 = 256 << 20;
 
 /// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
 pub trait Surroundings {
@@ -52,73 +49,6 @@ pub struct Conditions {
     pub others: Usage,
 }
 
-/// What some replicas take of their server.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    /// The keys and values of those that are durable.
-    pub memory_bytes: u64,
-    /// Their logs in memory, and volatile keys. Both shrink when memory is short.
-    pub log_bytes: u64,
-    /// The snapshots that they are receiving.
-    pub incoming_bytes: u64,
-    /// The part of those that is for durable ones.
-    pub durable_incoming_bytes: u64,
-    /// How many of them are catching up.
-    pub catching_up: u64,
-    /// The servers to which they are sending a large snapshot, once for each.
-    pub snapshot_recipients: Vec<u32>,
-}
-
-impl Usage {
-    /// That of no replica.
-    pub const NONE: Self = Self {
-        memory_bytes: 0,
-        log_bytes: 0,
-        incoming_bytes: 0,
-        durable_incoming_bytes: 0,
-        catching_up: 0,
-        snapshot_recipients: Vec::new(),
-    };
-
-    fn of(replica: &Replica) -> Self {
-        let volatile_bytes = if replica.is_volatile() { replica.memory_bytes() } else { 0 };
-        Self {
-            memory_bytes: replica.memory_bytes() - volatile_bytes,
-            log_bytes: replica.log_bytes() + volatile_bytes,
-            incoming_bytes: replica.incoming_bytes(),
-            durable_incoming_bytes: if replica.is_volatile() {
-                0
-            } else {
-                replica.incoming_bytes()
-            },
-            catching_up: replica.is_catching_up().into(),
-            snapshot_recipients: replica.snapshot_recipients().collect(),
-        }
-    }
-
-    /// Counts more replicas in.
-    pub fn add(&mut self, more: &Self) {
-        self.memory_bytes += more.memory_bytes;
-        self.log_bytes += more.log_bytes;
-        self.incoming_bytes += more.incoming_bytes;
-        self.durable_incoming_bytes += more.durable_incoming_bytes;
-        self.catching_up += more.catching_up;
-        self.snapshot_recipients.extend(&more.snapshot_recipients);
-    }
-
-    fn remove(&mut self, part: &Self) {
-        self.memory_bytes -= part.memory_bytes;
-        self.log_bytes -= part.log_bytes;
-        self.incoming_bytes -= part.incoming_bytes;
-        self.durable_incoming_bytes -= part.durable_incoming_bytes;
-        self.catching_up -= part.catching_up;
-        for server in &part.snapshot_recipients {
-            let at = self.snapshot_recipients.iter().position(|it| it == server);
-            self.snapshot_recipients.swap_remove(at.expect("it was added"));
-        }
-    }
-}
-
 /// One replica, and what the engine keeps beside it.
 struct Resident<Waiter> {
     /// `None` once it has panicked or left. The server's other shards go on.
@@ -154,13 +84,12 @@ impl<Waiter> Resident<Waiter> {
 
     /// `all` is what the whole server's replicas take.
     fn advance(&mut self, conditions: &Conditions, all: &Usage, now: Time) {
-        let bytes_max = conditions.memory_limit_bytes.saturating_add(HEADROOM_BYTES);
-        let is_used_up = all.memory_bytes + all.incoming_bytes + all.log_bytes > bytes_max;
-        let memory = all.memory_bytes < conditions.memory_limit_bytes && !is_used_up;
-        let snapshot_bytes_max =
-            bytes_max.saturating_sub(all.incoming_bytes - self.usage.incoming_bytes);
+        let incoming_bytes = self.usage.incoming_bytes();
         self.run(|replica| {
-            replica.set_headroom(Headroom { is_used_up, snapshot_bytes_max });
+            let (rivals, limit_bytes) =
+                (all.against(replica.is_volatile()), conditions.memory_limit_bytes);
+            let memory = all.has_durable_room(limit_bytes);
+            replica.set_headroom(rivals.headroom(limit_bytes, incoming_bytes));
             replica.set_room(Room { disk: conditions.disk_has_room, memory });
             replica.set_intake(conditions.intake);
             replica.set_server_catching_up(all.catching_up > 0);

@@ -25,6 +25,7 @@ mod request;
 mod roster;
 mod state;
 mod table;
+mod usage;
 pub mod wire;
 mod write;
 mod writer;
@@ -33,7 +34,7 @@ pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
 pub use date::HostClocks;
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
-pub use engine::{Conditions, Engine, Surroundings, Usage};
+pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
@@ -46,6 +47,7 @@ pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
 pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
+pub use usage::{Footprint, Usage};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use oncue_store::{Limits, Replica, Settings, Table};
+use oncue_store::{Limits, Replica, Settings, Table, Usage};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -176,12 +176,10 @@ impl Keeper {
 
     /// Lets the volatile replicas have what the durable ones leave, and says whether there are any.
     fn share_memory(&mut self) -> bool {
-        let (volatile, durable): (Vec<&Holding>, Vec<_>) =
-            self.held.iter().partition(|it| it.limits.is_volatile);
-        let status = |it: &&Holding| self.shared.slot(it.slot).status.load_full();
-        let coming = self.shared.inboxes.iter().map(|it| it.usage.load().durable_incoming_bytes);
-        let durable_bytes =
-            durable.iter().filter_map(status).map(|it| it.memory_bytes).chain(coming).sum();
+        let volatile = Vec::from_iter(self.held.iter().filter(|it| it.limits.is_volatile));
+        let mut usage = Usage::NONE;
+        self.shared.inboxes.iter().for_each(|it| usage.add(&it.usage.load()));
+        let durable_bytes = usage.durable.claimed_bytes();
         let quotas = volatile.iter().map(|it| it.quota_bytes).collect();
         let bytes = ceiling_bytes(self.memory_limit_bytes, durable_bytes, quotas);
         if std::mem::replace(&mut self.ceiling_bytes, bytes) != bytes {

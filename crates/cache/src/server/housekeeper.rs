@@ -59,7 +59,8 @@ impl Housekeeper {
 
     fn tend(&mut self) {
         let (disk, shared) = (Arc::clone(&self.disk), Arc::clone(&self.shared));
-        let held: Vec<_> = shared.held_slots().collect();
+        // Volatile keys never reach the disk.
+        let held: Vec<_> = shared.held_slots().filter(|slot| !slot.is_volatile).collect();
         let sizes = Vec::from_iter(held.iter().map(|slot| {
             let data_bytes = slot.status.load().as_ref().map_or(0, |status| status.memory_bytes);
             // A stopped shard cannot replace its snapshot, and must not stop the others by that.

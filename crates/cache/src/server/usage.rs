@@ -5,25 +5,37 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
-use oncue_store::Usage;
+use oncue_store::{Footprint, Usage};
+
+#[derive(Default)]
+struct SharedFootprint([AtomicU64; 3]);
+
+impl SharedFootprint {
+    fn store(&self, Footprint { key_bytes, log_bytes, incoming_bytes }: Footprint) {
+        for (shared, bytes) in self.0.iter().zip([key_bytes, log_bytes, incoming_bytes]) {
+            shared.store(bytes, Relaxed);
+        }
+    }
+
+    fn load(&self) -> Footprint {
+        let [key_bytes, log_bytes, incoming_bytes] = self.0.each_ref().map(|it| it.load(Relaxed));
+        Footprint { key_bytes, log_bytes, incoming_bytes }
+    }
+}
 
 /// Its engine writes it after each turn.
 #[derive(Default)]
 pub(super) struct SharedUsage {
-    memory_bytes: AtomicU64,
-    log_bytes: AtomicU64,
-    incoming_bytes: AtomicU64,
-    durable_incoming_bytes: AtomicU64,
+    durable: SharedFootprint,
+    volatile: SharedFootprint,
     catching_up: AtomicU64,
     snapshot_recipients: ArcSwap<Vec<u32>>,
 }
 
 impl SharedUsage {
     pub(super) fn store(&self, usage: &Usage) {
-        self.memory_bytes.store(usage.memory_bytes, Relaxed);
-        self.log_bytes.store(usage.log_bytes, Relaxed);
-        self.incoming_bytes.store(usage.incoming_bytes, Relaxed);
-        self.durable_incoming_bytes.store(usage.durable_incoming_bytes, Relaxed);
+        self.durable.store(usage.durable);
+        self.volatile.store(usage.volatile);
         self.catching_up.store(usage.catching_up, Relaxed);
         if **self.snapshot_recipients.load() != usage.snapshot_recipients {
             self.snapshot_recipients.store(Arc::new(usage.snapshot_recipients.clone()));
@@ -32,10 +44,8 @@ impl SharedUsage {
 
     pub(super) fn load(&self) -> Usage {
         Usage {
-            memory_bytes: self.memory_bytes.load(Relaxed),
-            log_bytes: self.log_bytes.load(Relaxed),
-            incoming_bytes: self.incoming_bytes.load(Relaxed),
-            durable_incoming_bytes: self.durable_incoming_bytes.load(Relaxed),
+            durable: self.durable.load(),
+            volatile: self.volatile.load(),
             catching_up: self.catching_up.load(Relaxed),
             snapshot_recipients: self.snapshot_recipients.load().to_vec(),
         }

@@ -167,3 +167,21 @@ fn a_server_that_has_no_room_for_its_copy_of_a_new_map_starts_and_keeps_it_later
     neighbour.set_len(0).unwrap();
     wait_until("it has its next copy", || kept() == cluster.map);
 }
+
+#[test]
+fn volatile_keys_that_outgrow_the_disk_leave_it_to_durable_writes() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let mut cluster = Cluster::stopped(1, 1, |config| config.disk_reserve_bytes = 0);
+    cluster.map.caches[0].class = oncue_cache::Class::Volatile;
+    let _mount = Mount::new(cluster.folder(0), 64);
+    cluster.start_all();
+    let volatile = cluster.session();
+    let durable = cluster.session_of(Cache::new(&cluster.map, "other").unwrap());
+    for key in 0..200 {
+        write(&volatile, large(key));
+        write(&durable, Write::set(format!("k{key}"), "value"));
+        assert!(cluster.server(0).has_disk_room());
+    }
+}

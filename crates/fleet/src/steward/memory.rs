@@ -2,9 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use oncue_cache::ShardMap;
+use oncue_cache::{CacheEntry, ShardMap};
 
 use super::survey::Survey;
+
+/// What a replica of this size counts against a server's limit, wherever it is or may go. A volatile
+/// cache may fill all that is free, and makes room by itself.
+pub(super) fn charge(cache: &CacheEntry, bytes: u64) -> u64 {
+    if cache.is_volatile() { 0 } else { bytes }
+}
 
 /// Servers and caches are indices into the map.
 pub(super) struct Memory {
@@ -43,9 +49,10 @@ impl Memory {
         let total = |mut held: Vec<(&str, usize)>| {
             held.sort_unstable();
             held.dedup();
-            // A volatile cache may fill all that is free, and makes room by itself.
-            held.retain(|(cache, _)| !map.cache(cache).is_ok_and(|cache| cache.is_volatile()));
-            held.iter().map(bytes).sum()
+            let charged = |it: &(&str, usize)| {
+                map.cache(it.0).map_or(bytes(it), |cache| charge(cache, bytes(it)))
+            };
+            held.iter().map(charged).sum()
         };
         let limit = |name| survey.capacities.get(name).map(|it| it.memory_limit_bytes);
         Self {

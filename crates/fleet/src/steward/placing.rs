@@ -9,7 +9,7 @@ use oncue_cache::{
     CacheEntry, MoveEntry, REPLICAS_MAX, ReplicaStatus, Replicas, ServerState, ShardMap, ShardTable,
 };
 
-use super::memory::Memory;
+use super::memory::{Memory, charge};
 use super::peers::{Peers, Scatter};
 use super::plan::Deed;
 use super::survey::{Ages, Survey};
@@ -229,6 +229,10 @@ impl<'a> Placer<'a> {
         self.memory.shard_bytes(seat.cache, seat.shard)
     }
 
+    fn charged_bytes(&self, seat: Seat) -> u64 {
+        charge(&self.map.caches[seat.cache], self.bytes(seat))
+    }
+
     fn servers(&self, seat: Seat) -> &[usize] {
         &self.shards[seat.cache][seat.shard]
     }
@@ -296,7 +300,7 @@ impl<'a> Placer<'a> {
 
     /// Nothing is known of a server that is silent.
     fn is_too_full(&self, seat: Seat, server: usize) -> bool {
-        self.memory.would_overfill(server, self.bytes(seat)) || self.lack_disk[server]
+        self.memory.would_overfill(server, self.charged_bytes(seat)) || self.lack_disk[server]
     }
 
     /// The servers that would keep a replica's shard in the most failure domains.
@@ -327,7 +331,8 @@ impl<'a> Placer<'a> {
         let heir = best.clone().find(is_heir).filter(|heir| is_sound(heir) || !is_late);
         let (bytes, stayers) = (self.bytes(seat), self.stayers(seat));
         let burden = |&server: &usize| {
-            let (tenths, load) = (self.memory.tenths_with(server, bytes), self.load(server));
+            let (tenths, load) =
+                (self.memory.tenths_with(server, self.charged_bytes(seat)), self.load(server));
             let Scatter { new_pairs, excess, .. } = self.scatter(stayers, server);
             let harm = (failures(server), tenths >= NEARLY_FULL_TENTHS, excess);
             (harm, tenths, self.surplus(load + 1), new_pairs, load, self.traffic.to(server))
@@ -408,7 +413,7 @@ impl<'a> Placer<'a> {
 
     /// Whether the server's memory allows a seat's move.
     fn fits(&self, seat: Seat, bundle: &Bundle, server: usize, is_parted: bool) -> bool {
-        let bytes = self.bytes(seat);
+        let bytes = self.charged_bytes(seat);
         !self.memory.would_overfill(server, bytes)
             && (is_parted
                 || self.memory.tenths_with(server, bytes)
@@ -441,7 +446,7 @@ impl<'a> Placer<'a> {
             }
         }
         self.traffic.add(to, self.bytes(seat));
-        self.memory.reserve(to, self.bytes(seat));
+        self.memory.reserve(to, self.charged_bytes(seat));
         self.map.caches[cache].moves.insert(shard, MoveEntry { rank, to, is_called_off: false });
         let ([from, to], cache) =
             ([from, to].map(|server| &self.map.servers[server].name), &self.map.caches[cache].name);

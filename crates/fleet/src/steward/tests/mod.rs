@@ -589,3 +589,25 @@ fn a_shard_moves_again_only_once_all_but_a_few_servers_have_saved_its_last_move(
     assert_eq!(fleet.held_by("s0") + fleet.held_by("s1"), 0);
     assert_eq!(unsaved_map(&fleet.map, &fleet.survey()), None);
 }
+
+#[test]
+fn volatile_replicas_that_fill_their_servers_move_to_a_new_one_and_off_a_drained_one() {
+    let mut fleet = Fleet::new(3, 4);
+    fleet.map = ShardMap::spread((0..3).map(|it| server(it, 4)).collect(), &["a"], 4);
+    fleet.map.caches[0].class = oncue_cache::Class::Volatile;
+    fleet.shard_bytes = CAPACITY.memory_limit_bytes / 4;
+    // `Fleet::run` would take a server that is at its limit for a failure.
+    let settle = |fleet: &mut Fleet| {
+        for _ in 0..60 {
+            fleet.now += Duration::from_secs(1);
+            let survey = fleet.survey();
+            fleet.ages.update(&fleet.map, &survey, fleet.now);
+            plan::step(&mut fleet.map, &survey, &fleet.ages);
+        }
+        fleet.spread()
+    };
+    edits::add(&mut fleet.map, &server(3, 4)).unwrap();
+    assert_eq!(settle(&mut fleet), (3, 3));
+    fleet.map.servers[0].state = ServerState::Draining;
+    assert_eq!(settle(&mut fleet), (4, 4));
+}

@@ -1,0 +1,152 @@
+//! What replicas take of their server's memory, and whose bytes count against whom.
+//!
+//! Volatile replicas have what the durable ones leave. So they heed the bytes of both classes, and
+//! nothing that they hold ever counts against a durable one.
+
+use std::ops::{Add, Sub};
+
+use crate::{Headroom, Replica};
+
+/// Log in memory and snapshots on their way in may take a server this far past its memory limit.
+const HEADROOM_BYTES: u64 = 256 << 20;
+
+/// The memory of some replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// Their keys and values.
+    pub key_bytes: u64,
+    /// Their logs.
+    pub log_bytes: u64,
+    /// The snapshots that they are receiving.
+    pub incoming_bytes: u64,
+}
+
+impl Footprint {
+    const NONE: Self = Self { key_bytes: 0, log_bytes: 0, incoming_bytes: 0 };
+
+    /// For durable replicas, how much of the memory limit the volatile keys must leave to them.
+    pub fn claimed_bytes(self) -> u64 {
+        self.key_bytes + self.incoming_bytes + self.log_bytes.saturating_sub(HEADROOM_BYTES)
+    }
+
+    /// What they leave to one of them, which is receiving `own_incoming_bytes`.
+    pub(crate) fn headroom(self, limit_bytes: u64, own_incoming_bytes: u64) -> Headroom {
+        let bytes_max = limit_bytes.saturating_add(HEADROOM_BYTES);
+        Headroom {
+            is_used_up: self.key_bytes + self.log_bytes + self.incoming_bytes > bytes_max,
+            snapshot_bytes_max: bytes_max.saturating_sub(self.incoming_bytes - own_incoming_bytes),
+        }
+    }
+
+    fn combine(&mut self, other: Self, operation: fn(u64, u64) -> u64) {
+        self.key_bytes = operation(self.key_bytes, other.key_bytes);
+        self.log_bytes = operation(self.log_bytes, other.log_bytes);
+        self.incoming_bytes = operation(self.incoming_bytes, other.incoming_bytes);
+    }
+}
+
+/// What some replicas take of their server.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The memory of those that are durable.
+    pub durable: Footprint,
+    /// That of the others.
+    pub volatile: Footprint,
+    /// How many of them are catching up.
+    pub catching_up: u64,
+    /// The servers to which they are sending a large snapshot, once for each.
+    pub snapshot_recipients: Vec<u32>,
+}
+
+impl Usage {
+    /// That of no replica.
+    pub const NONE: Self = Self {
+        durable: Footprint::NONE,
+        volatile: Footprint::NONE,
+        catching_up: 0,
+        snapshot_recipients: Vec::new(),
+    };
+
+    pub(crate) fn of(replica: &Replica) -> Self {
+        let own = Footprint {
+            key_bytes: replica.memory_bytes(),
+            log_bytes: replica.log_bytes(),
+            incoming_bytes: replica.incoming_bytes(),
+        };
+        let (durable, volatile) =
+            if replica.is_volatile() { (Footprint::NONE, own) } else { (own, Footprint::NONE) };
+        Self {
+            durable,
+            volatile,
+            catching_up: replica.is_catching_up().into(),
+            snapshot_recipients: replica.snapshot_recipients().collect(),
+        }
+    }
+
+    /// Counts more replicas in.
+    pub fn add(&mut self, more: &Self) {
+        self.durable.combine(more.durable, u64::add);
+        self.volatile.combine(more.volatile, u64::add);
+        self.catching_up += more.catching_up;
+        self.snapshot_recipients.extend(&more.snapshot_recipients);
+    }
+
+    pub(crate) fn remove(&mut self, part: &Self) {
+        self.durable.combine(part.durable, u64::sub);
+        self.volatile.combine(part.volatile, u64::sub);
+        self.catching_up -= part.catching_up;
+        for server in &part.snapshot_recipients {
+            let at = self.snapshot_recipients.iter().position(|it| it == server);
+            self.snapshot_recipients.swap_remove(at.expect("it was added"));
+        }
+    }
+
+    pub(crate) fn incoming_bytes(&self) -> u64 {
+        self.durable.incoming_bytes + self.volatile.incoming_bytes
+    }
+
+    /// What counts against a replica of this class.
+    pub(crate) fn against(&self, is_volatile: bool) -> Footprint {
+        let mut counted = self.durable;
+        if is_volatile {
+            counted.combine(self.volatile, u64::add);
+        }
+        counted
+    }
+
+    /// Whether durable replicas may grow. Volatile ones evict instead.
+    pub(crate) fn has_durable_room(&self, limit_bytes: u64) -> bool {
+        self.durable.key_bytes < limit_bytes && !self.durable.headroom(limit_bytes, 0).is_used_up
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT_BYTES: u64 = 600 << 20;
+
+    #[test]
+    fn a_volatile_catch_up_takes_no_room_from_durable_replicas() {
+        let volatile =
+            Footprint { key_bytes: LIMIT_BYTES, log_bytes: 0, incoming_bytes: LIMIT_BYTES };
+        let usage = Usage { volatile, ..Usage::NONE };
+        let [durable, volatile] =
+            [false, true].map(|it| usage.against(it).headroom(LIMIT_BYTES, 0));
+        assert!(usage.has_durable_room(LIMIT_BYTES));
+        assert!(!durable.is_used_up && durable.snapshot_bytes_max >= LIMIT_BYTES);
+        assert!(volatile.is_used_up && volatile.snapshot_bytes_max == HEADROOM_BYTES);
+    }
+
+    #[test]
+    fn durable_logs_push_volatile_keys_out_before_they_have_writes_refused() {
+        let with_log = |log_bytes| {
+            let usage =
+                Usage { durable: Footprint { log_bytes, ..Footprint::NONE }, ..Usage::NONE };
+            (usage.durable.claimed_bytes(), usage.has_durable_room(LIMIT_BYTES))
+        };
+        assert_eq!(with_log(HEADROOM_BYTES), (0, true));
+        assert_eq!(with_log(HEADROOM_BYTES + LIMIT_BYTES), (LIMIT_BYTES, true));
+        assert_eq!(with_log(HEADROOM_BYTES + LIMIT_BYTES + 1), (LIMIT_BYTES + 1, false));
+    }
+}
