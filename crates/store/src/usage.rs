@@ -52,7 +52,7 @@ pub struct Usage {
     pub durable: Footprint,
     /// That of the others.
     pub volatile: Footprint,
-    /// How many of them are catching up.
+    /// How many of them are catching up, or have just had a slow flush.
     pub catching_up: u64,
     /// The servers to which they are sending a large snapshot, once for each.
     pub snapshot_recipients: Vec<u32>,
@@ -78,7 +78,7 @@ impl Usage {
         Self {
             durable,
             volatile,
-            catching_up: replica.is_catching_up().into(),
+            catching_up: (replica.is_catching_up() || replica.was_disk_slow()).into(),
             snapshot_recipients: replica.snapshot_recipients().collect(),
         }
     }

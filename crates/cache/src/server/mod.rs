@@ -54,6 +54,7 @@ mod inbox;
 mod interleavings;
 mod inventory;
 mod links;
+mod lookout;
 mod map_saver;
 mod outlets;
 mod pruner;
@@ -225,6 +226,8 @@ impl Server {
     fn start_recorder(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
         let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
         self.spawn("store-recorder", move || recorder::make_rounds(&shared, &client))?;
+        let (shared, client) = (Arc::clone(&self.shared), self.client.clone());
+        self.spawn("store-lookout", move || lookout::keep_asking(&shared, &client))?;
         let shared = Arc::clone(&self.shared);
         self.spawn("store-records", move || recorder::keep_saving(&shared, &disk))
     }

@@ -144,20 +144,7 @@ impl Replica {
     ) {
         let (kind, term) = (message.kind, message.term);
         let idle = message.is_idle_heartbeat(sender.log_end.index);
-        let believed = match kind {
-            Kind::Heartbeat => true,
-            Kind::Append => self.can_queue_flushes(),
-            Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
-            Kind::PreVote => self.may_vote() && !self.is_loyal(),
-            Kind::Vote if self.may_have_led(term) => false,
-            // The library would take a newcomer for its leaver, and repeat a vote for that one.
-            Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
-            Kind::PreVoteResponse => self.may_take_vote_of(from),
-            Kind::VoteResponse => self.may_take_vote_of(from) && !self.may_have_led(term),
-            Kind::TimeoutNow => self.may_campaign(),
-        };
-        // To the library, term 0 marks a message from itself.
-        if !believed || term == 0 || !self.may_support(sender.log_end.max(self.log_end())) {
+        if !self.heeds((kind, term), from, sender) {
             return;
         }
         if kind == Kind::PreVote && self.overtakes_rival(term, sender.log_end) {
@@ -218,6 +205,26 @@ impl Replica {
             Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
             _ => {}
         }
+    }
+
+    fn heeds(&self, (kind, term): (Kind, u64), from: usize, sender: &Standing) -> bool {
+        let believed = match kind {
+            Kind::Heartbeat => true,
+            Kind::Append => self.can_queue_flushes(),
+            Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
+            Kind::PreVote => self.may_vote() && !self.is_loyal(),
+            Kind::Vote if self.may_have_led(term) => false,
+            // The library would take a newcomer for its leaver, and repeat a vote for that one.
+            Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
+            Kind::PreVoteResponse => self.may_take_vote_of(from),
+            Kind::VoteResponse => self.may_take_vote_of(from) && !self.may_have_led(term),
+            Kind::TimeoutNow => self.may_campaign(),
+        };
+        // To the library, term 0 marks a message from itself.
+        believed
+            && term > 0
+            && !self.is_waking()
+            && self.may_support(sender.log_end.max(self.log_end()))
     }
 
     fn may_vote(&self) -> bool {
@@ -309,6 +316,10 @@ impl Replica {
             let suspect =
                 self.peers[rank].present(self.now).is_some_and(|standing| !standing.trusted);
             let unheard = self.leads() && !self.counts(rank);
+            if self.awaits_word_of(rank) {
+                // A greeting that names nobody is always answered.
+                self.post_to(self.roster().members[rank], None, Body::Hello);
+            }
             if std::mem::take(&mut self.peers[rank].needs_greeting)
                 || unsettled
                 || suspect
@@ -356,7 +367,7 @@ impl Replica {
             room: self.own_room(),
             space: self.space(),
             stopping: self.stopping,
-            is_server_catching_up: self.is_server_catching_up,
+            is_better_led_elsewhere: self.is_server_catching_up || self.was_disk_slow(),
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,
@@ -375,7 +386,11 @@ impl Replica {
     fn spurns(&self, rank: usize) -> bool {
         let has_say = self.life.trusted && !self.is_following();
         let needs_both = self.is_leaving(self.settings.rank) && !self.has_stand_in();
-        has_say && self.peers[rank].standing.is_some() && (needs_both || !self.counts(rank))
+        let are_both_short = |it: Standing| {
+            self.is_past_leases() && !self.may_support(it.log_end.max(self.log_end()))
+        };
+        let is_of_no_use = |it| needs_both || !self.counts(rank) || are_both_short(it);
+        has_say && self.peers[rank].standing.is_some_and(is_of_no_use)
     }
 
     pub(super) fn progress_of(&mut self, rank: usize) -> &mut raft::Progress {

@@ -11,6 +11,9 @@ use oncue_fleet::steward::{self, Survey};
 use crate::flags::{self, MapFlag};
 use crate::{node, output, silences};
 
+const TOO_FEW_REPLICAS: &str = "was added with too few replicas, so one crash stops it and it cannot \
+    move; stop the writers, run `oncue backup`, and restore that into a new cluster";
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -62,22 +65,32 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(server_table(&map, &survey));
     lines.extend(survey.denials.iter().map(|(server, why)| format!("{server}: {why}")));
     lines.extend(silences.iter().map(silences::describe));
-    lines.extend(super::check_not_set_back(&source, &survey).err().map(|it| it.to_string()));
+    let set_back = source.check_not_set_back(survey.latest_version()).err();
+    lines.extend(set_back.iter().map(ToString::to_string));
     lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
     lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {
+        let lacks_replicas = oncue_fleet::edits::lacks_replicas(&map, cache);
+        if lacks_replicas {
+            lines.push(format!("{} {TOO_FEW_REPLICAS}", cache.name));
+        }
         for shard in 0..cache.shards.len() {
             let (ready, remarks) = examine(&map, &survey, cache, shard);
-            (count, short) = (count + 1, short + usize::from(ready < cache.shards[shard].len()));
+            (count, short) = (
+                count + 1,
+                short + usize::from(lacks_replicas || ready < cache.shards[shard].len()),
+            );
             lines.extend(remarks.iter().map(|it| format!("{}/{shard} {it}", cache.name)));
         }
     }
     lines.push(format!("{} of {count} shards have all their replicas ready", count - short));
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
+    // Its shards serve now, but none would after a power cut.
+    ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
     Ok(())
 }
 
