@@ -89,9 +89,19 @@ Each had about 45 s on a busy machine, and found nothing. `store_messages` now a
 | `log_reader` | 2,965 | 3,162 |
 | `snapshot_reader` | 455,922 | 2,297 |
 
+## Policies, whole folders and the order of a backup
+
+| target | what it checks | inputs tried | edges | found |
+|---|---|---|---|---|
+| `policy` | The credentials allow just what the text lists, or nothing is written. | 7,125,192 | 3,709 | nothing |
+| `folder` | Harm to any file of a real folder of format 11 changes no value unnoticed, in an export before a start or after one. | 4,318 | 6,313 | nothing |
+| `backup_order` | The keys that a restore would write are those that it checked. | 1,490,498, after the fixes | 341 | [two bugs](bugs/two-scans-of-a-backup-share-a-number.md) |
+
+The search of `folder` is shallow: its log has 6.6 MB, so a busy machine tried four inputs a second. No bug was planted for it, or for `policy`.
+
 ## Not covered
 
-`pair_keys` tries only datagrams that must not open. No target reads a policy, a data folder's small files or a log of format 11, or runs a restore's checks of the order of frames.
+`pair_keys` tries only datagrams that must not open. `folder` opens the log and the small files as a start does, but starts no replica, and does not harm the proof in memory.
 
 Raft's messages are fuzzed only as far as their decoding. No fuzzer found the flaws in
 [what a recording can do](encryption.md#what-a-second-reading-found), nor that a client could ask a shard to remember it for

@@ -3,8 +3,10 @@
 // The command has no library.
 #[path = "../../crates/cli/src/commands/backup/archive.rs"]
 mod archive;
+#[path = "../../crates/cli/src/commands/backup/order.rs"]
+mod order;
 
-use archive::{Frame, Writer};
+use archive::{Frame, Saved, SavedCache, Writer};
 use oncue_store::{ScanPart, decode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -40,4 +42,36 @@ fn frames_of(file: &[u8]) -> Option<Vec<Frame>> {
         Ok(())
     };
     archive::read(file, take).ok().map(|()| frames)
+}
+
+/// Each two bytes are a sound frame. If their order passes, every shard was scanned, and the keys
+/// that a restore would write, which it picks by their scans' numbers, are those that it checked.
+pub(crate) fn run_order(input: &[u8]) {
+    let frame = |&[kind, detail]: &[u8; 2]| {
+        let (scan, detail) = (u64::from(kind >> 2 & 3), usize::from(detail));
+        let cache = |place: usize| SavedCache {
+            name: (detail >> (2 + place) & 1).to_string(),
+            shards: [1, 2, 0, usize::MAX][detail >> (4 + 2 * place) & 3],
+            quota_mib: None,
+        };
+        let key = Saved { key: vec![kind], value: Vec::new(), flags: 0, expires_unix_ms: None };
+        match kind & 3 {
+            0 => Frame::Caches((0..(detail & 3).min(2)).map(cache).collect()),
+            1 => Frame::Begun { scan, cache: detail & 3, shard: detail >> 2 & 3 },
+            2 => Frame::Keys(scan, vec![key]),
+            _ => Frame::Finished(scan),
+        }
+    };
+    let (frames, mut file) = (Vec::from_iter(input.as_chunks().0.iter().map(frame)), Vec::new());
+    let mut writer = Writer::new(&mut file).unwrap();
+    frames.iter().chain([&Frame::End]).for_each(|frame| writer.put(frame).unwrap());
+    let read = order::read(&file[..], |_, _, batches: &mut usize| *batches += 1);
+    let Ok((caches, scans)) = read else { return };
+    for cache in caches.iter().filter(|it| it.shards > 0) {
+        assert_eq!(scans.values().filter(|it| it.0 == cache.name).count(), cache.shards);
+    }
+    for (scan, (_, checked)) in scans {
+        let written = frames.iter().filter(|it| matches!(it, Frame::Keys(of, _) if *of == scan));
+        assert_eq!(written.count(), checked, "keys of another scan would be restored");
+    }
 }

@@ -19,6 +19,7 @@ mod gateway_connection;
 mod gateway_parser;
 mod gateway_store;
 mod map_change;
+mod policy;
 mod protocol;
 mod store_messages;
 
@@ -35,13 +36,17 @@ pub const TARGETS: &[(&str, Target)] = &[
     // A credential's file, and datagrams that are sealed with one pair's key.
     ("credential", credentials::run_file),
     ("pair_keys", credentials::run_datagram),
+    // Who may call whom, and the credentials that follow.
+    ("policy", policy::run),
     // The store's frames and requests, from a peer that has the secret.
     ("store_messages", store_messages::run),
     // A data folder's files, after any harm.
     ("log_reader", disk::log::run),
     ("snapshot_reader", disk::snapshot::run),
+    ("folder", disk::folder::run),
     // A backup's file behind its checksums, and the parts of a scan that it is made from.
     ("backup", backup::run),
+    ("backup_order", backup::run_order),
     // A change to the shard map, as etcd holds it.
     ("map_change", map_change::run),
     // The memcached text protocol.

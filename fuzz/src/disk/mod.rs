@@ -1,6 +1,7 @@
 //! Random bytes never pass a checksum. So these write a sound file, harm it as the input says, and
 //! check that what is read back is either what was written or is known not to be.
 
+pub(crate) mod folder;
 pub(crate) mod log;
 pub(crate) mod snapshot;
 
@@ -42,6 +43,11 @@ enum Harm {
 
 fn harm_file(path: &Path, harms: &[Harm]) {
     let mut file = fs::read(path).unwrap();
+    harm(&mut file, harms);
+    fs::write(path, file).unwrap();
+}
+
+fn harm(file: &mut Vec<u8>, harms: &[Harm]) {
     for harm in harms {
         let size = file.len();
         let place = |at: u16| usize::from(at) % (size + 1);
@@ -60,7 +66,6 @@ fn harm_file(path: &Path, harms: &[Harm]) {
             Harm::Extend { byte, length } => file.resize(size + usize::from(length), byte),
         }
     }
-    fs::write(path, file).unwrap();
 }
 
 /// Any other error would stop a server at every start, instead of having it repaired.
@@ -71,6 +76,6 @@ fn assert_is_corruption(error: &io::Error) {
 }
 
 /// In memory if possible, since flushes would take all the time.
-fn scratch() -> TempDir {
+pub(crate) fn scratch() -> TempDir {
     tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }

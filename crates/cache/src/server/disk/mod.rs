@@ -62,3 +62,9 @@ pub use self::log::Log;
 pub(super) use self::log_file::LOG_FILE_BYTES;
 pub(super) use self::open::{Change, Disk, OTHER_FOUNDING, SavedMap};
 pub(super) use self::pins::COPIES;
+
+/// Opens a folder's log and small files as a start does, for the fuzzers, with no server.
+pub fn opens_with_a_whole_log(config: &crate::ServerConfig) -> Result<bool, crate::Error> {
+    let disk = Disk::open(config)?;
+    disk.load_records(&config.map).map(|_| !disk.log_was_damaged)
+}

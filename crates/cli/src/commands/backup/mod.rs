@@ -2,6 +2,7 @@
 
 mod archive;
 mod coverage;
+mod order;
 mod progress;
 mod reader;
 pub(crate) mod restore;

@@ -1,18 +1,19 @@
 //! `oncue restore`: checks a whole backup, and then writes its keys as any client would.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use oncue::{Client, Config, Outcome};
 use oncue_cache::{Cache, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of};
 use pollster::block_on;
 
-use super::archive::{self, DAMAGED, Frame, Saved};
+use super::archive::{self, Frame, Saved};
+use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
 use super::room::Needs;
@@ -145,41 +146,19 @@ fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {
 }
 
 fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
-    let (mut contents, mut caches) = (Contents::default(), Vec::new());
-    let (mut begun, mut shards) = (BTreeMap::new(), BTreeSet::new());
-    let mut progress = Progress::new();
-    archive::read(BufReader::new(file), |frame| {
-        match frame {
-            Frame::Caches(list) if caches.is_empty() => caches = list,
-            Frame::Begun { scan, cache, shard } => {
-                let cache = caches.get(cache).filter(|it| shard < it.shards).context(DAMAGED)?;
-                begun.insert(scan, (cache.name.clone(), shard, Spread::new()));
-            }
-            Frame::Keys(scan, keys) => {
-                progress.add(Amount::of(&keys), " checked");
-                let (name, _, spread) = begun.get_mut(&scan).context(DAMAGED)?;
-                let shards = shards_of(name);
-                for saved in unexpired(keys) {
-                    spread
-                        .entry(shard_of(&saved.key, shards))
-                        .or_default()
-                        .add(Amount::of(&[saved]));
-                }
-            }
-            Frame::Finished(scan) => {
-                let (name, shard, spread) = begun.remove(&scan).context(DAMAGED)?;
-                ensure!(shards.insert((name.clone(), shard)), DAMAGED);
-                let all = contents.caches.entry(name.clone()).or_default();
-                spread
-                    .into_iter()
-                    .for_each(|(shard, more)| all.entry(shard).or_default().add(more));
-                contents.scans.insert(scan, name);
-            }
-            _ => bail!(DAMAGED),
+    let (mut contents, mut progress) = (Contents::default(), Progress::new());
+    let (caches, scans) = order::read(BufReader::new(file), |name, keys, spread: &mut Spread| {
+        progress.add(Amount::of(&keys), " checked");
+        let shards = shards_of(name);
+        for saved in unexpired(keys) {
+            spread.entry(shard_of(&saved.key, shards)).or_default().add(Amount::of(&[saved]));
         }
-        Ok(())
     })?;
-    ensure!(shards.len() == caches.iter().map(|it| it.shards).sum::<usize>(), "it lacks a shard");
+    for (scan, (name, spread)) in scans {
+        let all = contents.caches.entry(name.clone()).or_default();
+        spread.into_iter().for_each(|(shard, more)| all.entry(shard).or_default().add(more));
+        contents.scans.insert(scan, name);
+    }
     contents.quotas_mib.extend(caches.into_iter().filter_map(|it| Some((it.name, it.quota_mib?))));
     Ok(contents)
 }
