@@ -1,4 +1,4 @@
-//! `oncue bench` and `oncue demo`, on real processes. Nothing here depends on how fast they are.
+//! `oncue bench` and `oncue demo`, on real processes. Only the ignored test depends on speed.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -265,4 +265,17 @@ fn writes_stop_for_under_200_ms_while_servers_fail_and_return() {
     assert!(command.arg(&path).status().unwrap().success());
     let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
     assert!(report["write_gap_max_ms"].as_f64().unwrap() <= 200.0, "{}", report["write_gaps"]);
+}
+
+#[test]
+#[ignore = "needs quiet CPUs"]
+fn a_real_swamped_server_lets_under_one_call_in_a_thousand_time_out() {
+    let (folder, workload) = (tempfile::tempdir().unwrap(), "/../../workloads/swamped.toml");
+    let path = folder.path().join("r.json");
+    let mut command = oncue();
+    command.arg("bench").arg(env!("CARGO_MANIFEST_DIR").to_owned() + workload);
+    assert!(command.args(["--on", "slice", "--json"]).arg(&path).status().unwrap().success());
+    let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let count = |field: &str| report[field].as_u64().unwrap();
+    assert!(1000 * count("timeouts") <= count("offered"), "{report}");
 }

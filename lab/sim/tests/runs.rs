@@ -121,7 +121,7 @@ fn uplinks_with_their_usual_buffers_do_not_collapse() {
 #[ignore = "known bug, at times: full-uplinks-collapse"]
 fn uplinks_with_their_usual_buffers_shed_what_they_cannot_carry() {
     let report = run_past_uplinks_with_their_usual_buffers();
-    assert!(report.calls.within_slo > 0.35 && report.calls.pages_whole_5ms > 0.25, "{report}");
+    assert!(report.calls.within_slo > 0.4 && report.calls.pages_whole_5ms > 0.3, "{report}");
     assert!(report.calls.timeouts * 1000 < report.calls.offered, "{report}");
 }
 

@@ -106,6 +106,15 @@ fn former_servers_with_the_first_map_learn_from_the_others_that_their_shard_has_
 /// The shard may have moved to any of those. A proof says nothing about that.
 #[test]
 fn servers_that_have_all_just_started_wait_for_witnesses_that_are_silent() {
+    start_beside_silent_witnesses(false);
+}
+
+#[test]
+fn a_witness_with_an_empty_disk_speaks_for_none_that_is_silent() {
+    start_beside_silent_witnesses(true);
+}
+
+fn start_beside_silent_witnesses(is_emptied: bool) {
     for has_proofs in [false, true] {
         let (mut cluster, _) = cluster();
         (0..3).for_each(|server| match has_proofs {
@@ -120,8 +129,9 @@ fn servers_that_have_all_just_started_wait_for_witnesses_that_are_silent() {
         };
         // Longer than the five seconds after which a draining server is given up.
         expect_to_wait(&cluster, 7, "drain s");
-        // With an empty disk, s4 cannot speak for s5.
-        cluster.empty(4);
+        if is_emptied {
+            cluster.empty(4);
+        }
         cluster.try_start(4).unwrap();
         expect_to_wait(&cluster, 2, "an answer from s5;");
         cluster.map.servers[5].state = ServerState::Draining;

@@ -104,7 +104,7 @@ fn random_binary_requests_get_the_replies_that_memcached_gives() {
         (&[0x05, 0x15, 0x06, 0x16], count(u32::MAX), b""),
         (&[0x04], vec![], b""),
     ];
-    for round in 0..2000 {
+    for round in 0..3000 {
         let (opcodes, extras, value) = kinds.choose(&mut coin).unwrap();
         let key = *[&b"a"[..], b"b c", b"\0\r\n\xff"].choose(&mut coin).unwrap();
         let (opcode, condition) = (*opcodes.choose(&mut coin).unwrap(), coin.random_range(0..6));

@@ -181,7 +181,7 @@ async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
     disk.set_away(true);
     let began = Instant::now();
     let replies = ask(&shared, &disk, sets(5000, 1000, "")).await;
-    assert!(began.elapsed() < Duration::from_secs(30), "it waits again and again");
+    assert!(began.elapsed() < Duration::from_secs(20), "it waits again and again");
     assert_eq!(replies.len(), 5000);
     for (key, reply) in replies.iter().enumerate() {
         let is_dead = shard_of(format!("k{key}").as_bytes(), 2) == 0;

@@ -159,7 +159,7 @@ fn a_lone_call_passes_a_long_page() {
 
 #[test]
 fn requests_of_many_datagrams_are_granted_together() {
-    for (bytes, grants_max) in [(300, 14), (1000, 14), (4000, 20)] {
+    for (bytes, grants_max) in [(300, 12), (1000, 13), (4000, 20)] {
         for mut world in both_worlds(1) {
             let calls = sized_page(&mut world, (0, READ), 100, bytes);
             world.assert_drains();

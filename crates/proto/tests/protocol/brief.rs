@@ -114,7 +114,7 @@ fn a_probe_that_crosses_its_answer_draws_nothing() {
         world.run_for(micros(3000));
         assert!(world.is_answered(call));
         // One that comes before the answer has left draws a pong.
-        let may_pong = world.counters().probes > probes && handler_us >= 730;
+        let may_pong = world.counters().probes > probes && handler_us >= 750;
         assert!(world.sent[1].0 - sent <= 1 + usize::from(may_pong), "{handler_us} µs");
     }
 }

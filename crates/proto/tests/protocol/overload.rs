@@ -328,8 +328,11 @@ fn answered_by_class<const N: usize>(percent: u64, classes: [PageClass; N]) -> [
 
 #[test]
 fn an_overload_sheds_background_pages_first_and_critical_ones_last() {
-    let [background, normal] = answered_by_class(170, [PageClass::Background, PageClass::Normal]);
-    assert!(background > 0.05 && normal >= 0.99, "{background} and {normal}");
+    for (percent, least) in [(170, 0.05), (200, 0.0)] {
+        let [background, normal] =
+            answered_by_class(percent, [PageClass::Background, PageClass::Normal]);
+        assert!(background >= least && normal >= 0.99, "{background} and {normal} at {percent}%");
+    }
     let [background, normal, critical] =
         answered_by_class(210, [PageClass::Background, PageClass::Normal, PageClass::Critical]);
     assert!(background < 0.01 && normal > 0.3 && critical == 1.0, "{normal} and {critical}");
