@@ -27,7 +27,9 @@ pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), E
     if map.server_index(old).is_err() && map.servers.iter().any(is_heir) {
         return Ok(());
     }
-    let domain = new.domain.clone().or(map.servers[map.server_index(old)?].domain.clone());
+    // An heir that the map has already stays where it is.
+    let place = map.server_index(&new.name).unwrap_or(map.server_index(old)?);
+    let domain = new.domain.clone().or(map.servers[place].domain.clone());
     put(map, ServerEntry { domain, state: ServerState::Active, ..new.clone() })?;
     vacate(map, old, ServerState::ReplacedBy(new.name.clone()))
 }
@@ -58,10 +60,24 @@ pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
         ))),
         Err(_) => {
             let served_by = map.caches.first().map(|first| first.service().into());
-            map.caches.push(CacheEntry { served_by, ..cache });
+            let cache = CacheEntry { served_by, ..cache };
+            if lacks_replicas(map, &cache) {
+                return Err(invalid(format!(
+                    "too few servers take shards, so {} would lack replicas for good; start or add \
+                     those that are gone or drained. Nothing was changed",
+                    cache.name
+                )));
+            }
+            map.caches.push(cache);
             Ok(())
         }
     }
+}
+
+/// Whether a cache was added with fewer replicas of a shard than the map's first cache has.
+pub fn lacks_replicas(map: &ShardMap, cache: &CacheEntry) -> bool {
+    let least = |cache: &CacheEntry| cache.shards.iter().map(|servers| servers.len()).min();
+    cache.served_by.is_some() && least(cache) < map.caches.first().and_then(least)
 }
 
 /// Changes a cache's [quota](CacheEntry::quota_mib).
@@ -83,6 +99,10 @@ pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> 
 }
 
 fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
+    if server.name.is_empty() || server.address.ip().is_unspecified() || server.address.port() == 0
+    {
+        return Err(invalid("give the server a name, and an address that others can call".into()));
+    }
     let Ok(index) = map.server_index(&server.name) else {
         map.servers.push(server);
         return Ok(());
