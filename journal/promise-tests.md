@@ -156,7 +156,7 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
   `a_rolled_back_pair_does_not_outvote_*`‡, `a_rolled_back_pair_that_has_run_by_itself_*`‡,
   `an_old_disk_with_the_latest_term_*`‡, `restored_images_*`‡, `one_restored_image_*`‡, `a_restored_image_of_a_newcomer_*`‡, `a_restored_leader_that_restarts_*`‡, `an_empty_or_old_disk_between_*`‡,
   `a_whole_disk_that_is_behind_two_logs_*`‡, `a_damaged_disk_of_one_log_*`‡, `the_third_does_not_follow_*`‡, `a_third_that_can_only_listen_*`‡,
-  `a_log_that_is_not_shown_to_be_part_*`‡, `of_two_logs_that_meet_*`, and the model checks `a_third_that_knows_of_no_admission_*`,
+  `a_damaged_log_that_is_not_shown_*`‡, `of_two_logs_that_meet_*`, and the model checks `a_third_that_knows_of_no_admission_*`,
   `a_rolled_back_pair_stops_once_it_is_told` and
   `a_rolled_back_pair_that_ran_unheard_*`.
 

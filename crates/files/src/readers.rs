@@ -92,7 +92,8 @@ impl Readers {
         Ok(())
     }
 
-    /// The access list by which a former owner or group still reads, and the new group gains nothing.
+    /// The access list by which a former owner or group still reads, and the new group gains
+    /// nothing.
     fn list_naming(&self, readers: u32, owner: Option<u32>, group: Option<u32>) -> Vec<u8> {
         let (mask, others) = (readers >> 3, readers & READ);
         let mut rights = BTreeMap::from([((OWN_GROUP, NO_ID), mask)]);

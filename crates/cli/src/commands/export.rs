@@ -31,7 +31,8 @@ pub(super) fn discard(path: &Path, force: bool) -> Result<()> {
     let shown = path.display();
     let path = &path.canonicalize().with_context(|| format!("cannot find {shown}"))?;
     let is_kept = |parent: &Path| parent.ends_with("set-aside") || parent.ends_with("damaged");
-    // A user may call any folder `damaged`. A server ends each copy's name in seconds and nanoseconds.
+    // A user may call any folder `damaged`. A server ends each copy's name in seconds and
+    // nanoseconds.
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_dated = matches!(Vec::from_iter(name.rsplitn(3, '-'))[..], [nanos, seconds, _]
         if nanos.len() == 9 && [nanos, seconds].iter().all(|it| it.parse::<u64>().is_ok()));

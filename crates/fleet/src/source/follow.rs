@@ -152,8 +152,8 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
         }
     }
 
-    /// For the time of one watch. If a server dies before all have restarted, its repair needs those
-    /// that have not, and they cannot restart without it.
+    /// For the time of one watch. If a server dies before all have restarted, its repair needs
+    /// those that have not, and they cannot restart without it.
     fn follow_successor(&self, old: &Etcd, new: &Etcd) -> Result<(), Error> {
         let with_way_to = |etcd: &Etcd, map: &ShardMap| {
             Arc::new(ShardMap { etcd: Some(etcd.entry().clone()), ..map.clone() })

@@ -67,8 +67,8 @@ impl MapSource {
         Ok(source)
     }
 
-    /// The way to a map that has left `old`: that of this process's file, once that has changed, and
-    /// until then the old login. The old `ca_file` decides who may be shown that.
+    /// The way to a map that has left `old`: that of this process's file, once that has changed,
+    /// and until then the old login. The old `ca_file` decides who may be shown that.
     pub(super) fn successor(&self, old: &Etcd, moved_to: &EtcdEntry) -> Result<Etcd, Error> {
         let EtcdEntry { endpoints, key, .. } = moved_to.clone();
         let in_file = self.0.file.load().ok().and_then(|map| map.etcd);

@@ -25,8 +25,8 @@ impl Locator {
         (Self { questions, answers }, work)
     }
 
-    /// Gives silent servers the addresses that have been found for them, and says whether there were
-    /// any. It never waits.
+    /// Gives silent servers the addresses that have been found for them, and says whether there
+    /// were any. It never waits.
     pub(super) fn relocate(&self, map: &mut ShardMap, survey: &Survey) -> bool {
         let mut has_moved = false;
         for found in self.answers.try_recv().into_iter().flatten() {

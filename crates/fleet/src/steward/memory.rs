@@ -6,8 +6,8 @@ use oncue_cache::{CacheEntry, ShardMap};
 
 use super::survey::Survey;
 
-/// What a replica of this size counts against a server's limit, wherever it is or may go. A volatile
-/// cache may fill all that is free, and makes room by itself.
+/// What a replica of this size counts against a server's limit, wherever it is or may go. A
+/// volatile cache may fill all that is free, and makes room by itself.
 pub(super) fn charge(cache: &CacheEntry, bytes: u64) -> u64 {
     if cache.is_volatile() { 0 } else { bytes }
 }

@@ -116,8 +116,8 @@ fn is_on_duty(map: &ShardMap, name: &str) -> bool {
     has_work && stewards(map).iter().any(|&server| map.servers[server].name == name)
 }
 
-/// Servers take only a later map than their own, so an old one in etcd would reach none of them, and
-/// yet be believed by commands and by whoever starts with an old copy.
+/// Servers take only a later map than their own, so an old one in etcd would reach none of them,
+/// and yet be believed by commands and by whoever starts with an old copy.
 fn check_refill(own: &ShardMap, survey: &Survey, waited: Duration) -> Result<(), Error> {
     let problem = if survey.latest_version() > own.version {
         "a server has a later one than this steward; if that lasts, run `oncue cluster use-etcd` on \

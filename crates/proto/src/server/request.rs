@@ -239,6 +239,12 @@ impl Server {
             Reason::Declined | Reason::Deflected => tally.redirected += 1,
             Reason::Forgotten => tally.abandoned += u64::from(was_running),
         });
+        let request = &self.requests[key];
+        if matches!(request.stage, Stage::Answered(_)) && !request.is_timed {
+            // It counts as answered, and the latencies must not lack just the slowest of those.
+            let latency = self.sessions[request.session].heard_at - request.announced_at;
+            self.tallies.count(request.target, |tally| tally.latency.record(latency));
+        }
         if reason == Reason::Forgotten
             && matches!(self.requests[key].stage, Stage::Running { has_handler: true })
         {

@@ -55,7 +55,7 @@ pub struct Tally {
     pub abandoned: u64,
     /// Grants given for their bytes.
     pub grants: u64,
-    /// From a request's first datagram reaching the kernel to its response being sent.
+    /// From a request's first datagram reaching the kernel to its response being sent or given up.
     pub latency: Histogram,
 }
 

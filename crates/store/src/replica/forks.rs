@@ -165,8 +165,8 @@ impl Replica {
         }
     }
 
-    /// Stops, if what it has applied may be the last copy of saved writes, and this peer cannot tell
-    /// that its snapshot has them. The peers go on, since nothing is known against them.
+    /// Stops, if what it has applied may be the last copy of saved writes, and this peer cannot
+    /// tell that its snapshot has them. The peers go on, since nothing is known against them.
     pub(super) fn stop_if_unvouched_by(&mut self, rank: usize) {
         // An earlier release says that it cannot tell even of entries that it has checked.
         let has_forgotten = |it: Standing| it.applied >= self.state.summary.index + PLACES_KEPT;

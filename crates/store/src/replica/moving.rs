@@ -216,7 +216,8 @@ impl Replica {
         self.moving.dropped = self.roster_in_log().or(self.moving.dropped);
     }
 
-    /// Whether the map or a log has had a move of this rank, whose end the replica has not heard of.
+    /// Whether the map or a log has had a move of this rank, whose end the replica has not heard
+    /// of.
     pub(super) fn may_have_left(&self, rank: usize) -> bool {
         let is_open = |wish: Move| wish.rank == rank && wish.to.since > self.roster().version;
         rank >= REPLICAS_MAX

@@ -176,7 +176,8 @@ fn survey(flag: &MapFlag, map: &ShardMap) -> Survey {
     }
 }
 
-/// An operator wipes a server on a command's word, and a map's version may have been raised by hand.
+/// An operator wipes a server on a command's word, and a map's version may have been raised by
+/// hand.
 fn check_vacated(map: &ShardMap, survey: &Survey, server: &ServerEntry) -> Result<()> {
     ensure!(
         !survey.has_unrecorded_replica(map, server),
