@@ -58,7 +58,7 @@ pub(super) struct Session {
     pub(super) words: Vec<Frame>,
     /// The stamp of a ping that is yet to be answered.
     pub(super) owes_pong: Option<u16>,
-    heard_at: Time,
+    pub(super) heard_at: Time,
     pub(super) seen: Seen,
     pub(super) mtu: PathMtu,
     pub(super) partial_note: Option<Box<PartialNote>>,
