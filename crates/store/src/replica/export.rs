@@ -9,7 +9,7 @@ use super::marks::is_divergent;
 use super::{Disk, Promises, Recovery, Settings};
 use crate::state::Summary;
 use crate::table::{Item, NEVER_MS};
-use crate::{Epoch, HostClocks, Seen, Snapshot, Value};
+use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Value};
 
 impl Snapshot {
     /// Whether these entries, which are by their indices, go on from it.
@@ -51,16 +51,20 @@ impl Recovery {
 
     /// Whether its replica knew that it lacked writes. Its files are sound all the same, since a
     /// start puts damaged ones away. A log that only differs from another has lost nothing.
-    /// An old disk shows only by the mark of its `rank`, or by a steward's record.
-    pub fn had_lost_data(&self, rank: Option<usize>) -> bool {
+    /// An old disk shows only by the mark of its rank, or by a steward's record.
+    pub fn had_lost_data(&self, seat: Option<(usize, Member)>) -> bool {
         let (promises, summary) = (&self.promises, &self.state.summary);
         let has_diverged = promises.has_forked
             || is_divergent(&promises.marks, summary.index, summary.admitted.replaced_at);
-        let lacked = promises.lacked_record.filter(|it| it.epoch == promises.epoch);
+        // A leaver whose log reaches its own committed removal is owed no entry after that.
+        let has_left = seat.is_some_and(|(_, member)| {
+            !has_diverged && summary.roster.rules_out(member) && promises.roster.rules_out(member)
+        });
+        let lacked = promises.lacked_record.filter(|it| it.epoch == promises.epoch && !has_left);
         match promises.disk {
             Disk::Whole if lacked.is_some_and(|it| summary.index < it.index) => true,
-            Disk::Whole => rank
-                .and_then(|it| promises.marks.get(it))
+            Disk::Whole => seat
+                .and_then(|(rank, _)| promises.marks.get(rank))
                 .is_some_and(|it| summary.index < it.flushed),
             Disk::Damaged => !has_diverged,
             Disk::Empty => promises.heard_epoch.max(promises.epoch).number > 0,
@@ -90,5 +94,45 @@ impl Recovery {
             let ttl = (ends_ms != NEVER_MS).then(|| Duration::from_millis(ends_ms - time_ms));
             (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Checkpoint, Roster, Table};
+
+    #[test]
+    fn a_later_record_accuses_a_leaver_only_if_it_lacks_its_own_committed_removal() {
+        let before = Roster::founding([1, 2, 3]);
+        let mut after = Roster { version: 1, ..before };
+        after.members[0] = Member { server: 4, since: 1 };
+        for (logged, known, is_lost) in [
+            (after, after, false),
+            (before, after, true),
+            (after, before, true),
+            (before, before, true),
+        ] {
+            let (member, epoch) = (before.members[0], Epoch::FIRST);
+            let (initial, limits) = (Table::new(Default::default()), Default::default());
+            let settings =
+                Settings { rank: 0, replicas: 3, member, roster: before, initial, limits };
+            let promises = Promises {
+                epoch,
+                disk: Disk::Whole,
+                roster: known,
+                lacked_record: Some(Checkpoint {
+                    epoch,
+                    roster_version: 1,
+                    index: 9,
+                    fingerprint: 0,
+                }),
+                ..Promises::default()
+            };
+            let mut recovery = Recovery::new(settings, Some(promises), None);
+            (recovery.state.summary.index, recovery.state.summary.roster) = (8, logged);
+            assert_eq!(recovery.had_lost_data(Some((0, member))), is_lost);
+            assert!(recovery.had_lost_data(Some((1, before.members[1]))), "one that stays");
+        }
     }
 }

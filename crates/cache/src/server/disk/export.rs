@@ -31,7 +31,7 @@ pub struct Export {
     skips_keys: bool,
     memory_dir: Option<PathBuf>,
     caches: BTreeMap<u64, String>,
-    ranks: BTreeMap<u64, usize>,
+    seats: identity::Seats,
     /// How many of the replicas knew that they lacked writes.
     lost: usize,
 }
@@ -185,7 +185,7 @@ impl Export {
         if salvage.has_a_gap {
             self.gaps.push("a file of the log is missing, or has lost its end".into());
         }
-        (self.caches, self.ranks) = identity::replicas(&salvage.identity.unwrap_or_default());
+        (self.caches, self.seats) = identity::replicas(&salvage.identity.unwrap_or_default());
         let is_used = |log: &ShardLog| log.promises.is_some() || !log.entries.is_empty();
         salvage.shards.retain(|&id, log| id != SERVER_GROUP && is_used(log));
         salvage.shards
@@ -210,7 +210,7 @@ impl Export {
         if !is_whole {
             self.gaps.push(format!("some of the log of the shard {shard_id:016x} is missing"));
         }
-        self.lost += usize::from(recovery.had_lost_data(self.ranks.get(&shard_id).copied()));
+        self.lost += usize::from(recovery.had_lost_data(self.seats.get(&shard_id).copied()));
         self.shards.push(recovery);
     }
 }

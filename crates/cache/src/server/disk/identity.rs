@@ -44,11 +44,14 @@ pub(super) fn names(saved: &[u8]) -> Option<(String, String)> {
     decode_record(saved).ok().map(|Identity { cluster, server, .. }| (cluster, server))
 }
 
-/// The cache and the rank of each replica that a folder was last used for, by its shard's id.
-pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, BTreeMap<u64, usize>) {
+/// Each replica's rank, and which member it is, by its shard's id.
+pub(super) type Seats = BTreeMap<u64, (usize, Member)>;
+
+/// The cache and the seat of each replica that a folder was last used for, by its shard's id.
+pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, Seats) {
     let replicas =
         decode_record::<Identity>(saved).into_iter().flat_map(|identity| identity.replicas);
-    replicas.map(|it| ((it.shard_id, it.cache), (it.shard_id, it.rank))).unzip()
+    replicas.map(|it| ((it.shard_id, it.cache), (it.shard_id, (it.rank, it.member)))).unzip()
 }
 
 /// The server and the replicas that a folder was last used for. It is kept in the log.
