@@ -173,8 +173,10 @@ impl<'a> Placer<'a> {
             server.domain.as_ref().map_or(index, |name| *firsts.entry(name).or_insert(index))
         });
         let names = || servers.iter().map(|server| server.name.as_str());
-        let are_up =
-            |cache: &CacheEntry| names().map(|it| survey.can_hold(it, &cache.name)).collect();
+        let are_up = |cache: &CacheEntry| {
+            let is_up = |it| survey.can_hold(it, &cache.name) && !survey.is_too_old(it, map);
+            names().map(is_up).collect()
+        };
         Self {
             fair_load: loads.iter().flatten().sum::<usize>() / takers.max(1),
             domains: domains.collect(),
@@ -290,7 +292,9 @@ impl<'a> Placer<'a> {
     }
 
     fn can_receive_now(&self, server: usize, bytes: u64) -> bool {
-        self.survey.has_disk_room(&self.map.servers[server].name)
+        let name = &self.map.servers[server].name;
+        self.survey.has_disk_room(name)
+            && !self.survey.is_too_old(name, self.map)
             && self.traffic.has_room_at(server, bytes)
     }
 

@@ -99,7 +99,8 @@ pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
 fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
     let (is_braked, leaders) = (is_braked(map, survey), survey.leaders());
     let patience = map.repair_after_seconds.map(|seconds| Duration::from_secs(seconds.into()));
-    for server in &mut map.servers {
+    let are_too_old = Vec::from_iter(map.servers.iter().map(|it| survey.is_too_old(&it.name, map)));
+    for (server, is_too_old) in map.servers.iter_mut().zip(are_too_old) {
         let (name, id) = (&server.name, server.id());
         // The leaders of its shards hear it in their ordinary traffic, and all must agree.
         let is_missed = || {
@@ -109,7 +110,7 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
             let mut witnesses = leaders.values().filter(lists_it).peekable();
             witnesses.peek().is_some() && witnesses.all(|leader| leader.unheard.contains(name))
         };
-        if server.state == ServerState::Gone && health::is_well(survey, name) {
+        if server.state == ServerState::Gone && health::is_well(survey, name) && !is_too_old {
             deeds.push(Deed::Routine(format!("{name} is back")));
             server.state = ServerState::Filling;
         } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)

@@ -138,6 +138,11 @@ impl Survey {
             && self.caches.get(server).is_none_or(|known| known.iter().any(|it| it == cache))
     }
 
+    /// Whether the server has said that it cannot read the map's format. It then hears of no move.
+    pub(super) fn is_too_old(&self, server: &str, map: &ShardMap) -> bool {
+        self.capacities.get(server).is_some_and(|capacity| capacity.newest_format < map.format())
+    }
+
     pub(super) fn has_disk_room(&self, server: &str) -> bool {
         self.capacities.get(server).is_some_and(|capacity| capacity.has_disk_room)
     }

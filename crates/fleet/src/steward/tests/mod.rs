@@ -357,6 +357,27 @@ fn a_server_that_stays_unready_is_given_up_and_gets_nothing_until_it_is_well() {
 }
 
 #[test]
+fn a_server_that_cannot_read_the_maps_format_gets_nothing_until_it_is_upgraded() {
+    let mut fleet = Fleet::new(12, 4);
+    fleet.down.insert("s5".into());
+    fleet.run(REPAIR_SECONDS + 30);
+    let upgraded = Capacity { newest_format: CAPACITY.newest_format + 1, ..CAPACITY };
+    fleet.capacities.extend(fleet.map.servers.iter().map(|it| (it.name.clone(), upgraded)));
+    fleet.capacities.remove("s5");
+    fleet.map.format = Some(upgraded.newest_format);
+    fleet.down.clear();
+    fleet.run(30);
+    assert_eq!((fleet.held_by("s5"), fleet.state("s5")), (0, &ServerState::Gone));
+    edits::add(&mut fleet.map, &server(5, 4)).unwrap();
+    edits::drain(&mut fleet.map, "s1").unwrap();
+    fleet.run(30);
+    assert_eq!((fleet.held_by("s5"), fleet.held_by("s1"), fleet.moves().count()), (0, 0, 0));
+    fleet.capacities.insert("s5".into(), upgraded);
+    fleet.run(30);
+    assert!(fleet.held_by("s5") >= 11);
+}
+
+#[test]
 fn a_server_that_catches_up_is_left_alone_but_not_one_that_keeps_crashing_or_starting_over() {
     for (chunks_max, crashes, is_kept) in
         [(u64::MAX, false, true), (20, false, false), (1, true, false)]
@@ -598,6 +619,13 @@ fn an_heir_that_is_in_the_map_keeps_its_domain_and_a_new_one_takes_the_old_serve
     edits::replace(&mut map, "s2", &ServerEntry { domain: None, ..server(5, 3) }).unwrap();
     assert_ne!(before[0].domain, before[4].domain);
     assert_eq!([4, 5].map(|it| &map.servers[it].domain), [4, 2].map(|it| &before[it].domain));
+}
+
+#[test]
+#[ignore = "known bug: replace-passes-for-a-mistyped-name"]
+fn a_server_that_was_never_in_the_map_cannot_be_replaced() {
+    let mut map = Fleet::new(4, 3).map;
+    assert!(edits::replace(&mut map, "so", &server(3, 3)).is_err());
 }
 
 #[test]
