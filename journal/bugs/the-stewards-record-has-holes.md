@@ -18,9 +18,9 @@
 - To take every missing record for a lost one. A cluster that was just founded, imported or upgraded has none, and would never start. So a loss is an empty folder under a founded map, or two unreadable copies, and the file `records-lost` keeps it across restarts.
 - To let no roster void a record. A second shard of former servers [then stops the true one](../stewards-record.md#wrong-guesses).
 
-**Cost.** Among six servers or fewer, all are recorders, so a shard whose replicas have all restarted waits for every one. Among four, a power cut with one lost disk stops the shards that are *not* on that disk, until an operator drains its server and adds it again: the three cannot tell that from this bug.
+**Cost.** Among six servers or fewer, all are recorders, so a shard whose machines have all rebooted waits for every one. Among four, a power cut with one lost disk stops the shards that are *not* on that disk, until an operator drains its server and adds it again: the three cannot tell that from this bug.
 A recorder writes twice as much, and up to two more servers call each steward. The answer to a roll call has one more field at its end, which `0be6ce6b` ignores, so no number was raised.
 
 **What is left.** With two old disks, an empty one and an ignorant fourth server, only the shards that the empty one *recorded* stop. Those that it *held* still give old values, since their recorder is one of the old or ignorant servers.
 To every server that looks like a power cut with one lost disk, after which a shard must go on.
-The map of an imported cluster names no epoch, so there an empty recorder still passes for a new one.
+The map of an imported cluster names no epoch, so there an empty recorder still passes for a new one. So can [one that starts with a map from before the founding](an-empty-recorder-passes-for-a-new-one.md).

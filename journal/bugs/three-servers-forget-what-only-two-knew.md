@@ -16,12 +16,12 @@ With four servers the same happens if the shard's one recorder is also old, or w
 
 Every disk has the same bytes in both, no memory has survived, and the clocks can read the same. The store promises to survive the first, so it answers in the second.
 
-**Fix, with etcd.** In a cluster of under six active servers, a leader that does not hear one of its replicas stores the shard's last entry in etcd, every 0.8 s while that changes.
+**Fix, with etcd.** In a cluster of under six active servers, a leader with a replica that is silent, or [does not save](a-replica-that-cannot-save-is-no-witness.md), stores the shard's last entry in etcd, every 0.8 s while that changes.
 A start reads those keys before it takes etcd's map, which a recovery election already waited for. A log that ends before the entry then stops as for [a steward's record](../stewards-record.md).
 
 | option | why not |
 |---|---|
-| Store every shard's entry all the time. | Three servers of 120 replicas would add about a gigabyte a day to etcd's history (calculated). While all three are heard, each is the others' witness. |
+| Store every shard's entry all the time. | Three servers of 120 replicas would add about a gigabyte a day to etcd's history (calculated). While all three save, each is the others' witness. |
 | Have a write wait for etcd while a replica is away. | It would close the last second, but one dead server and a dead etcd would stop a sound shard. |
 | Hold the entry against longer logs too. | A replaced pair that ran on may have stored it, and would stop the true shard at a later start. |
 

@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering;
 
 use oncue::Failure;
-use oncue_store::Checkpoint;
+use oncue_store::{Checkpoint, Epoch};
 
 use super::inbox::Input;
 use super::shared::Shared;
@@ -28,7 +28,11 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let reached = check(shared, &shards, is_restored)?;
     let has_lost = roll_call.is_some() && shared.has_lost_records.load(Ordering::Acquire);
     let records = shared.records.load();
-    let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
+    // By a map from before the founding, an empty folder passed for that of a new cluster.
+    let may_be_new = roll_call.is_some() && !shared.map.load().is_founded();
+    let is_in_doubt = |it: &ShardRecord| has_lost || may_be_new && it.latest.epoch > Epoch::FIRST;
+    let lost_records =
+        shards.iter().filter(|(id, it)| is_in_doubt(it) && !records.has(*id)).map(|it| it.0);
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let slot = shared.slot(shared.find(shard_id)?);
         let own =

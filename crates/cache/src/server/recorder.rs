@@ -1,8 +1,8 @@
 //! A steward's rounds: it shows each server the records of its shards, and records how far those
-//! have come since. Their deputies do the same for the shards that stewards hold. On every
-//! other server both threads only sleep.
+//! have come since. Their deputies do the same for the shards that stewards hold. A drained
+//! server shows what it has recorded once. On every other server both threads only sleep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::park_timeout;
@@ -36,29 +36,41 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     let mut records = Records::clone(&shared.records.load());
     let mut map = shared.map.load_full();
     let mut duty = charges(&map, &shared.name);
+    let mut former = former_charges(&map, &shared.name, &records);
+    // The servers that have answered since this one was drained.
+    let mut shown = BTreeSet::new();
     let mut calls = FuturesUnordered::new();
     while !shared.is_stopping() {
         let started_at = Instant::now();
         if !Arc::ptr_eq(&map, &shared.map.load()) {
             map = shared.map.load_full();
             duty = charges(&map, &shared.name);
+            former = former_charges(&map, &shared.name, &records);
         }
-        for ((server, shards), count) in duty.iter().zip(1..) {
+        former.retain(|(server, _)| !shown.contains(&server.id()));
+        let is_on_duty = !duty.is_empty();
+        let round = if is_on_duty { &duty } else { &former };
+        for ((server, shards), count) in round.iter().zip(1..) {
             let record = |&(id, latest)| (id, records.of_shard(id, latest, false));
-            let receipt = Some(records.receipt_of(server.id()));
+            let receipt = is_on_duty.then(|| records.receipt_of(server.id()));
             let request =
                 Exchange { shards: shards.iter().map(record).collect(), receipt, roll_call: None };
             let server = server.clone();
             calls.push(async move {
                 let answer = admin::exchange(client, &shared.cluster, &server, &request).await;
-                Some((server.id(), answer.into_result().ok()?.report?))
+                Some((server.id(), answer.into_result().ok()?.report))
             });
             // The first look sends the call, and the second finds the answers that came meanwhile.
-            for until in [started_at, started_at + ROUND * count / duty.len() as u32] {
+            for until in [started_at, started_at + ROUND * count / round.len() as u32] {
                 rest(shared, until);
                 while let Some(Some(report)) = block_on(poll_once(calls.next())) {
-                    if let Some((server, (receipt, logs))) = report {
-                        records.take(server, receipt, &logs);
+                    match report {
+                        Some((server, Some((receipt, logs)))) => {
+                            records.take(server, receipt, &logs);
+                            shown.remove(&server);
+                        }
+                        Some((server, None)) => _ = shown.insert(server),
+                        None => {}
                     }
                 }
             }
@@ -118,13 +130,25 @@ fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
     if !is_steward && !map.deputies(&stewards).contains(&own) {
         return Vec::new();
     }
+    charges_among(map, own, |_, holder| is_steward || stewards.contains(&holder))
+}
+
+/// What a drained server has recorded. Old disks may have gone on without waiting for it.
+fn former_charges(map: &ShardMap, name: &str, records: &Records) -> Vec<Charge> {
+    let own = map.server_index(name).ok().filter(|&own| !map.servers[own].state.takes_shards());
+    own.map_or_else(Vec::new, |own| charges_among(map, own, |shard_id, _| records.has(shard_id)))
+}
+
+/// The shards that `own` does not hold, and that it `covers` by their id and one of their holders.
+fn charges_among(map: &ShardMap, own: usize, covers: impl Fn(u64, usize) -> bool) -> Vec<Charge> {
     let mut by_server = BTreeMap::<usize, Vec<_>>::new();
     for cache in &map.caches {
         for (shard, members) in cache.shards.iter().enumerate() {
             let holders = members.iter().chain(cache.moves.get(&shard).map(|entry| &entry.to));
-            let is_covered = is_steward || holders.clone().any(|it| stewards.contains(it));
+            let id = map.shard_id(cache, shard);
+            let is_covered = holders.clone().any(|&it| covers(id, it));
             if is_covered && holders.clone().all(|&it| it != own) {
-                let known = (map.shard_id(cache, shard), map.latest(cache, shard));
+                let known = (id, map.latest(cache, shard));
                 holders.for_each(|&server| by_server.entry(server).or_default().push(known));
             }
         }
@@ -134,8 +158,6 @@ fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn fleet(servers: u16) -> ShardMap {

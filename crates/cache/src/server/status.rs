@@ -149,7 +149,8 @@ fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
         [] => "if that takes over five seconds, see what the others wait for".into(),
         silent @ [first, ..] => format!(
             "they wait for an answer from {}; start each, or if one is dead for good, run \
-             `oncue cluster drain {first} --no-wait --map FILE`",
+             `oncue cluster drain {first} --no-wait --map FILE`, after which disks that are old \
+             copies can go unnoticed",
             match silent.split_at_checked(NAMES_MAX) {
                 Some((some, more @ [_, ..])) =>
                     format!("{} and {} more", some.join(", "), more.len()),

@@ -1,22 +1,35 @@
 //! What a small cluster keeps outside itself, in etcd, for want of [recorders](super::recorder).
 //!
-//! While a replica is away, only the other two know how far the shard has come. If both then go
-//! back in time, nothing on any of the three shows it.
+//! While a replica is away or cannot save, only the other two know how far the shard has come. If
+//! both then go back in time, nothing on any of the three shows it.
+
+use std::time::Duration;
 
 use oncue_store::Checkpoint;
 
 use super::Server;
 use super::inbox::Input;
+use super::slot::Slot;
 use crate::Error;
 
+/// How long the third replica has to save an entry. Under load it is always a little behind.
+const SAVE_TIME: Duration = Duration::from_millis(200);
+
 impl Server {
-    /// By shard id, the last entry of each durable shard that it leads without one of the replicas.
+    /// By shard id, the last entry of each durable shard that it leads without one of the replicas,
+    /// which is silent or does not save. It blocks for 200 ms to see that.
     pub fn unwitnessed_entries(&self) -> Vec<(u64, Checkpoint)> {
-        let slots = self.shared.held_slots().filter(|slot| {
-            let lacks_one = slot.status.load().as_ref().is_some_and(|it| !it.unheard.is_empty());
-            lacks_one && !slot.is_volatile && slot.is_readable()
+        let last = |slot: &Slot| Some(slot.view.load().as_ref()?.checkpoint());
+        let durable = self.shared.held_slots().filter(|slot| !slot.is_volatile);
+        let earlier = Vec::from_iter(durable.filter_map(|slot| Some((last(&slot)?.index, slot))));
+        std::thread::sleep(SAVE_TIME);
+        let slots = earlier.iter().filter(|(index, slot)| {
+            let lacks_one = slot.status.load().as_ref().is_some_and(|it| {
+                !it.unheard.is_empty() || it.saved_by_all.is_some_and(|saved| saved < *index)
+            });
+            lacks_one && slot.is_readable()
         });
-        slots.filter_map(|slot| Some((slot.id, slot.view.load().as_ref()?.checkpoint()))).collect()
+        slots.filter_map(|(_, slot)| Some((slot.id, last(slot)?))).collect()
     }
 
     /// Takes what [`Server::unwitnessed_entries`] has said on any server. A replica whose log ends

@@ -175,6 +175,76 @@ fn a_recorder_that_has_lost_its_disk_vouches_for_nothing_even_after_a_restart() 
     wait_until("it has its records again", || !cluster.folder(3).join("records-lost").exists());
 }
 
+/// s3 has lost its disk and has the map as it was first handed out, and the other disks are old.
+fn start_recorder_with_unfounded_map() -> Cluster {
+    let mut cluster = record_writes(4, 3, &[]);
+    cluster.stop_all();
+    cluster.empty(3);
+    let founded = cluster.map.clone();
+    cluster.map.caches.iter_mut().for_each(|cache| cache.epochs = Default::default());
+    cluster.try_start(3).unwrap();
+    cluster.map = founded;
+    (0..3).for_each(|server| cluster.put_back(server));
+    cluster.start_stopped();
+    cluster
+}
+
+#[test]
+fn an_empty_recorder_with_a_map_from_before_the_founding_vouches_for_nothing() {
+    let cluster = start_recorder_with_unfounded_map();
+    assert_stays_stopped(&cluster, [0, 1, 2], 0);
+    cluster.await_problem(0, "is lost on s3");
+}
+
+#[test]
+#[ignore = "known bug: an-empty-recorder-passes-for-a-new-one"]
+fn an_empty_recorder_that_is_given_the_founded_map_late_vouches_for_nothing() {
+    let mut cluster = start_recorder_with_unfounded_map();
+    cluster.publish();
+    assert_stays_stopped(&cluster, [0, 1, 2], 0);
+}
+
+#[test]
+fn a_drained_recorder_that_returns_stops_the_old_disks_that_went_on() {
+    let mut cluster = record_writes(4, 3, &[]);
+    cluster.stop_all();
+    (0..3).for_each(|server| cluster.put_back(server));
+    start_all_but(&mut cluster, &[3]);
+    cluster.map.servers[3].state = ServerState::Draining;
+    cluster.publish();
+    cluster.await_ready();
+    cluster.try_start(3).unwrap();
+    wait_until("they stop", || (0..3).all(|server| !is_ready(&cluster, server, 0)));
+}
+
+#[test]
+fn processes_that_restart_with_proofs_do_not_wait_for_a_dead_recorder() {
+    for (servers, absent) in [(6, &[1][..]), (24, &[0, 13])] {
+        let mut cluster = Cluster::new(servers, servers);
+        await_complete_copies(&cluster);
+        (0..servers).for_each(|server| cluster.stop_process(server));
+        start_all_but(&mut cluster, absent);
+        await_whole_shards(&cluster, absent);
+    }
+}
+
+#[test]
+fn a_replica_that_is_heard_and_cannot_save_is_no_witness() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.stop_process(2);
+    cluster.configure = |config| config.disk_reserve_bytes = 1 << 60;
+    cluster.try_start(2).unwrap();
+    let session = cluster.session();
+    let are_all_heard = || (0..2).all(|it| replica(&cluster, it, 0).unwrap().unheard.is_empty());
+    let mut seen = BTreeSet::new();
+    wait_until("several entries are named", || {
+        write(&session, Write::set("key", "value"));
+        let entries = (0..2).flat_map(|it| cluster.server(it).unwitnessed_entries());
+        seen.extend(entries.filter(|_| are_all_heard()));
+        seen.len() > 5
+    });
+}
+
 #[test]
 fn a_move_that_only_the_map_knows_of_voids_no_record() {
     let mut cluster = record_writes(5, 3, &[4]);

@@ -9,7 +9,8 @@ use super::MapSource;
 use super::etcd::Etcd;
 use crate::Error;
 
-const ROUND: Duration = Duration::from_millis(800);
+/// With the time that a server takes to name its entries, a round lasts 0.8 s.
+const PAUSE: Duration = Duration::from_millis(600);
 
 impl MapSource {
     /// Keeps storing what `entries` gives, which is the [unwitnessed entries] of the server `name`,
@@ -25,7 +26,7 @@ impl MapSource {
         crate::spawn("map-reached", move || {
             let (mut stored, mut has_failed) = (Vec::new(), false);
             loop {
-                sleep(ROUND);
+                sleep(PAUSE);
                 let Some(etcd) = source.recording_etcd() else { continue };
                 let entries = entries();
                 if entries.iter().all(|it| stored.contains(it)) {

@@ -1,7 +1,7 @@
 //! How a replica is doing, and what stands in its way.
 
 use super::recovery_election::is_in_doubt;
-use super::{Disk, Replica};
+use super::{Disk, Replica, raft_id};
 use crate::{Epoch, Roster, Time};
 
 /// How a replica is doing.
@@ -44,6 +44,8 @@ pub struct Status {
     pub roster: Roster,
     /// If it leads, the ranks that it does not hear.
     pub unheard: Vec<usize>,
+    /// If it leads, the last index that it knows every replica to have saved.
+    pub saved_by_all: Option<u64>,
     /// It leads, and is filling the newcomer of a move.
     pub is_filling: bool,
     /// What keeps it from reads or writes.
@@ -131,6 +133,8 @@ impl Replica {
         let problem_besides_disk = self.problem(ready).map(|problem| self.unless_renewed(problem));
         let is_full = !self.own_room().disk && !self.are_snapshots_behind();
         let is_in_shard = !self.has_foreign_map() && self.is_member();
+        let saved = (0..self.settings.replicas)
+            .map(|rank| self.node.raft.prs().get(raft_id(rank)).map_or(0, |it| it.matched));
         Status {
             ready,
             leads: self.leads(),
@@ -150,6 +154,7 @@ impl Replica {
             evictions: self.state.summary.evictions,
             roster: self.roster_to_tell(),
             unheard: self.peer_ranks().filter(is_unheard).collect(),
+            saved_by_all: if self.leads() { saved.min() } else { None },
             is_filling: self.is_filling(),
             problem: match is_full && is_in_shard {
                 true => Some(Problem::DiskFull),

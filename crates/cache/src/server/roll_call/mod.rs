@@ -8,8 +8,9 @@
 //! whose machine has rebooted cannot, since its disk may be old too. So after a power cut of the
 //! whole fleet, every active server must answer.
 //!
-//! Nobody speaks for a shard's recorders, each of which may be the only one to know of some writes.
-//! A recovery election also needs one of them that has not lost its record.
+//! A recovery election also waits for each of the shard's recorders, which may be the only one to
+//! know of some writes, and needs one that has not lost its record. A start with a proof has lost
+//! no write, so it does not.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.

@@ -207,7 +207,6 @@ impl Roll {
             outside(&lacking) <= self.absences_max
                 // So many may have missed a move.
                 && outside(&witnesses) > self.absences_max
-                && !self.recorders_of(shard).any(Other::is_silent)
                 && !newcomer.is_some_and(Other::is_silent)
         };
         Cleared::Only(self.held.iter().filter(is_clear).map(|shard| shard.id).collect())
@@ -232,14 +231,14 @@ impl Roll {
 
     /// Those of the `cleared` shards that may hold a recovery election.
     pub(super) fn recoverable(&self, cleared: Cleared) -> Cleared {
-        let unrecorded = BTreeMap::from_iter(self.unrecorded());
-        if unrecorded.is_empty() {
+        let unheard = self.held.iter().filter(|it| self.recorders_of(it).any(Other::is_silent));
+        let mut waiting = BTreeSet::from_iter(self.unrecorded().map(|it| it.0));
+        waiting.extend(unheard.filter(|it| !it.is_volatile).map(|it| it.id));
+        if waiting.is_empty() {
             return cleared;
         }
         let held = self.held.iter().map(|shard| shard.id);
-        Cleared::Only(
-            held.filter(|id| cleared.contains(*id) && !unrecorded.contains_key(id)).collect(),
-        )
+        Cleared::Only(held.filter(|id| cleared.contains(*id) && !waiting.contains(id)).collect())
     }
 
     pub(super) fn is_all_in(&self, cleared: &Cleared) -> bool {

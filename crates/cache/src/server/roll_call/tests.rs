@@ -45,7 +45,8 @@ impl Start {
     }
 
     fn clears(&self, shard: usize) -> bool {
-        self.roll.cleared(LATER, WAIT).contains(self.map.shard_id(&self.map.caches[0], shard))
+        let cleared = self.roll.recoverable(self.roll.cleared(LATER, WAIT));
+        cleared.contains(self.map.shard_id(&self.map.caches[0], shard))
     }
 }
 

@@ -42,9 +42,12 @@ impl Etcd {
 
     pub(in crate::source) fn all_reached(&self) -> Result<Vec<(u64, Checkpoint)>, Error> {
         let keys = Keys::under(&self.keys.reached());
+        // Until a map has been converted, a user may have the right to read only its one key.
+        let has_one_key = self.known.lock().head.is_none();
         let pairs = self.call(async |client| match client.get(keys.clone()).await {
-            // Until a map has been converted, a user may have the right to read only its one key.
-            Err(error) if error.message().contains("permission denied") => Ok(Vec::new()),
+            Err(error) if has_one_key && error.message().contains("permission denied") => {
+                Ok(Vec::new())
+            }
             listing => listing.map(|it| it.pairs),
         })?;
         let all = pairs.iter().filter_map(|pair| decode::<Reached>(&pair.value).ok());
