@@ -1,5 +1,16 @@
 # The promises, and their verdicts
 
+## A check of the store, at `0be6ce6b`
+
+A model that wrote none of the code checked about 500,000 requests to gateways and 376,000 native ones. They met kills, pauses, cuts, power cuts and emptied disks, beside moves and added and volatile caches.
+It judged no time, and tried no old disk, full cache or backup. The known bugs' cases were not run. Promises that are not named here were not checked.
+
+| verdict | promises |
+|---|---|
+| held in part | P1, P11, P12, P14, P15, P46, P49, P50, P52, P53, P54, P55, P57, P58, P73, P79, P80, P82, P133, P135, P144, P152, P189, P194, P197, P200, P201, P203, P211 |
+| held | P2, P3, P4, P6, P39, P40, P42, P43, P44, P45, P66, P68, P72, P78, P123, P125, P150, P151, P154, P190, P202 |
+| broken | P41, P67, P145, P161, P192 |
+
 ## The last check, of `787bac6c`
 
 A model that wrote none of the code made it, with every node as its own process on one machine.

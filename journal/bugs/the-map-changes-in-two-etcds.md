@@ -10,6 +10,8 @@
 
 **Other options.** Closing alone was tried first. When a server died half way through the restarts, the others never saw its repair, and three of them could not be stopped without it. Deleting the old key would have the stewards refill it. Comparing etcd's cluster ids would not do, since two etcds with the same settings have the same.
 
-**Test.** `a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed`.
+A model that tested this fix still made two open homes, from a copy that was older than a move. So a closed source now leads only to where it has moved, and a closed target is opened only from the current home.
+
+**Test.** `a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed` and `a_copy_from_before_a_move_opens_no_second_home`.
 
 **Cost.** Nothing is repaired until a steward has restarted. An old etcd that takes no writes must be stopped first. A steward of the release before logs that it needs an upgrade, where it needs a restart, and no node of that release follows to the new etcd by itself.

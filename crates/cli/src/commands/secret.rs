@@ -53,9 +53,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
         }
         Command::Show(SecretFile { file }) => show(&file),
         Command::Rotate(SecretFile { file }) => rotate(&file),
-        Command::Add(SecretFile { file }) => take(&file, Rotation::Add),
-        Command::Switch(SecretFile { file }) => take(&file, Rotation::Switch),
-        Command::Retire(SecretFile { file }) => take(&file, Rotation::Retire),
+        Command::Add(SecretFile { file }) => take_alone(&file, Rotation::Add),
+        Command::Switch(SecretFile { file }) => take_alone(&file, Rotation::Switch),
+        Command::Retire(SecretFile { file }) => take_alone(&file, Rotation::Retire),
         Command::Issue { authority, policy, folder } => issue(&authority, &policy, &folder),
     }
 }
@@ -68,13 +68,25 @@ fn issue(authority: &Path, policy: &Path, folder: &Path) -> Result<()> {
     Ok(writeln!(stdout(), "{} has credentials for: {}", folder.display(), workloads.join(", "))?)
 }
 
-fn rotate(file: &Path) -> Result<()> {
-    let was_interrupted = Secret::load(file)?.fingerprints().len() > 1;
+/// Makes commands take turns, or each would write back what it had read.
+fn lock(file: &Path) -> Result<std::fs::File> {
+    Secret::load(file)?;
     // Beside the file itself, since others may reach that through other links.
     let lock =
         file.canonicalize().and_then(|it| oncue_files::open_lock(&it.with_added_extension("lock")));
     let lock = lock.context("cannot make a lock")?;
     ensure!(lock.try_lock().is_ok(), "another rotation is under way; wait for it");
+    Ok(lock)
+}
+
+fn take_alone(file: &Path, step: Rotation) -> Result<()> {
+    let _lock = lock(file)?;
+    take(file, step)
+}
+
+fn rotate(file: &Path) -> Result<()> {
+    let _lock = lock(file)?;
+    let was_interrupted = Secret::load(file)?.fingerprints().len() > 1;
     let settle = || std::thread::sleep(READINGS_A_STEP * Secret::FOLLOW_EVERY);
     if was_interrupted {
         // Its last step may not have spread yet. If that was the switch, this one changes nothing.

@@ -24,6 +24,17 @@ fn a_secret_may_begin_with_a_byte_order_mark() {
 }
 
 #[test]
+fn no_step_of_a_rotation_is_taken_beside_another() {
+    let folder = Scratch::new().unwrap();
+    let secret = folder.path().join("secret").display().to_string();
+    let keys = printed(oncue(&["secret", "new", &secret]));
+    let lock = oncue_files::open_lock(&folder.path().join("secret.lock")).unwrap();
+    lock.lock().unwrap();
+    assert!(!oncue(&["secret", "add", &secret]).status.success());
+    assert_eq!(printed(oncue(&["secret", "show", &secret])), keys);
+}
+
+#[test]
 fn a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);

@@ -12,6 +12,10 @@ use super::lineage::{check_current, check_follows, check_unedited};
 use crate::steward::Survey;
 use crate::{Error, invalid};
 
+const HAS_MOVED_ON: &str = "the map has moved elsewhere since this copy was made; run this on the \
+    latest `last.toml` from the servers' data folders. If that etcd is gone for good, first delete \
+    the key that the map left behind";
+
 impl MapSource {
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
     /// must be this cluster's, and the later of the two is kept. It fails, and changes neither, if
@@ -41,8 +45,14 @@ impl MapSource {
         let mut closed = None;
         if is_moving {
             // Nothing is closed for the sake of an etcd that cannot be used.
-            source.0.etcd.iter().try_for_each(|etcd| source.ask(etcd).map(drop))?;
+            let found = source.ask(source.0.etcd.as_ref().expect("it was given an etcd"))?;
             closed = Self::close(&own, path, &home)?;
+            // A home that the map has left is opened again only from where the map now is.
+            let old_home = own.etcd.as_ref().map(home_of);
+            let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
+            if closed.is_none() && found.moved_to().is_some_and(is_elsewhere) {
+                return Err(invalid(HAS_MOVED_ON));
+            }
         }
         // The two may be one etcd under two names, which this opens again.
         let carried = closed.iter().try_for_each(|it| source.learn_copy((*it.latest()).clone()));
@@ -82,12 +92,16 @@ impl MapSource {
         let shown =
             Self::of(ShardMap { version: 0, ..own.clone() }, MapFile::new(path)).and_then(|old| {
                 let stored = old.ask(old.0.etcd.as_ref().expect("the map lives in etcd"))?;
-                Ok((stored.map().is_some() && stored.moved_to().is_none()).then_some(old))
+                Ok(stored.map().is_some().then(|| (old, stored.moved_to().cloned())))
             });
         let warn = |error: &Error| {
             oncue_log::say!("warning: the former etcd is not closed, so keep it stopped: {error}");
         };
-        let Ok(Some(old)) = shown.inspect_err(warn) else { return Ok(None) };
+        let old = match shown.inspect_err(warn) {
+            Ok(Some((old, None))) => old,
+            Ok(Some((_, Some(home)))) if home != *new_home => return Err(invalid(HAS_MOVED_ON)),
+            _ => return Ok(None),
+        };
         match old.set_home(own, Some(new_home)) {
             Err(Error::Etcd(text)) => {
                 Err(Error::Etcd(format!("{text}. To leave that etcd as it is, stop it first")))

@@ -12,6 +12,9 @@ use crate::Error;
 /// With the time that a server takes to name its entries, a round lasts 0.8 s.
 const PAUSE: Duration = Duration::from_millis(600);
 
+/// etcd may have lost a record, or be a new one, so each is stored again after so many pauses.
+const PAUSES_TO_REPEAT: u64 = 8;
+
 impl MapSource {
     /// Keeps storing what `entries` gives, which is the [unwitnessed entries] of the server `name`,
     /// on a thread that lasts as long as the process. It does nothing unless the map lives in etcd.
@@ -25,7 +28,10 @@ impl MapSource {
         let source = self.clone();
         crate::spawn("map-reached", move || {
             let (mut stored, mut has_failed) = (Vec::new(), false);
-            loop {
+            for pauses in 1.. {
+                if pauses % PAUSES_TO_REPEAT == 0 {
+                    stored.clear();
+                }
                 sleep(PAUSE);
                 let Some(etcd) = source.recording_etcd() else { continue };
                 let entries = entries();

@@ -230,6 +230,15 @@ fn a_whole_log_that_nobody_vouches_for_is_kept_and_stops_only_its_own_replica() 
 }
 
 #[test]
+#[ignore = "known bug: an-unpinned-replica-waits-for-an-operator"]
+fn a_sound_replica_whose_snapshot_was_never_pinned_rejoins_by_itself() {
+    let mut world = lose_the_pin_of_a_snapshot(0);
+    world.start(2);
+    world.run_ms(5_000);
+    assert_eq!(problem(&world, 2), None);
+}
+
+#[test]
 fn a_damaged_log_that_is_not_shown_to_be_part_of_a_snapshot_is_set_aside_first() {
     let mut world = lose_the_pin_of_a_snapshot(1);
     let disk = &mut world.servers[2].disk;

@@ -128,6 +128,22 @@ fn etcd_stops_two_bad_disks_of_three_and_no_sound_ones() {
 }
 
 #[test]
+fn an_idle_shard_is_recorded_again_when_etcd_has_lost_its_record() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let story = save_without_the_third(&["--shards", "1", "--etcd"]);
+    let source = MapSource::open(story.cluster.map.as_ref(), None).unwrap();
+    for _ in 0..3 {
+        wait_until("etcd has a record", || !source.kept_entries().unwrap().is_empty());
+        let mut delete = std::process::Command::new("etcdctl");
+        delete.args(["--endpoints", &story.cluster.nodes.etcd.as_ref().unwrap().url]);
+        delete.args(["del", "--prefix", "/oncue/map/data/reached/"]);
+        assert_ne!(crate::support::printed(delete.output().unwrap()).trim(), "0");
+    }
+}
+
+#[test]
 #[ignore = "known bug: three-servers-forget-what-only-two-knew"]
 fn with_nobody_outside_two_old_disks_give_no_answer() {
     let mut story = save_without_the_third(&["--shards", "1"]);

@@ -1,0 +1,13 @@
+# An unpinned replica waits for an operator
+
+This is open.
+
+**How it showed.** A server was killed just as it had saved a snapshot from a leader of `0be6ce6b`. It came back 34,000 entries later, and stopped as diverged. The other two served on. The status offered a choice of either log, though the stopped one lacked 12,000 keys.
+
+**Who found it.** A model that tested [the fix](a-third-gives-up-what-nobody-vouches-for.md) which causes it.
+
+**Cause.** A replica now keeps what it has applied unless its leader vouches for that. A leader remembers the place of a snapshot that it has sent for this purpose, but one of `0be6ce6b` does not.
+
+**What was weighed.** The replica could give its log up beside such a leader, as it used to. Nothing on the wire tells the two releases apart, and the log may be the last copy of saved writes.
+
+**Test.** `a_sound_replica_whose_snapshot_was_never_pinned_rejoins_by_itself` is expected to fail.
