@@ -37,7 +37,8 @@ impl Server {
     /// [`Server::follow`], and again if it fails.
     pub fn hear_of_entries(&self, entries: &[(u64, Checkpoint)]) -> Result<(), Error> {
         for &(shard_id, recorded) in entries {
-            // A longer log is not judged, since a replaced pair that ran on may have left the entry.
+            // A longer log is not judged, since a replaced pair that ran on may have left the
+            // entry.
             let last_index = self.disk.log.promises(shard_id).unwrap_or_default().last_index();
             if let Some(slot) = self.shared.find(shard_id).filter(|_| last_index < recorded.index) {
                 let input = Input::Recorded { slot, recorded, is_restored: false };
