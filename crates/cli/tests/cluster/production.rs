@@ -180,6 +180,7 @@ with context.wrap_socket(plain, server_hostname="127.0.0.1") as peer:
     std::fs::set_permissions(&path, PermissionsExt::from_mode(0o400)).unwrap();
     let mut gateway =
         Gateway::start(&["--tls-certificate-file", &path, "--tls-private-key-file", &path]);
+    Memcached::connect(gateway.address);
     let (port, pid) = (gateway.address.port().to_string(), gateway.process.pid().to_string());
     printed(Command::new(PYTHON).args(["-c", CLIENT, &path, &port, &pid]).output().unwrap());
     assert!(gateway.process.wait().success());

@@ -51,7 +51,7 @@ impl MapSource {
             let old_home = own.etcd.as_ref().map(home_of);
             let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
             if closed.is_none() && found.moved_to().is_some_and(is_elsewhere) {
-                return Err(invalid(HAS_MOVED_ON));
+                return Err(invalid(HAS_MOVED_ON.into()));
             }
         }
         // The two may be one etcd under two names, which this opens again.
@@ -99,7 +99,9 @@ impl MapSource {
         };
         let old = match shown.inspect_err(warn) {
             Ok(Some((old, None))) => old,
-            Ok(Some((_, Some(home)))) if home != *new_home => return Err(invalid(HAS_MOVED_ON)),
+            Ok(Some((_, Some(home)))) if home != *new_home => {
+                return Err(invalid(HAS_MOVED_ON.into()));
+            }
             _ => return Ok(None),
         };
         match old.set_home(own, Some(new_home)) {
