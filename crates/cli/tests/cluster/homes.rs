@@ -84,13 +84,13 @@ fn a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed() {
 #[test]
 fn a_copy_from_before_a_move_opens_no_second_home() {
     let Some(story) = Story::begin() else { return };
-    story.old.save(story.folder.path().join("copy.toml")).unwrap();
+    story.old.save(&story.folder.path().join("copy.toml")).unwrap();
     let words = |key| format!("use-etcd {} --key /{key}", story.url);
     for key in ["second", "third"] {
         printed(story.run("copy.toml", &words(key)));
     }
     for key in ["second", "fourth"] {
-        story.old.save(story.folder.path().join("copy.toml")).unwrap();
+        story.old.save(&story.folder.path().join("copy.toml")).unwrap();
         assert!(story.refuses("copy.toml", &words(key), "has moved elsewhere"), "{key}");
     }
 }
