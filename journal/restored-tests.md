@@ -3,7 +3,7 @@
 A model's review of the commits since `67ca83f` listed 23 changes that made a test ask less, [as an earlier review had](strict-tests.md). Where the table gives a result, the old form was taken from the history and run on today's code.
 The machine had two to twenty times more work than CPUs, so tests that depend on speed could not be judged. Their rows are open, and they do not run in CI.
 
-**Nobody else has yet checked the rows that call an old test wrong, or its mechanism gone:** 12, 13, 14, 16, 17, 20, 21 and 23.
+Another model has checked the rows that call an old test wrong, or its mechanism gone. It upheld 12, 13, 14, 16, 17, 21 and the parts of 23 that it ran, but not 20.
 
 | | test | what it had become | what it is now |
 |---|---|---|---|
@@ -26,7 +26,7 @@ The machine had two to twenty times more work than CPUs, so tests that depend on
 | 17 | a stall and being past shedding | removed | **Its mechanism is gone**, with the old controller. Row 9 asks the like of today's, and fails. |
 | 18 | two of bulk loads | one removed; 30 s, not 20 | The 20 s are **restored**: it takes 2.2 s under load. The other is **open**, as [a known issue](bugs/a-bulk-load-loses-writes-to-stalls.md) with its own marked test. |
 | 19 | a full volatile cache holds up no repair | on real servers | **Open**, and not run. Its successor moves shards by a drain, and not after a death. |
-| 20 | the model of confirmation | two writes, not three | **Its bound is gone** since `42867352`. The model now follows one write, which a log has or lacks. |
+| 20 | the model of confirmation | two writes, not three | **Open.** Since `42867352` the model follows only one write, and only a comment argues that this is enough. |
 | 21 | an old disk with the latest term | packets in flight are lost | **That only sets the scene.** Without it the old pair is never confirmed, so the test fails before the election that it is about. |
 | 22 | a secret's mode | 644 is refused, not 640 | **Left.** The release lets a secret's group read it, and refusing that now would stop servers that follow its manual. |
 | 23 | a probe that crosses its answer | 730 µs, not 750 | **Restored**, and passes. |

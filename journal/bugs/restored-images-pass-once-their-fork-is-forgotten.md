@@ -28,7 +28,7 @@ These were weighed, and not made:
 - Having such a session take a new position, with or without one error first. Its next read is the same wrong answer.
 - Keeping more hashes. They take two bytes for each write, so any bound only moves the number.
 
-**Two histories.** A sound pair writes a log L, and a client keeps its position at entry i. A restored pair writes the same L, and its client has a position at i from the log that was lost.
+**Two histories.** They hold only if a replica's state is bounded, and a position is honoured for ever, as another model's check pointed out. A sound pair writes a log L, and a client keeps its position at entry i. A restored pair writes another log that leaves the same bounded state, and its client has a position at i from the log that was lost.
 The pair's state is bounded, so once L is long enough, two logs that differ in their fingerprint at some i leave the same state. The same request then reaches the same state in both histories, from a sound client in one and from a misled one in the other. Refusing both refuses every old token.
 
 A host that its hypervisor tells of the restore exits, and none of this arises.

@@ -90,6 +90,7 @@ use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::prctl::set_thp_disable;
 use nix::unistd::Pid;
 use oncue::{Client, Service};
+use oncue_store::Checkpoint;
 use parking_lot::Mutex;
 pub use scrub_stats::ScrubStats;
 
@@ -375,6 +376,19 @@ impl Server {
     /// How each replica on it is doing.
     pub fn status(&self) -> Vec<ReplicaStatus> {
         status::describe_all(&self.shared)
+    }
+
+    /// By shard id, the last entry of each durable shard that it leads without one of the replicas,
+    /// which is silent or does not save. It blocks for 200 ms to see that.
+    pub fn unwitnessed_entries(&self) -> Vec<(u64, Checkpoint)> {
+        unwitnessed::entries(&self.shared)
+    }
+
+    /// Takes what [`Server::unwitnessed_entries`] has said on any server. A replica whose log ends
+    /// before its entry leads no more until it has that. Call this before the first
+    /// [`Server::follow`], and again if it fails.
+    pub fn hear_of_entries(&self, entries: &[(u64, Checkpoint)]) -> Result<(), Error> {
+        unwitnessed::hear_of(&self.shared, &self.disk, entries)
     }
 }
 

@@ -226,7 +226,7 @@ fn a_follower_is_sent_only_changes_and_nothing_while_there_are_none() {
 }
 
 #[test]
-fn aprocess_that_starts_fetches_only_what_its_copy_lacks() {
+fn a_process_that_starts_fetches_only_what_its_copy_lacks() {
     let Some(etcd) = Etcd::start() else { return };
     let writer = etcd.store(&fleet(300));
     let old = writer.latest();
