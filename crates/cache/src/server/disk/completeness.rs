@@ -6,21 +6,10 @@
 
 use std::fs;
 use std::io;
-use std::path::Path;
 
-use super::folder::{MAP_FILE, flush};
+use super::folder::{COMPLETE_FILE, MAP_FILE};
 use super::open::{Disk, SavedMap};
 use crate::{Error, ShardMap};
-
-const COMPLETE_FILE: &str = "complete";
-
-/// Comes before the proof is renewed, or a crash would leave the mark on a disk that seems current.
-pub(super) fn forget(folder: &Path) -> io::Result<()> {
-    match fs::remove_file(folder.join(COMPLETE_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| flush(folder)),
-    }
-}
 
 impl Disk {
     pub(in crate::server) fn saved_map(&self) -> SavedMap {

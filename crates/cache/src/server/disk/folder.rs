@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub(in crate::server) const MAP_FILE: &str = "last.toml";
+pub(super) const COMPLETE_FILE: &str = "complete";
 
 pub(super) fn snapshot_path(folder: &Path, shard_id: u64) -> PathBuf {
     folder.join("snapshots").join(format!("{shard_id:016x}"))
@@ -65,4 +66,12 @@ pub(super) fn dated(name: impl std::fmt::Display) -> String {
 /// Other errors, such as a missing permission, are for the operator: the data may be fine.
 pub(super) fn is_corruption(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+}
+
+/// Comes before the proof is renewed, or a crash would leave the mark on a disk that seems current.
+pub(super) fn forget_completeness(folder: &Path) -> io::Result<()> {
+    match fs::remove_file(folder.join(COMPLETE_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| flush(folder)),
+    }
 }

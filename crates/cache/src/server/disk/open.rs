@@ -12,7 +12,7 @@ use super::identity::{self, Identity};
 use super::log::Log;
 use super::proof::Proof;
 use super::stamp::{Stamp, Stamped};
-use super::{completeness, owner, rescue, snapshots, spare};
+use super::{owner, rescue, snapshots, spare};
 use crate::server::config::ServerConfig;
 use crate::server::fatal::exit;
 use crate::server::holding::Holding;
@@ -358,7 +358,7 @@ fn compare_with_records(
         findings.has_lost_writes(log.last_flush(), proof.as_ref().map_or(0, Proof::flushes));
     let is_proved = !has_lost && proof.as_ref().is_some_and(|proof| proof.covers(count));
     if !is_proved {
-        completeness::forget(&config.data_dir)?;
+        folder::forget_completeness(&config.data_dir)?;
     }
     if has_lost {
         let folder = config.data_dir.display();
