@@ -63,6 +63,7 @@ pub(crate) struct Connection<'a, Client, Session> {
     starved_since: Option<Time>,
     /// It will send no more, but is still owed its replies.
     is_leaving: bool,
+    has_sent_noreply: bool,
     hangs_up_at: Option<Time>,
     /// Once the gateway has hung up.
     parting: Option<Parting>,
@@ -97,6 +98,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             alarm,
             starved_since,
             is_leaving,
+            has_sent_noreply: false,
             hangs_up_at: None,
             parting: None,
             is_dismissed: false,
@@ -172,7 +174,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 if self.may_leave_writes() {
                     return Poll::Ready(());
                 }
-                self.socket.hang_up(context);
+                self.socket.hang_up(context, self.has_sent_noreply);
                 return Poll::Pending;
             } else if !has_replied && !has_read {
                 return Poll::Pending;
@@ -187,7 +189,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         if now < at {
             return self.alarm.ring_within(at - now, context);
         }
-        self.socket.hang_up(context);
+        self.socket.hang_up(context, self.has_sent_noreply);
         self.parting.get_or_insert_with(|| Parting::new(now));
     }
 
@@ -337,6 +339,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     fn add(&mut self, request: Request, now: Time) {
         self.is_leaving |= request.command == Command::Quit;
+        self.has_sent_noreply |= request.noreply;
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.
         if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {

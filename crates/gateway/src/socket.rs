@@ -208,16 +208,20 @@ impl<Client: Stream> Socket<Client> {
         Poll::Pending
     }
 
-    /// Tells the client that the connection is over, ahead of closing it. Not with TLS's own word
-    /// for that: a client that closed with it unread would lose all that it had yet to send.
-    pub(crate) fn hang_up(&mut self, context: &mut Context) {
-        if std::mem::replace(&mut self.is_deaf, true) {
+    /// Tells the client that the connection is over, ahead of closing it. One that may never read
+    /// is not sent TLS's own word for that: by closing with it unread, it would lose all that it
+    /// had yet to send. Dalli needs the word, or it takes the gateway to be down.
+    pub(crate) fn hang_up(&mut self, context: &mut Context, may_never_read: bool) {
+        if self.is_deaf {
             return;
         }
-        match self.stream.tcp() {
-            Some(stream) => tcp::stop_sending(stream),
-            None => _ = Pin::new(&mut self.stream).poll_shutdown(context),
-        }
+        self.is_deaf = match self.stream.tcp().filter(|_| may_never_read) {
+            Some(stream) => {
+                tcp::stop_sending(stream);
+                true
+            }
+            None => Pin::new(&mut self.stream).poll_shutdown(context).is_ready(),
+        };
     }
 
     /// A client may be as slow as it likes, unless it holds memory that others need.

@@ -499,6 +499,29 @@ fn a_waiting_flush_that_was_replaced_in_its_time_erases_nothing() {
 }
 
 #[test]
+fn an_immediate_flush_is_not_replaced_by_a_later_one_with_an_earlier_date() {
+    let mut world = warm_world();
+    world.push(flush(0), Retry::Patiently);
+    world.now -= PAUSE;
+    world.push(flush(3600), Retry::Patiently);
+    world.now += PAUSE;
+    world.run(LEADERLESS, 500);
+    world.run(Health::Well, 100);
+    assert!(world.shard.log.contains(&flush(0)));
+}
+
+#[test]
+#[ignore = "known bug: a-value-escapes-a-waiting-delayed-flush"]
+fn a_waiting_delayed_flush_erases_the_value_that_was_sent_within_its_delay() {
+    let mut world = warm_world();
+    world.push(flush(2), Retry::Patiently);
+    world.push(Write::set("k", "v"), Retry::Patiently);
+    world.run(LEADERLESS, 3000);
+    world.run(Health::Well, 100);
+    assert_ne!(world.shard.log, [flush(0), Write::set("k", "v")]);
+}
+
+#[test]
 fn a_late_expiry_is_put_off_only_for_a_write_that_needs_it() {
     let touch =
         |seconds: Option<u64>| Write::new("k", Change::Touch(seconds.map(Duration::from_secs)));

@@ -162,13 +162,19 @@ fn a_tls_client_that_never_reads_loses_no_write_to_a_stop() {
     const CLIENT: &str = r#"
 import os, select, signal, socket, ssl, sys
 context = ssl.create_default_context(cafile=sys.argv[1])
-plain = socket.create_connection(("127.0.0.1", int(sys.argv[2])))
-with context.wrap_socket(plain, server_hostname="127.0.0.1") as peer:
-    peer.sendall(b"set k 0 0 0\r\n\r\n")
-    assert peer.recv(99) == b"STORED\r\n"
+def connect(request):
+    plain = socket.create_connection(("127.0.0.1", int(sys.argv[2])))
+    peer = context.wrap_socket(plain, server_hostname="127.0.0.1", suppress_ragged_eofs=False)
+    peer.sendall(request + b"mn\r\n")
+    assert peer.recv(99) == b"MN\r\n"
+    return peer
+context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+reader = connect(b"")
+with connect(b"set k 0 0 0 noreply\r\n\r\n") as peer:
     os.kill(int(sys.argv[3]), signal.SIGTERM)
     select.select([peer], [], [])
     peer.sendall((b"append k 0 0 1000 noreply\r\n" + b"v" * 1000 + b"\r\n") * 1000)
+assert reader.recv(1) == b""
 "#;
     if !require(Need::Pymemcache) {
         return;

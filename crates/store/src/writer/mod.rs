@@ -250,6 +250,8 @@ impl<Tag> Writer<Tag> {
         self.expiring.note_follower(&write, sent_at, callers.has_patient());
         if callers.has_patient()
             && let Some(&mut ttl) = write.times().max()
+            // Nothing comes in time for such a write, though a later one may bear an earlier date.
+            && !ttl.is_zero()
         {
             let (at, open_max) =
                 (sent_at.saturating_add(ttl), self.waiting.len() + REQUEST_WRITES_MAX);
