@@ -2,7 +2,7 @@
 //!
 //! A map's file may be a copy, or read-only, so each process that reads one looks the names up for
 //! itself. A map in etcd may have thousands of readers, so there the stewards do it for all,
-//! and a reader does only while it cannot follow etcd.
+//! and a reader goes by its own answers only while it cannot follow etcd.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -57,6 +57,12 @@ pub(crate) fn look_up<'a>(servers: impl IntoIterator<Item = &'a ServerEntry>) ->
 /// Where a server's name points, if that is not where the server is.
 pub(crate) fn new_address(found: &Found, server: &ServerEntry) -> Option<SocketAddr> {
     choose(found.get(server.host.as_ref()?)?, server.address)
+}
+
+/// Those answers that point elsewhere than where their servers are.
+pub(crate) fn contradicting(found: &Found, servers: &[ServerEntry]) -> Found {
+    let astray = servers.iter().filter(|server| new_address(found, server).is_some());
+    astray.filter_map(|it| it.host.clone()).map(|it| (it.clone(), found[&it].clone())).collect()
 }
 
 fn choose(ips: &BTreeSet<IpAddr>, old: SocketAddr) -> Option<SocketAddr> {

@@ -383,8 +383,8 @@ fn a_follower_looks_names_up_while_etcd_is_down_and_its_saved_copy_is_confirmed_
     map.servers[0].host = Some("127.0.0.9".into());
     let (source, last) = (etcd.store(&map), etcd.folder.path().join("last.toml"));
     let (stored, path) = (source.refresh().unwrap(), last.clone());
-    source.follow(move |map| map.save(&path)).unwrap();
     etcd.process.kill();
+    source.follow(move |map| map.save(&path)).unwrap();
     wait_until("it has the name's address", || {
         ShardMap::load(&last).is_ok_and(|it| it.servers[0].address.ip().to_string() == "127.0.0.9")
     });
@@ -393,4 +393,22 @@ fn a_follower_looks_names_up_while_etcd_is_down_and_its_saved_copy_is_confirmed_
     etcd.process.restart().unwrap();
     wait_until("etcd is back", || restarted.refresh().is_ok());
     assert!(restarted.is_confirmed() && restarted.latest() == stored);
+}
+
+#[test]
+fn a_follower_that_loses_etcd_takes_no_answer_which_etcd_has_contradicted() {
+    let Some(mut etcd) = Etcd::start() else { return };
+    let mut map = fleet(4);
+    map.servers[0].host = Some("127.0.0.9".into());
+    let (sender, addresses) = std::sync::mpsc::sync_channel(100);
+    let take = move |map: &ShardMap| {
+        let _ = sender.try_send(map.servers[0].address);
+        Ok(())
+    };
+    etcd.store(&map).follow(take).unwrap();
+    // Each wait has room for three rounds of look-ups.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    etcd.process.kill();
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert_eq!(Vec::from_iter(addresses.try_iter()), [map.servers[0].address]);
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::etcd::{Etcd, Stored};
 use super::{MapSource, file};
 use crate::Error;
-use crate::hosts::{self, Hosts};
+use crate::hosts::{self, Found, Hosts};
 
 const FILE_POLL: Duration = Duration::from_millis(250);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
@@ -113,15 +113,21 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
     /// It has a thread of its own, since a silent resolver must not hold up the map.
     fn follow_hosts(&self) {
         let (source, mut troubled_at) = (&self.source, Instant::now());
+        // The answers that etcd contradicted while it could be asked, and its addresses then.
+        let (mut stale, mut compared) = (Found::new(), Vec::new());
         loop {
             sleep(LOOKUP_INTERVAL);
             let (map, is_troubled) = (source.latest(), self.is_troubled.load(Ordering::Relaxed));
             let names = map.servers.iter().filter(|it| it.host.is_some()).count();
             let is_in_etcd = source.0.etcd.is_some();
             if is_troubled || !is_in_etcd {
-                let found = hosts::look_up(&map.servers);
+                let mut found = hosts::look_up(&map.servers);
+                found.retain(|host, ips| stale.get(host) != Some(ips));
                 source.change_hosts(|known| known.update(found));
                 troubled_at = Instant::now();
+            } else if map.servers.iter().map(|it| &it.address).ne(&compared) {
+                compared = map.servers.iter().map(|it| it.address).collect();
+                stale = hosts::contradicting(&hosts::look_up(&map.servers), &map.servers);
             } else if troubled_at.elapsed() > ADDRESS_GRACE {
                 source.change_hosts(|known| *known = Hosts::default());
             }

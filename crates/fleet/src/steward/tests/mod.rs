@@ -657,3 +657,13 @@ fn no_server_is_added_without_a_name_or_an_address() {
         assert!(edits::add(&mut map, &ServerEntry::new(name, address.parse().unwrap())).is_err());
     }
 }
+
+#[test]
+#[ignore = "known bug: a-refill-can-tie-with-a-later-map"]
+fn etcd_is_not_refilled_at_once_beside_a_server_that_may_have_a_later_map() {
+    let server = |it: u16| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
+    let (map, mut survey) =
+        (ShardMap::spread((0..4).map(server).collect(), &["a"], 1), Survey::default());
+    survey.servers.extend((0..3).map(|it| (format!("s{it}"), Vec::new())));
+    assert!(super::check_refill(&map, &survey, Duration::ZERO).is_err());
+}
