@@ -8,7 +8,7 @@
 
 **Fix.** A filter on the listener stops new handshakes, and the backlog is then emptied. Emptying it without one leaves a gap before the close. Each connection is hung up, and read until its client closes, or its client's machine has acknowledged that and it has been quiet. Any other end makes the exit an error. `up` stops its gateways first.
 
-The first version hung up with TLS's `close_notify`. A client that closed with that unread made its kernel drop nine tenths of a load. For a client that has used `noreply` the hang-up is now TCP's alone, and a reset counts as a possible loss. Doing that for every client made Dalli mark the gateway as down.
+The first version hung up with TLS's `close_notify`. A client that closed with that unread made its kernel drop nine tenths of a load. For a client of the classic text commands, which may use `noreply`, the hang-up is now TCP's alone, and a reset counts as a possible loss. Doing that for every client made Dalli mark the gateway as down.
 
 Waiting for every client's own close would be certain, but a pooled connection never closes, so every stop would fail.
 

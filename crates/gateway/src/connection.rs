@@ -63,7 +63,8 @@ pub(crate) struct Connection<'a, Client, Session> {
     starved_since: Option<Time>,
     /// It will send no more, but is still owed its replies.
     is_leaving: bool,
-    has_sent_noreply: bool,
+    /// It speaks only the classic text protocol, or has used that one's `noreply`.
+    may_never_read: bool,
     hangs_up_at: Option<Time>,
     /// Once the gateway has hung up.
     parting: Option<Parting>,
@@ -98,7 +99,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             alarm,
             starved_since,
             is_leaving,
-            has_sent_noreply: false,
+            may_never_read: true,
             hangs_up_at: None,
             parting: None,
             is_dismissed: false,
@@ -174,7 +175,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 if self.may_leave_writes() {
                     return Poll::Ready(());
                 }
-                self.socket.hang_up(context, self.has_sent_noreply);
+                self.socket.hang_up(context, self.may_never_read);
                 return Poll::Pending;
             } else if !has_replied && !has_read {
                 return Poll::Pending;
@@ -189,7 +190,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         if now < at {
             return self.alarm.ring_within(at - now, context);
         }
-        self.socket.hang_up(context, self.has_sent_noreply);
+        self.socket.hang_up(context, self.may_never_read);
         self.parting.get_or_insert_with(|| Parting::new(now));
     }
 
@@ -339,7 +340,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     fn add(&mut self, request: Request, now: Time) {
         self.is_leaving |= request.command == Command::Quit;
-        self.has_sent_noreply |= request.noreply;
+        let is_classic = request.frame.is_none()
+            && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
+        self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.
         if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {

@@ -169,7 +169,7 @@ def connect(request):
     assert peer.recv(99) == b"MN\r\n"
     return peer
 context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
-reader = connect(b"")
+reader = connect(b"mg absent q\r\n")
 with connect(b"set k 0 0 0 noreply\r\n\r\n") as peer:
     os.kill(int(sys.argv[3]), signal.SIGTERM)
     select.select([peer], [], [])
