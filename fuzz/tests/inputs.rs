@@ -5,8 +5,16 @@ use std::path::Path;
 
 use oncue_fuzz::TARGETS;
 
+/// One target starts `tar` on its first run. Until that child runs, it shares the locks of every
+/// thread's open logs, so no other target may have begun.
+fn unpack_first() {
+    let (_, target) = TARGETS.iter().find(|(name, _)| *name == "folder").unwrap();
+    target(&[]);
+}
+
 #[test]
 fn every_kept_input_passes() {
+    unpack_first();
     let inputs = Path::new(env!("CARGO_MANIFEST_DIR")).join("inputs");
     assert_eq!(fs::read_dir(&inputs).unwrap().count(), TARGETS.len(), "one folder a target");
     std::thread::scope(|scope| {
@@ -25,6 +33,7 @@ fn every_kept_input_passes() {
 
 #[test]
 fn every_corpus_passes() {
+    unpack_first();
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus");
     std::thread::scope(|scope| {
         for (name, target) in TARGETS {
