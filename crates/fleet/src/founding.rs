@@ -133,7 +133,7 @@ enum Stage {
     /// The map has its epoch, or some server's copy of the map does.
     Founded,
     Forming,
-    /// All its replicas have a log of this epoch, which no map names.
+    /// It has begun this epoch, which no map names.
     Formed(Epoch),
 }
 
@@ -142,8 +142,12 @@ fn stage(map: &ShardMap, replicas: &AllReplicas, (cache, shard): Shard) -> Stage
     if cache.epoch(shard).number > 0 || all.clone().any(|it| it.is_map_founded) {
         return Stage::Founded;
     }
-    let latest = all.map(|it| it.latest_epoch).max().unwrap_or_default();
-    let has_formed = all_have_logs(map, replicas, (cache, shard), latest);
+    let latest = all.clone().map(|it| it.latest_epoch).max().unwrap_or_default();
+    // A volatile shard gets over lost logs by itself, but only once the map names an epoch.
+    let has_formed = match cache.is_volatile() {
+        true => all.clone().any(|it| it.log_end.1 > 0),
+        false => all_have_logs(map, replicas, (cache, shard), latest),
+    };
     if has_formed { Stage::Formed(latest) } else { Stage::Forming }
 }
 

@@ -109,3 +109,15 @@ fn a_volatile_cache_that_was_half_added_before_a_restart_can_be_added_again() {
     printed(run(&cluster, "cache add added --volatile --shards 2"));
     assert_serves(&cluster);
 }
+
+#[test]
+fn a_half_added_volatile_cache_that_only_one_server_remembers_can_be_added_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    add_half(&cluster, Class::Volatile);
+    let pair = &cluster.nodes.servers[..2];
+    pair.iter().for_each(|server| kill(server.pid));
+    let _servers = Vec::from_iter(pair.iter().map(|it| respawn(&it.command)));
+    printed(run(&cluster, "cache add added --volatile --shards 2"));
+    assert_serves(&cluster);
+}
