@@ -1,9 +1,10 @@
 //! Holds a record of what clients sent and got back against the promises in `docs/promises.md`.
 //!
-//! It shares no code with the system that it checks. There are four checkers:
+//! It shares no code with the system that it checks. There are five checkers:
 //!
 //! - [`check`] takes millions of reads and writes that carry the store's versions.
 //! - [`check_volatile`] does the same for a cache that may lose keys.
+//! - [`check_misses`] adds to that what a durable cache owes, if its keys are deleted or flushed.
 //! - [`check_runs`] compares writes with independent evidence of what ran, such as a service's own
 //!   log or a value that the writes appended to. It does not rely on versions.
 //! - `linearizability::check` searches for a legal order of any operations on one key. It needs the
@@ -25,6 +26,7 @@
 mod findings;
 #[cfg(feature = "linearizability")]
 pub mod linearizability;
+mod misses;
 mod record;
 mod runs;
 mod timeline;
@@ -32,6 +34,7 @@ mod volatile;
 mod writes;
 
 pub use findings::{Findings, Promise, Violation};
+pub use misses::check_misses;
 pub use record::{Ending, Event, Record};
 pub use runs::check_runs;
 pub use volatile::check_volatile;

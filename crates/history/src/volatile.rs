@@ -14,7 +14,7 @@ use crate::writes::Writes;
 use crate::{Ending, Event, Findings, Promise, Record};
 
 /// Every client is owed a write this long after it is known to have run.
-const STALENESS_MAX_NS: u64 = 1_000_000_000;
+pub(crate) const STALENESS_MAX_NS: u64 = 1_000_000_000;
 
 /// For each key, the write that was sent last, of those that somebody is owed.
 type Owed = FxHashMap<Place, Record>;

@@ -12,6 +12,7 @@
 //! interleave.
 
 mod disks;
+pub mod doors;
 pub mod errand;
 mod harness;
 mod relay;

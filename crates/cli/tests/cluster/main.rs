@@ -19,6 +19,7 @@ mod hostile;
 mod identity;
 mod logs;
 mod meta;
+mod mixed;
 mod noreply;
 mod outage;
 mod pipelines;

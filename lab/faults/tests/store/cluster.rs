@@ -17,8 +17,8 @@ use oncue_rig::{Disk, DiskState, Launch, Link, Network, Node, Role, Scratch};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::doors::Door;
 use crate::fleet::{self, Fleet, Home};
+use oncue_faults::doors::Door;
 
 pub(crate) const SERVERS: usize = 3;
 /// The default. Each server leads a third of them, so every fault strikes leaders and followers.

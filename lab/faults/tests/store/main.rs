@@ -5,7 +5,6 @@
 
 mod clients;
 mod cluster;
-mod doors;
 mod fleet;
 mod journal;
 mod trial;

@@ -13,9 +13,9 @@ use rand::rngs::SmallRng;
 
 use crate::clients::{Client, Commons, Step};
 use crate::cluster::{Cluster, SERVERS, SHARDS, Setup, all_but};
-use crate::doors::Door;
 use crate::fleet::{self, Home};
 use crate::journal::{BUSY_SHARDS, Journal, LISTS, REGISTERS, Tally, draw, name};
+use oncue_faults::doors::Door;
 
 /// Far beyond the end of any test, unless a wall clock that jumps is believed.
 const LIST_TTL: Duration = Duration::from_secs(6 * 3600);

@@ -17,10 +17,10 @@ use rand::rngs::SmallRng;
 
 pub(crate) use self::pipeline::Step;
 use self::pipeline::out_of_turn;
-use crate::doors::{Call, Door, Ended, Said};
 use crate::journal::{
     BUSY_SHARDS, Journal, LISTS, Occasion, REGISTERS, draw, draw_many, name, one_a_shard,
 };
+use oncue_faults::doors::{Call, Door, Ended, Said};
 
 /// What all of a test's clients share.
 #[derive(Default)]
@@ -202,6 +202,7 @@ impl Client {
 
     fn exchange(&mut self, calls: &[Call]) -> Vec<Ended> {
         let endings = self.door.exchange(calls);
+        assert!(!matches!(self.door, Door::Closed), "the gateway hung up");
         // The rest of a longer pipeline may wait in the socket, where a gateway has not read it.
         let is_timed = self.door.session().is_some() || calls.len() <= 32;
         if is_timed && self.has_default_timeouts {

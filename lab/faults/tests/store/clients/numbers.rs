@@ -9,8 +9,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::Client;
-use crate::doors::{Call, Ended, Said};
 use crate::journal::{BUSY_SHARDS, name_in};
+use oncue_faults::doors::{Call, Ended, Said};
 
 /// Clients move to a new number key after this many operations, which bounds the checker's search.
 const OPERATIONS_A_NUMBER: u64 = 64;

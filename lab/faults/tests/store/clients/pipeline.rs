@@ -3,8 +3,8 @@
 use oncue::Outcome;
 use oncue_cache::{Change, Write};
 
-use crate::doors::{Call, Ended, Said};
 use crate::journal::{name, register_value};
+use oncue_faults::doors::{Call, Ended, Said};
 
 /// A step of a pipeline.
 pub(crate) enum Step {
