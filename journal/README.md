@@ -114,6 +114,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [audit](audit.md): the promises, held against what clients saw under faults.
 - [strict-tests](strict-tests.md): 21 tests that had been loosened, and what each is now.
 - [restored-tests](restored-tests.md): 23 more, and which of them are still open.
+- [mixed-recorder](mixed-recorder.md): every kind of cache and client at once, on real processes.
 - [rules-at-every-step](rules-at-every-step.md): what the store's simulation asserts, and flushing before every vote.
 - [newcomer](newcomer.md): a model's trial of the manual, without the code, and where it stuck.
 

@@ -74,10 +74,28 @@ fn a_scrub_mends_files_that_are_deleted_or_cut_where_no_checksum_shows_it() {
 #[test]
 fn a_scrub_mends_the_log_of_a_replica_that_waits_for_its_admission() {
     // The first has founded the shard.
-    (0..2).for_each(mend_while_waiting);
+    (0..2).for_each(|server| mend_while_waiting(server, b"precious"));
 }
 
-fn mend_while_waiting(server: usize) {
+#[test]
+#[ignore = "known bug: rot-stays-in-a-waiting-replicas-last-write"]
+fn a_scrub_mends_the_last_write_of_a_replica_that_waits_for_its_admission() {
+    mend_while_waiting(0, b"later");
+}
+
+#[test]
+fn a_scrub_mends_a_folder_that_has_lost_both_its_log_and_its_empty_snapshots() {
+    let mut cluster =
+        Cluster::configured(1, 1, |config| config.scrub_interval = Duration::from_millis(100));
+    write(&cluster.session(), Write::set("key", "value"));
+    ["snapshots", "log"].iter().for_each(|name| remove_at_once(&cluster.folder(0).join(name)));
+    wait_until("it is mended", || cluster.server(0).scrub_stats().mended > 0);
+    cluster.stop_process(0);
+    cluster.start_all();
+    assert!(get(&cluster.session(), "key").is_some());
+}
+
+fn mend_while_waiting(server: usize, rotten: &[u8]) {
     let mut cluster = Cluster::new(3, 1);
     cluster.stop(2);
     write(&cluster.session(), Write::set("key", "precious"));
@@ -86,7 +104,7 @@ fn mend_while_waiting(server: usize) {
     cluster.configure = |config| config.scrub_interval = Duration::from_millis(100);
     cluster.try_start(server).unwrap();
     let log = files(cluster.folder(server).join("log"), "raftlog").remove(0);
-    let at = fs::read(&log).unwrap().windows(8).position(|it| it == b"precious").unwrap();
+    let at = fs::read(&log).unwrap().windows(rotten.len()).position(|it| it == rotten).unwrap();
     File::options().write(true).open(log).unwrap().write_all_at(b"P", at as u64).unwrap();
     wait_until("it is mended", || cluster.server(server).scrub_stats().mended > 0);
     cluster.stop(server);

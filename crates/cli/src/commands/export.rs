@@ -31,14 +31,18 @@ pub(super) fn discard(path: &Path, force: bool) -> Result<()> {
     let shown = path.display();
     let path = &path.canonicalize().with_context(|| format!("cannot find {shown}"))?;
     let is_kept = |parent: &Path| parent.ends_with("set-aside") || parent.ends_with("damaged");
-    // A user may call any folder `damaged`. A server ends each copy's name in seconds and
-    // nanoseconds.
+    // A user may call any folder `damaged`. A server ends a copy's name in seconds and
+    // nanoseconds, and its scrub adds an inode to the name of the log or of a snapshot.
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_dated = matches!(Vec::from_iter(name.rsplitn(3, '-'))[..], [nanos, seconds, _]
         if nanos.len() == 9 && [nanos, seconds].iter().all(|it| it.parse::<u64>().is_ok()));
+    let is_of_scrub = name.split_once('.').is_some_and(|(stem, inode)| {
+        let is_shard = stem.len() == 16 && u64::from_str_radix(stem, 16).is_ok();
+        (stem == "log" || is_shard) && inode.parse::<u64>().is_ok()
+    });
     let is_data_folder = oncue_cache::Server::kept_map(path).exists();
     ensure!(
-        path.parent().is_some_and(is_kept) && is_dated && !is_data_folder,
+        path.parent().is_some_and(is_kept) && (is_dated || is_of_scrub) && !is_data_folder,
         "{shown} is no copy that a server has kept; name something inside set-aside/ or damaged/"
     );
     ensure!(
@@ -85,6 +89,8 @@ mod tests {
         };
         let things = [("photos", "a"), ("s0-1-000000002", "last.toml"), ("log-1-000000002", "a")];
         assert_eq!(things.map(is_discarded), [false, false, true]);
+        let of_scrubs = [("log.16", "a"), ("00000000000000ab.17", "a"), ("photos.2026", "a")];
+        assert_eq!(of_scrubs.map(is_discarded), [true, true, false]);
     }
 
     #[test]

@@ -272,6 +272,14 @@ impl Log {
 
     /// Hands over a shard's entries in order, up to the first that cannot be read.
     pub fn replay(&self, shard_id: u64, mut take: impl FnMut(Entry) + Send) -> io::Result<()> {
+        self.read_each(shard_id, |entry| entry.map(&mut take))
+    }
+
+    fn read_each(
+        &self,
+        shard_id: u64,
+        mut take: impl FnMut(io::Result<Entry>) -> io::Result<()> + Send,
+    ) -> io::Result<()> {
         let first_live = self.dead_before.lock().get(&shard_id).copied().unwrap_or(0);
         let engine = self.engine.load_full();
         let Some((first, last)) = engine.first_index(shard_id).zip(engine.last_index(shard_id))
@@ -280,7 +288,7 @@ impl Log {
         };
         let read_all = || {
             let mut indices = first.max(first_live)..=last;
-            indices.try_for_each(|index| read_entry(&engine, shard_id, index).map(&mut take))
+            indices.try_for_each(|index| take(read_entry(&engine, shard_id, index)))
         };
         // The library keeps the last batch that each thread has read, by its place alone. A log
         // that was rebuilt has other batches in the same places, so each reading has a new thread.
@@ -294,13 +302,16 @@ impl Log {
     /// Copies what can be read of a shard to another log.
     pub(super) fn copy_to(&self, other: &Self, shard_id: u64) -> io::Result<()> {
         let mut entries = Vec::new();
-        match self.replay(shard_id, |entry| entries.push(entry)) {
-            Err(error) if !is_corruption(&error) => return Err(error),
-            _ => {}
-        }
+        self.read_each(shard_id, |entry| match entry {
+            Err(error) if is_corruption(&error) => Ok(()),
+            entry => entry.map(|entry| entries.push(entry)),
+        })?;
         let promises = self.promises(shard_id).unwrap_or_default();
-        for entries in entries.chunks(COPIED_ENTRIES_MAX) {
+        let runs = entries.chunk_by(|one, next| one.index + 1 == next.index);
+        for entries in runs.flat_map(|run| run.chunks(COPIED_ENTRIES_MAX)) {
             let mut batch = LogBatch::default();
+            // The library allows no gap. A salvage, by which copies are read, passes this over.
+            batch.add_command(shard_id, Command::Compact { index: entries[0].index });
             batch.add_entries::<Entries>(shard_id, entries).map_err(convert)?;
             other.engine.load().write(&mut batch, false).map_err(convert)?;
         }

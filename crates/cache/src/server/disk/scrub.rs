@@ -15,6 +15,7 @@ use super::open::Disk;
 use super::tally::Tally;
 use super::{batches, snapshots, unreadable};
 use crate::Error;
+use crate::server::fatal::exit;
 
 const LOG_DRAFT: &str = "log.new";
 
@@ -39,7 +40,7 @@ impl Disk {
         let (path, inode) = (self.snapshot_path(shard_id), self.snapshot_inode(shard_id));
         if inode.is_none() && is_expected {
             tracing::warn!("{} is gone, and is written anew", path.display());
-            return self.restore_folder("snapshots").map(|()| true);
+            return self.restore_folders().map(|()| true);
         }
         let check = || snapshots::check(DeviceReader::open(&path, pace)?, shard_id);
         let checked = check();
@@ -62,11 +63,17 @@ impl Disk {
         self.lock.sync_all().map(|()| !was_sound)
     }
 
-    fn restore_folder(&self, name: &str) -> io::Result<()> {
-        match fs::create_dir(self.folder.join(name)) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            made => made.and_then(|()| self.lock.sync_all()),
-        }
+    /// Makes any that was deleted. Without the data folder itself, nothing more can be saved.
+    pub(in crate::server) fn restore_folders(&self) -> io::Result<()> {
+        ["snapshots", "log"].iter().try_for_each(|name| {
+            match fs::create_dir(self.folder.join(name)) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    exit(&format!("{} is gone", self.folder.display()))
+                }
+                made => made.and_then(|()| self.lock.sync_all()),
+            }
+        })
     }
 
     /// Whether any of the log's files is damaged, cut short or gone. Even one whose entries are no
@@ -75,7 +82,7 @@ impl Disk {
         let find_loss = |_purging| self.log.ledger.lock().find_loss();
         if let Some(path) = find_loss(self.log.purging.lock()) {
             tracing::warn!("{} is gone or cut short, and is written anew", path.display());
-            return self.restore_folder("log").map(|()| true);
+            return Ok(true);
         }
         let (flushes, open_file) = (self.log.flushes(), *self.log.files().end());
         let seen_flushes = Cell::new(0);

@@ -33,7 +33,7 @@ pub(super) fn batches_from(
     file_number: u64,
     log_id: Option<u64>,
 ) -> impl Iterator<Item = (Batch<'_>, usize)> {
-    let rest = &file[from..];
+    let rest = file.get(from..).unwrap_or_default();
     let tallies = log_id.map(|log_id| {
         let ours = Tally::locate_all(rest).filter(|(_, tally)| tally.log_id == log_id);
         Vec::from_iter(ours.map(|(place, _)| place))

@@ -37,8 +37,15 @@ impl Stamp {
     /// Also returns what it says, unless it is new or is itself damaged.
     pub(super) fn open(folder: &Path) -> Result<(Self, Option<Stamped>), Error> {
         let path = folder.join("stamp");
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        Ok((Self(file.map_err(Error::at(&path))?), read(folder)?))
+        let open = || -> io::Result<File> {
+            let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            // To write part of a block the kernel must read it, so a bad one is given up.
+            if !super::unreadable::read(&path)?.is_whole {
+                file.set_len(0)?;
+            }
+            Ok(file)
+        };
+        Ok((Self(open().map_err(Error::at(&path))?), read(folder)?))
     }
 
     /// In place and within one sector, so that it needs no space and is not torn. It is written

@@ -21,7 +21,7 @@ const REST_MIN: Duration = Duration::from_millis(5);
 
 /// Where a client gets a door, and another if that closes.
 pub(super) enum Way {
-    Native(Cache, oncue::Client),
+    Native(Box<Cache>, oncue::Client),
     Gateway(SocketAddr),
 }
 

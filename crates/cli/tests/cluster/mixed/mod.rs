@@ -54,7 +54,7 @@ fn mix(flags: &[&str]) {
         let cache = Cache::new(&source.latest(), name).unwrap();
         let follower = cache.clone();
         source.follow(move |map| follower.follow(map)).unwrap();
-        Way::Native(cache, host.client())
+        Way::Native(cache.into(), host.client())
     };
 
     let (mut machines, mut crew) = (Machines::take_over(&cluster), Crew::default());

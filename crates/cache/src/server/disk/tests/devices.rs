@@ -55,6 +55,17 @@ fn an_unreadable_block_of_the_log_is_damage_like_any_other() {
 }
 
 #[test]
+fn an_unreadable_stamp_gives_up_its_block() {
+    let folder = Folder::new();
+    folder.open().stamp().unwrap();
+    let stamp = || folder.path("stamp").metadata().unwrap();
+    BAD_BYTE.set(Some((stamp().ino(), 0)));
+    let (_, stamped) = stamp::Stamp::open(folder.0.path()).unwrap();
+    BAD_BYTE.set(None);
+    assert_eq!((stamped, stamp().len()), (None, 0));
+}
+
+#[test]
 fn an_unreadable_snapshot_is_corrupt() {
     struct Unreadable;
 

@@ -85,6 +85,31 @@ fn only_a_leavers_copy_is_ever_offered_for_deletion() {
 }
 
 #[test]
+fn a_copy_that_is_set_aside_has_the_entries_on_both_sides_of_rot() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    (1..=7).for_each(|index| write(&disk, index, format!("entry {index}").as_bytes()));
+    folder.harm(1, |log| {
+        for at in [b"entry 2", b"entry 4", b"entry 5"].map(|it| find(log, it)) {
+            log[at] ^= 1;
+        }
+    });
+    disk.set_replica_aside(SHARD, true).unwrap();
+    let copy = Salvage::of_log(&disk.copies_of_leavers()[0].0.join("log")).unwrap();
+    assert_eq!(Vec::from_iter(copy.shards[&SHARD].entries.keys().copied()), [1, 3, 6, 7]);
+}
+
+#[test]
+fn a_file_that_ends_inside_its_header_is_only_damaged() {
+    let folder = Folder::new();
+    write(&folder.open(), 1, b"saved");
+    for length in (1..headers::HEADER_BYTES).rev() {
+        folder.harm(1, |log| log.truncate(length));
+        assert_eq!(Salvage::of_log(&folder.path("log")).unwrap().damaged.len(), 1);
+    }
+}
+
+#[test]
 fn a_batch_after_a_bad_one_shows_damage_without_the_stamps_help() {
     let folder = Folder::new();
     let disk = folder.open();
