@@ -12,4 +12,4 @@ A close with no error came first, but Dalli repeats a `get_multi` without end af
 
 **Test.** `a_bad_binary_request_is_skipped_whole_and_a_dead_shard_is_never_a_quiet_miss` and `the_error_of_a_quiet_read_is_its_connections_last_reply`.
 
-**Cost.** The requests behind a failed quiet read fail too, and its client must connect again.
+**Cost.** The requests behind a failed quiet read fail too, and its client must connect again. [One kind of batch](some-clients-hide-failures.md) has since been spared that.

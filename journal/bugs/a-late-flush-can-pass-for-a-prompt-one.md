@@ -1,21 +1,35 @@
 # A late flush can pass for a prompt one
 
-**Open.** A `noreply` flush can erase what another gateway or program has saved after it was due. A leader [refuses that](a-waiting-flush-erases-later-writes.md) only if the flush says that it is overdue.
+**Mended from the gateway's socket onwards, and open before that.** A `noreply` flush could erase what was saved after it was due, since a leader [refused that](a-waiting-flush-erases-later-writes.md) only if the flush said that it was overdue.
 
 **Who found it.** The model that built that refusal, from its limits.
 
-| the wait that is missed | why | test |
+| the wait that was missed | the fix | tests |
 |---|---|---|
-| The first 100 ms. | A flush without a delay is always a little overdue. If that were judged, it would nearly always fail where others write. | `a_flush_that_waits_for_under_100_ms_erases_no_later_value` |
-| Time for which the network holds an attempt. | The attempt says how overdue it was when it left. | `a_flush_that_the_network_holds_back_erases_no_later_value` |
-| Time in an unread socket, until its last byte came. | The gateway asks the kernel only for that byte's age. | `a_flush_that_waits_in_a_busy_socket_erases_no_later_value` |
+| Time for which the network held an attempt. | The leader refuses a flush's first attempt with a *stamp*, which is its log time. It takes only an attempt whose stamp is under 40 ms old, and adds that age to the wait. | `a_flush_that_the_network_holds_back_erases_no_later_value`, `a_flush_whose_stamped_attempt_is_held_back_erases_no_later_value` |
+| The first 100 ms. | A flush is judged however short its wait, once an attempt has gone unanswered. Any other is judged after 40 ms, which is what one with a reply has. | `a_flush_that_waits_for_under_100_ms_erases_no_later_value`, `a_flush_that_outlasts_the_shortest_cut_erases_no_later_value` |
+| Time in an unread socket, until its last byte came. | A connection notes how much had come by when. A beat every 20 ms shows when the whole gateway was paused. A flush with more behind it counts from the earliest that it can have come. | `a_flush_that_waits_in_a_busy_socket_erases_no_later_value`, `a_socket_that_is_never_empty_has_input_little_older_than_its_backlog` |
 
-A leader that still runs `0be6ce6b` judges no flush.
+A fixed limit on a stamp's age would never let a flush through a slow path, and it would hold up its shard's writes for a minute. So the limit grows with each stale stamp in a row, as `a_flush_gets_through_a_path_that_is_always_slow` shows.
 
-**What could mend it.** None of these was built.
+The stamp goes in bytes that `0be6ce6b` does not read, so no number of the wire or the format changes. A leader that still runs that release judges no flush.
 
-- A flush that names a log time, and spares what was saved after it, would mend the first two. It needs a new kind of entry, a time for each value, and so a new format. Its client must also know the log's time closely, which an idle one does not.
-- An attempt could name the log time after which it is stale. That has the same need, and turns the loss into a refusal.
-- A time of arrival with each read would narrow the third, but the kernel joins the segments that wait.
+| weighed, and not built | why |
+|---|---|
+| A flush that spares what was saved after it was due. | It needs a new format, and looks at every item on the engine's thread. It must also take its own client's earlier writes, which are saved after it was due. |
+| Judging every flush. | Each is a little overdue, so nearly all would fail where others write. |
+| The kernel's time of arrival for each read. | The kernel joins the segments that wait. |
+| Counting from when the socket was last empty. | A client that never pauses would have its delayed flushes run at once. |
+
+**Cost.** Such a flush takes one more round trip, with no disk in it. Where others store, it now fails after a shorter fault. With none, 158 of 158 flushes ran beside a busy writer, both before and after.
+A gateway wakes 50 more times a second, and asks the size of a backlog up to every 10 ms. After a pause, a delayed flush with more behind it can come early by that pause.
+
+**What cannot be mended.** These two histories give every gateway and server the same bytes at the same times:
+
+1. A client sends the flush at 0 s, and its own kernel, a proxy or the network holds it until 2 s. Another saves `k` at 1 s.
+2. The other saves `k` at 1 s. The client sends the flush at 2 s, and it arrives at once.
+
+`k` should stay in the first, and must go in the second. The protocol has no time of sending. The test is `a_flush_that_is_held_up_before_any_gateway_has_it_erases_no_later_value`.
+So no client can count on a `noreply` flush to have landed, and the 40 ms, or a pause of under 50 ms that the beat misses, take no such assurance away.
 
 **Meanwhile.** Ask for a reply. A flush that has said `OK` is in the log, and one that has failed is not sent again.

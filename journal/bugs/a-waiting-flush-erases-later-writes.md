@@ -22,4 +22,4 @@ The leader refuses the flush as `Overtaken` if another client has stored since i
 
 **In the socket.** At first the wait began when the gateway started the flush, so one that a paused gateway had not read passed for a prompt one. It now begins when the socket's last byte came, which costs a system call for each such flush. The test is `a_flush_that_waits_in_its_socket_erases_no_later_value`.
 
-**What is left.** [Some waits are not counted](a-late-flush-can-pass-for-a-prompt-one.md).
+**Since then.** [More waits are counted](a-late-flush-can-pass-for-a-prompt-one.md), and the 100 ms have become 40.

@@ -15,4 +15,8 @@ Holding later writes in the gateway was not built. It would need a second queue,
 
 **Cost.** Each claim keeps a copy of its key until it ends.
 
-**What is left.** Until its release a lease is real, so another gateway's `add`, or another connection's in the same request, meets it. If the writer has the reply just before the deadline and the connection only after, the gateway makes the release, which a write of that very moment can pass.
+**A race at the deadline.** If the writer had the reply just before the deadline and the connection only after, the gateway made the release, which a write of that moment could pass.
+The writer now leaves a claim's reply under its lock, and a caller whose time is up takes that lock before its last look. So either the client has won, or the writer makes the release.
+The test is `a_claim_that_will_not_be_released_has_its_outcome_by_its_deadline`, and the cost is an allocation for each claim.
+
+**What is no bug.** Until its release a lease is real, so another gateway's `add`, or one that was read before the timeout, meets it. A write that has timed out may have run, and in memcached too a lease refuses an `add`.

@@ -48,8 +48,8 @@ mod wire;
 
 pub use admin::{Capacity, MapSeen, ReplicaStatus};
 pub use client::{
-    Batch, Cache, Entry, Found, Item, Portion, Position, Quota, ReadSink, Reader, SUPERSEDED,
-    Session,
+    Batch, Cache, Entry, Found, Item, OVERTAKEN, Portion, Position, Quota, ReadSink, Reader,
+    SUPERSEDED, Session,
 };
 pub use error::Error;
 pub use format::{act_as_next_release, newest_format};
@@ -59,8 +59,8 @@ pub use map::{
 };
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
-    KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry,
-    Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write, key_overhead_bytes, shard_of,
+    KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, PROMPT_TIME, REPLICAS_MAX, RETRY_TIME, Reply,
+    Retry, Roster, Table, Timing, Ttl, VALUE_BYTES_MAX, Value, Write, key_overhead_bytes, shard_of,
 };
 pub use scan::Scan;
 pub use server::disk::{Export, import, read_set_aside};

@@ -11,9 +11,10 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use oncue::Time;
-use oncue_cache::{Change, Entry, Portion, Retry, Write};
+use oncue::{CallError, ErrorKind, Outcome, Time};
+use oncue_cache::{Change, Entry, OVERTAKEN, PROMPT_TIME, Portion, Reply, Retry, Write};
 
+use crate::authors::Author;
 use crate::background::Share;
 use crate::look::Visit;
 use crate::memory::{Account, Charge};
@@ -46,6 +47,7 @@ pub(crate) struct ShardRead {
 pub(crate) struct Calls<Session> {
     pub(crate) session: Session,
     pub(crate) background: Arc<Share>,
+    author: Arc<Author>,
     account: Arc<Account>,
     stats: Arc<Stats>,
     unsent: Round,
@@ -88,6 +90,7 @@ impl<Session: Store> Calls<Session> {
         account: &Arc<Account>,
         stats: &Arc<Stats>,
         background: Arc<Share>,
+        author: Arc<Author>,
     ) -> Self {
         let (unsent, unsent_keys, rounds_sent, reads, writes) = Default::default();
         let session = session.within(account.clone());
@@ -95,6 +98,7 @@ impl<Session: Store> Calls<Session> {
         Self {
             session,
             background,
+            author,
             account,
             stats,
             unsent,
@@ -128,12 +132,21 @@ impl<Session: Store> Calls<Session> {
             Action::Read | Action::Look(_) => return self.seat(step, seat.index as usize),
         };
         let (kind, stats) = (Kind::of(&change), Arc::clone(&self.stats));
+        let (author, is_overtaken) = (Arc::clone(&self.author), self.is_overtaken(&step));
         let write = Write::new(&step.key[..], change);
         let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
-        let call = self.session_for(&step).write_retrying(step.deadline, step.shard, write, retry);
+        let call = if is_overtaken {
+            let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };
+            Box::pin(async { Outcome::Response(Err(error)) })
+        } else {
+            self.session_for(&step).write_retrying(step.deadline, step.shard, write, retry)
+        };
         self.writes.push(Box::pin(async move {
             let result = result_of_write(call.await);
             result.iter().for_each(|&reply| stats.count_written(kind, reply));
+            if let Ok(Reply::Stored { .. } | Reply::Number(_) | Reply::Counted { .. }) = result {
+                author.note_stored(step.shard);
+            }
             if let Some(ticket) = ticket {
                 ticket.give_back(result.is_ok(), oncue::now());
             }
@@ -145,8 +158,16 @@ impl<Session: Store> Calls<Session> {
         }));
     }
 
+    /// Whether it is a flush that would erase what another connection saved well after it was due.
+    fn is_overtaken(&self, step: &Step) -> bool {
+        let (&Action::Flush(delay), Some(timing)) = (&step.action, step.timing) else {
+            return false;
+        };
+        self.author.alone_since(step.shard) - timing.from > delay + PROMPT_TIME
+    }
+
     fn session_for(&self, step: &Step) -> Cow<'_, Session> {
-        step.timed_at
+        step.timing
             .map_or(Cow::Borrowed(&self.session), |at| Cow::Owned(self.session.timed_from(at)))
     }
 

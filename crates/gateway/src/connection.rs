@@ -9,11 +9,12 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use oncue::Time;
-use oncue_cache::RETRY_TIME;
+use oncue_cache::{RETRY_TIME, Timing};
 use tokio::task::unconstrained;
 
 use crate::Shared;
 use crate::alarm::Alarm;
+use crate::arrival::Arrivals;
 use crate::memory::Account;
 use crate::parser::{Begun, Command, Parser, Request};
 use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
@@ -51,6 +52,17 @@ pub(crate) enum EndedBy {
     Gateway,
 }
 
+/// How near a connection is to its end. A client may leave at any stage.
+enum Stage {
+    Open,
+    /// The gateway has given its last reply, and hangs up at this time.
+    HangingUp(Time),
+    /// It has hung up, and reads on.
+    Parting(Parting),
+    /// No more is read, but replies may still be owed.
+    Leaving(EndedBy),
+}
+
 /// A memcached client.
 pub(crate) struct Connection<'a, Client, Session> {
     shared: &'a Shared,
@@ -61,15 +73,10 @@ pub(crate) struct Connection<'a, Client, Session> {
     alarm: Alarm,
     /// Since when the value of a `noreply` write has been left in the socket, for want of memory.
     starved_since: Option<Time>,
-    /// It will send no more, but is still owed its replies.
-    is_leaving: bool,
+    arrivals: Arrivals<'a>,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
-    hangs_up_at: Option<Time>,
-    /// Once the gateway has hung up.
-    parting: Option<Parting>,
-    /// The gateway ends it, though the client has not.
-    is_dismissed: bool,
+    stage: Stage,
     peer_checked_at: Time,
 }
 
@@ -89,7 +96,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             Pipeline::new(session, shared, &account),
         );
         shared.stats.connection_opened();
-        let (bell, (alarm, starved_since, is_leaving)) = (progress.bell(), Default::default());
+        let (bell, (alarm, starved_since)) = (progress.bell(), Default::default());
         let mut connection = Connection {
             shared,
             socket,
@@ -98,11 +105,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             progress,
             alarm,
             starved_since,
-            is_leaving,
+            arrivals: Arrivals::new(&shared.pulse),
             may_never_read: true,
-            hangs_up_at: None,
-            parting: None,
-            is_dismissed: false,
+            stage: Stage::Open,
             peer_checked_at: oncue::now(),
         };
         let waker = Waker::from(Arc::clone(&bell));
@@ -118,19 +123,21 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
         self.give_up_on_absent_client(oncue::now());
         if self.poll_work(context).is_ready() {
-            let is_ours = self.is_dismissed || self.pipeline.has_dropped_write();
+            let is_ours = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
+                || self.pipeline.has_dropped_write();
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
         let is_sending = !self.socket.output.is_empty();
         let waits_for_memory = !is_sending
-            && (self.is_leaving || self.starved_since.is_some() || self.pipeline.is_backed_up());
+            && (self.is_leaving() || self.starved_since.is_some() || self.pipeline.is_backed_up());
         if waits_for_memory {
             // It is not the client that is still, and its socket may hold more writes.
             self.progress.note(oncue::now());
             self.socket.excuse_wait();
         }
-        let review = match waits_for_memory || self.shared.is_stopping() || self.parting.is_some() {
+        let is_parting = matches!(self.stage, Stage::Parting(_));
+        let review = match waits_for_memory || self.shared.is_stopping() || is_parting {
             true => Some(REVIEW_INTERVAL),
             false => self.socket.tcp().map(|_| PEER_CHECK_INTERVAL),
         };
@@ -168,10 +175,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
             self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
             let has_read = self.read_requests(context);
-            if !self.is_leaving && self.pipeline.has_said_all() && self.socket.output.is_empty() {
+            if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
                 self.hang_up_soon(context);
             }
-            if self.is_leaving && self.owes_nothing() {
+            if self.is_leaving() && self.owes_nothing() {
                 if self.may_leave_writes() {
                     return Poll::Ready(());
                 }
@@ -186,43 +193,56 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Dalli throws away a last reply that it reads together with the end, and then asks again.
     fn hang_up_soon(&mut self, context: &mut Context) {
         let now = oncue::now();
-        let at = *self.hangs_up_at.get_or_insert(now + LAST_WORD_TIME);
-        if now < at {
-            return self.alarm.ring_within(at - now, context);
+        if let Stage::Open = self.stage {
+            self.stage = Stage::HangingUp(now + LAST_WORD_TIME);
+        }
+        match self.stage {
+            Stage::HangingUp(at) if now < at => return self.alarm.ring_within(at - now, context),
+            Stage::HangingUp(_) => self.stage = Stage::Parting(Parting::new(now)),
+            _ => {}
         }
         self.socket.hang_up(context, self.may_never_read);
-        self.parting.get_or_insert_with(|| Parting::new(now));
+    }
+
+    fn is_leaving(&self) -> bool {
+        matches!(self.stage, Stage::Leaving(_))
     }
 
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
-        let clocks = LazyCell::new(read_clocks);
-        while !self.is_leaving
+        let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
+        self.arrivals.look(self.pipeline.woken_at(now), now, || self.socket.unread_bytes());
+        while !self.is_leaving()
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
         {
             if self.has_room_for_input(now) {
                 match self.poll_receive(context, now) {
-                    Poll::Ready(Ok(0)) => self.is_leaving = true,
+                    Poll::Ready(Ok(0)) => self.stage = Stage::Leaving(EndedBy::Client),
                     Poll::Ready(Err(error)) => {
                         // The client's kernel has dropped whatever it had yet to send.
                         let is_reset = error.kind() != io::ErrorKind::UnexpectedEof;
                         if is_reset && self.pipeline.has_had_unheeded() {
                             self.shared.note_cut_short();
                         }
-                        self.is_leaving = true;
+                        self.stage = Stage::Leaving(EndedBy::Client);
                     }
                     Poll::Ready(Ok(bytes)) => {
                         self.pipeline.note_read(bytes, now);
-                        self.parting.iter_mut().for_each(|it| it.note_input(now));
+                        self.arrivals.note_read(bytes);
+                        if let Stage::Parting(parting) = &mut self.stage {
+                            parting.note_input(now);
+                        }
                         bytes_read += bytes;
                     }
                     // Without a budget, tokio is only making way for other connections.
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
+                        has_read |= self.pipeline.end_batch();
                         self.pipeline.note_drained(now);
                         self.wind_down(now);
+                        is_drained = true;
                         break;
                     }
                 }
@@ -238,11 +258,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             has_read = true;
             self.parse_input(now, *clocks);
         }
+        match is_drained {
+            true => self.arrivals.note_drained(now),
+            false => self.arrivals.note_held_back(),
+        }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);
             self.socket.acknowledge_if_large();
         }
-        has_read
+        has_read | (self.is_leaving() && self.pipeline.end_batch())
     }
 
     /// The value of a `noreply` write is read only once there is room for all of it. It can then
@@ -262,7 +286,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn wind_down(&mut self, now: Time) {
         // What came between the last read and the close would be lost.
         let can_close = self.owes_nothing() && self.may_leave_writes();
-        if let Some(parting) = &mut self.parting {
+        if let Stage::Parting(parting) = &mut self.stage {
             match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
                 Verdict::Quiet if can_close => {}
                 // Only a reset tells a client that never reads of a write that was dropped.
@@ -273,7 +297,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 }
                 _ => return,
             }
-            (self.is_leaving, self.is_dismissed) = (true, true);
+            self.stage = Stage::Leaving(EndedBy::Gateway);
         } else if let Some(&since) = self.shared.stopping_since.get() {
             let is_between_requests = self.parser.begun(&self.socket.input) == Begun::Nothing;
             if is_between_requests && self.owes_nothing() || now - since >= LAST_REQUEST_TIME {
@@ -316,19 +340,19 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     }
 
     fn parse_input(&mut self, now: Time, (read_at, unix_time): (Time, Duration)) {
-        while !self.is_leaving {
+        while !self.is_leaving() {
             let request = self.parser.next(&mut self.socket.input, unix_time);
             if self.parser.has_met_date() {
-                self.pipeline.count_times_from(read_at);
+                self.pipeline.count_times_from(Timing { from: read_at, is_date: true });
             }
             let Some(request) = request else { return };
             if let Command::FlushAll(delay) = request.command
                 && request.is_unheeded()
                 && (delay.is_zero() || !self.parser.has_met_date())
-                && let Some(age) = self.socket.tcp().map(tcp::input_age)
             {
                 // Its client has gone on while it lay in the socket, and others may have stored.
-                self.pipeline.count_times_from(oncue::now() - age);
+                let from = self.socket.last_arrival().unwrap_or(self.arrivals.earliest());
+                self.pipeline.count_times_from(Timing { from, is_date: false });
             }
             self.socket.note_whole_request();
             if request.command.is_write() && !self.socket.input.is_empty() {
@@ -339,7 +363,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     }
 
     fn add(&mut self, request: Request, now: Time) {
-        self.is_leaving |= request.command == Command::Quit;
+        if request.command == Command::Quit {
+            self.stage = Stage::Leaving(EndedBy::Client);
+        }
         let is_classic = request.frame.is_none()
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;

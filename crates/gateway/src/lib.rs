@@ -5,6 +5,8 @@
 //! says what a client can count on.
 
 mod alarm;
+mod arrival;
+mod authors;
 mod background;
 mod bell;
 mod calls;
@@ -45,6 +47,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use arrival::Pulse;
+use authors::Authors;
 use background::Background;
 use connection::{Connection, EndedBy};
 use door::Door;
@@ -112,6 +116,8 @@ struct Shared {
     pool: Arc<Pool>,
     background: Arc<Background>,
     silence: Arc<Silence>,
+    pulse: Arc<Pulse>,
+    authors: Arc<Authors>,
     turns: Turns,
     window: Arc<Window>,
     timeout: Duration,
@@ -133,8 +139,10 @@ impl Shared {
             background: Background::new(&stats, &pool, own_session.shards()),
             stats,
             pool,
+            authors: Authors::new(own_session.shards()),
             is_volatile: own_session.is_volatile(),
             silence: Silence::new(own_session, limits.timeout),
+            pulse: Pulse::new(),
             turns: Turns::new(limits.timeout),
             window: Window::new(limits.timeout),
             timeout: limits.timeout,
@@ -226,6 +234,7 @@ async fn run(
     let mut seats = Seats::new(shared.connections_max, PATIENCE + shared.timeout);
     // The set ends its tasks when serving ends.
     let mut chores = JoinSet::new();
+    chores.spawn(Arc::clone(&shared.pulse).keep_beating());
     chores.spawn(monitor.keep_probing(session.sibling()));
     chores.spawn(refresh::keep_reading(session.sibling(), refresh::INTERVAL, shared.timeout));
     let stop = async {

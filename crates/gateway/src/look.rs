@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_lite::StreamExt;
+use futures_lite::future::poll_once;
 use oncue::{Outcome, Time};
 use oncue_cache::{Change, Claim, Edit, Entry, Reply, Retry, Ttl, Write};
 
@@ -111,7 +112,12 @@ impl<Session: Store> Visit<Session> {
         let write = Write::new(&self.key[..], change);
         let retry = if may_win { Retry::OrRelease } else { Retry::Briefly };
         let mut call = self.session.write_retrying(self.deadline, self.shard, write, retry);
-        if let Ok(outcome) = tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
+        let outcome = match tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
+            // Its last look may have been just before the deadline.
+            Err(_) => poll_once(&mut call).await,
+            Ok(outcome) => Some(outcome),
+        };
+        if let Some(outcome) = outcome {
             return result_of_write(outcome);
         }
         if let Some(claim) = claim {
@@ -120,8 +126,8 @@ impl<Session: Store> Visit<Session> {
         Err(Failure::Timeout)
     }
 
-    /// Waits while the store's client releases what `change` has won. If that took the reply to be
-    /// in time, since it came just as the time ran out, the release is made here.
+    /// Waits while the store's client releases what `change` has won. For a [`Store`] that gives
+    /// the late reply instead, the release is made here.
     fn release_if_won(&self, mut call: Call<Outcome<Reply>>, mut change: Change) {
         // A copy, since the key may lie in a long line.
         let (session, shard, key) = (self.session.clone(), self.shard, self.key.to_vec());

@@ -181,7 +181,7 @@ mod tests {
             hash,
             action,
             deadline,
-            timed_at: None,
+            timing: None,
             permit: None,
             paced_bytes: None,
         }

@@ -17,10 +17,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use oncue::Time;
-use oncue_cache::{VALUE_BYTES_MAX, shard_of};
+use oncue_cache::{Timing, VALUE_BYTES_MAX, shard_of};
 use tokio::time::{Sleep, sleep};
 
 use crate::Shared;
+use crate::authors::Author;
 use crate::background::{STALL_TIME, Share};
 use crate::calls::{Calls, Ended, News, ShardRead};
 use crate::memory::{Account, Charge};
@@ -76,7 +77,7 @@ pub(crate) struct Pipeline<'a, Session> {
     /// Of the last request that was read.
     deadline: Time,
     /// What [`Self::count_times_from`] was told of the request that is being read.
-    dated_at: Option<Time>,
+    timing: Option<Timing<Time>>,
     /// Requests have waited for a turn in vain, and the socket has not been empty since. What is in
     /// it has waited with them, so it is refused at once while the gateway is full.
     is_turned_away: bool,
@@ -103,7 +104,8 @@ pub(crate) struct Pipeline<'a, Session> {
 
 impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn new(session: Session, shared: &'a Shared, account: &Arc<Account>) -> Self {
-        let calls = Calls::new(session, account, &shared.stats, Share::new(&shared.background));
+        let (background, author) = (Share::new(&shared.background), Author::new(&shared.authors));
+        let calls = Calls::new(session, account, &shared.stats, background, author);
         let account = Arc::clone(account);
         let (order, queue, value_bytes_mean, requests_read, bytes_read, has_waited) =
             Default::default();
@@ -121,7 +123,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             turn: None,
             is_catching_up: false,
             deadline: Time::ZERO,
-            dated_at: None,
+            timing: None,
             is_turned_away: false,
             value_bytes_mean,
             requests_read,
@@ -153,6 +155,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// Gives no reply to any request that is yet to be read.
     pub(crate) fn cut(&mut self) {
         self.queue.cut_from(self.queue.next_request() + self.waiting.len());
+    }
+
+    /// For when no more input is at hand. Returns whether that makes a reply ready.
+    pub(crate) fn end_batch(&mut self) -> bool {
+        self.is_empty() && self.queue.end_batch()
     }
 
     /// Whether it will give no more replies.
@@ -205,6 +212,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// The connection has a thread, after waiting `lag` for it.
     pub(crate) fn resume(&mut self, lag: Duration) {
         self.lag = lag;
+    }
+
+    /// When the connection asked for the thread that it has.
+    pub(crate) fn woken_at(&self, now: Time) -> Time {
+        now - self.lag
     }
 
     /// The connection is about to give up its thread.
@@ -330,13 +342,13 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Has the next request's times to live, or its delay, count from `at`.
-    pub(crate) fn count_times_from(&mut self, at: Time) {
-        self.dated_at = Some(at);
+    pub(crate) fn count_times_from(&mut self, timing: Timing<Time>) {
+        self.timing = Some(timing);
     }
 
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
-        let dated_at = self.dated_at.take();
+        let timing = self.timing.take();
         // Its client will see it fail, and may send it again.
         if self.queue.is_cut() && !request.is_unheeded() {
             return;
@@ -365,28 +377,28 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.has_had_unheeded |= is_unheeded;
         let is_first = self.waiting.is_empty();
         if is_first && is_unheeded {
-            self.start(request, (self.deadline, dated_at), now);
+            self.start(request, (self.deadline, timing), now);
         } else if is_first && self.is_refusing(now) {
-            self.refuse(request, (self.deadline, dated_at), now);
+            self.refuse(request, (self.deadline, timing), now);
         } else if is_first && (self.turn.is_some() || !self.is_crowded() || steps == 0) {
-            self.start(request, (self.deadline, dated_at), now);
+            self.start(request, (self.deadline, timing), now);
         } else {
             let Request { command, frame, .. } = request;
             let (command, charge) = self.pay_for(command, is_unheeded, 0);
             let (steps, request) = (self.steps_in(&command), Request { command, noreply, frame });
-            let timed_at = dated_at.or(is_unheeded.then_some(now));
-            let held = Held { request, steps, deadline: self.deadline, timed_at, charge };
+            let timing = timing.or(is_unheeded.then_some(Timing { from: now, is_date: false }));
+            let held = Held { request, steps, deadline: self.deadline, timing, charge };
             self.waiting.push(held, &self.shared.turns);
         }
     }
 
     /// Starts the requests that wait for a turn, or refuses them, once it is known which.
     fn poll_turn(&mut self, context: &mut Context) {
-        if let Some(Held { request, deadline, timed_at, charge, .. }) =
+        if let Some(Held { request, deadline, timing, charge, .. }) =
             self.waiting.pass(&self.shared.turns)
         {
             drop(charge);
-            return self.start(request, (deadline, timed_at), oncue::now());
+            return self.start(request, (deadline, timing), oncue::now());
         }
         let was_unread = !self.waiting.has_room();
         let Poll::Ready((requests, turn)) = self.waiting.poll(context) else { return };
@@ -396,19 +408,24 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if self.turn.is_some() {
             self.shared.turns.note_started(requests.iter().map(|held| held.steps).sum());
         }
-        for Held { request, deadline, timed_at, charge, .. } in requests {
+        for Held { request, deadline, timing, charge, .. } in requests {
             drop(charge);
             match self.turn {
-                Some(_) => self.start(request, (deadline, timed_at), now),
-                None => self.refuse(request, (deadline, timed_at), now),
+                Some(_) => self.start(request, (deadline, timing), now),
+                None => self.refuse(request, (deadline, timing), now),
             }
         }
     }
 
     /// Says `busy`, unless the request needs nothing of the store, or nobody would hear it.
-    fn refuse(&mut self, request: Request, (deadline, timed_at): (Time, Option<Time>), now: Time) {
+    fn refuse(
+        &mut self,
+        request: Request,
+        (deadline, timing): (Time, Option<Timing<Time>>),
+        now: Time,
+    ) {
         if request.is_unheeded() || self.steps_in(&request.command) == 0 {
-            return self.start(request, (deadline, timed_at), now);
+            return self.start(request, (deadline, timing), now);
         }
         self.count(&request.command);
         let mut charge = Charge::new(&self.account);
@@ -419,7 +436,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Starts as much of a request as may start.
-    fn start(&mut self, request: Request, (deadline, timed_at): (Time, Option<Time>), now: Time) {
+    fn start(
+        &mut self,
+        request: Request,
+        (deadline, timing): (Time, Option<Timing<Time>>),
+        now: Time,
+    ) {
         let is_unheeded = request.is_unheeded();
         let Request { command, noreply, frame } = request;
         let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
@@ -465,15 +487,15 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             });
             let (place, hash) = (Place { request, index }, self.order.hash_of(shard, &key));
             let step =
-                Step { place, shard, key, hash, action, deadline, timed_at, permit, paced_bytes };
+                Step { place, shard, key, hash, action, deadline, timing, permit, paced_bytes };
             let blocked = match self.order.has_waiting_for(shard) {
                 true => Some(step),
                 false => self.try_start(step, now).err(),
             };
             if let Some(step) = blocked {
                 // The store counts a `noreply` write's wait only from when it is started.
-                let timed_at = timed_at.or(is_unheeded.then_some(now));
-                self.order.wait_last(Step { timed_at, ..step });
+                let timing = timing.or(is_unheeded.then_some(Timing { from: now, is_date: false }));
+                self.order.wait_last(Step { timing, ..step });
             }
         }
         if is_unheeded {
@@ -501,7 +523,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         if !std::mem::replace(&mut self.has_dropped_write, true) {
             tracing::warn!("closing a connection, since its noreply write ended as {why}");
         }
-        self.queue.cut_from(request + 1);
+        self.queue.cut_after_lost_outcome(request);
     }
 
     /// Charges for a command, or for its rejection if there is no memory for it.

@@ -33,6 +33,11 @@ const ACKNOWLEDGED_BYTES_MIN: usize = 8 << 10;
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
     /// The socket beneath it, if there is one.
     fn tcp(&self) -> Option<&TcpStream>;
+
+    /// Whether it has taken input from that which it has yet to give out.
+    fn holds_input(&self) -> bool {
+        false
+    }
 }
 
 impl Stream for &mut TcpStream {
@@ -124,6 +129,14 @@ impl<Client: Stream> Socket<Client> {
 
     pub(crate) fn unread_bytes(&self) -> usize {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
+    }
+
+    /// When the last request that was taken came, if nothing has come since.
+    pub(crate) fn last_arrival(&self) -> Option<Time> {
+        let age = tcp::input_age(self.tcp()?);
+        let is_last =
+            self.input.is_empty() && !self.stream.holds_input() && self.unread_bytes() == 0;
+        is_last.then(|| oncue::now() - age)
     }
 
     pub(crate) fn tcp(&self) -> Option<&TcpStream> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use oncue::{Outcome, Time};
-use oncue_cache::{Change, Entry, Reply, SUPERSEDED};
+use oncue_cache::{Change, Entry, Reply, SUPERSEDED, Timing};
 
 use crate::background::Permit;
 use crate::look::Look;
@@ -22,7 +22,7 @@ pub(crate) struct Step {
     pub(crate) action: Action,
     pub(crate) deadline: Time,
     /// When its times to live count from, unless the store is left to say.
-    pub(crate) timed_at: Option<Time>,
+    pub(crate) timing: Option<Timing<Time>>,
     /// Only a `noreply` write has one. It goes on after its deadline.
     pub(crate) permit: Option<Box<Permit>>,
     /// The size of its value, if it is a write beyond the short part of its pipeline.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_lite::{Stream, stream};
 use oncue::{Outcome, Time};
-use oncue_cache::{Portion, Quota, Reply, Retry, Session, Write};
+use oncue_cache::{Portion, Quota, Reply, Retry, Session, Timing, Write};
 
 /// A call that has started.
 pub type Call<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -40,7 +40,7 @@ pub trait Store: Clone + Send + Sync + 'static {
 
     /// As [`Session::timed_from`]. In a store that is in memory no write waits.
     #[must_use]
-    fn timed_from(&self, _: Time) -> Self {
+    fn timed_from(&self, _: Timing<Time>) -> Self {
         self.clone()
     }
 
@@ -82,8 +82,8 @@ impl Store for Session {
         Box::pin(stream::unfold(batch, |mut batch| async { Some((batch.next().await?, batch)) }))
     }
 
-    fn timed_from(&self, time: Time) -> Self {
-        Session::timed_from(self, time)
+    fn timed_from(&self, timing: Timing<Time>) -> Self {
+        Session::timed_from(self, timing)
     }
 
     fn within(self, quota: Arc<dyn Quota>) -> Self {

@@ -43,7 +43,7 @@ pub use replica::{
     Disk, Envelope, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
     Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WRITE_WEIGHT_BYTES,
 };
-pub use request::{Answer, Progress, Refusal, WriteRequest};
+pub use request::{Answer, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
 pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
@@ -51,7 +51,7 @@ pub use usage::{Footprint, Usage};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };
-pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Writer, WriterSet};
+pub use writer::{Attempt, Ending, Hints, RETRY_TIME, Retry, Step, Timing, Writer, WriterSet};
 
 /// The most replicas that a shard can have.
 pub const REPLICAS_MAX: usize = 3;

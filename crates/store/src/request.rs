@@ -15,6 +15,8 @@ pub(crate) const REQUEST_LIFE_MS: u64 = 3_000;
 pub(crate) const SHARED_LIFE_MS: u64 = REQUEST_LIFE_MS + RETRY_TIME.as_millis() as u64;
 /// A client may also write under the next few numbers after its own, and has so many in all.
 pub(crate) const CLIENT_NAMES_MAX: usize = 4;
+/// A write that is less late than this is as prompt as one whose client waits for the reply.
+pub const PROMPT_TIME: Duration = Duration::from_millis(40);
 
 /// Writes of one client to one shard, which run together, in order, at most once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,17 +33,42 @@ pub struct WriteRequest {
     pub writes: Vec<Write>,
 }
 
+/// What an attempt says of a flush that is due at a set moment.
+///
+/// Its client cannot know how long the network will hold the attempt. So the leader first gives a
+/// *stamp*, which is its log time, and an attempt that has that is no older.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlushWait {
+    /// How long ago it was due when the attempt left, if it was.
+    pub overdue: Option<Duration>,
+    /// An earlier attempt got no answer, so it is not prompt however little it is overdue.
+    pub is_repeated: bool,
+    /// From the last [`Refusal::Unstamped`].
+    pub stamp_ms: Option<u64>,
+    /// How many stamps in a row were too old by the time that they came back.
+    pub stale_stamps: u32,
+}
+
+impl FlushWait {
+    /// The most that its attempt's way can have taken, unless that is too long. A path that is
+    /// always slow is allowed more, or its flush would hold up its shard's writes for a minute.
+    pub(crate) fn way(self, time_ms: u64) -> Option<Duration> {
+        let way = Duration::from_millis(time_ms.checked_sub(self.stamp_ms?)?);
+        (way < PROMPT_TIME * self.stale_stamps.max(1)).then_some(way)
+    }
+}
+
 impl WriteRequest {
-    /// Encodes one attempt at it. How long its flush is `overdue` comes last, where a server that
-    /// cannot judge that does not look.
-    pub fn encode_attempt(&self, overdue: Option<Duration>) -> Vec<u8> {
+    /// Encodes one attempt at it. Its flush's `wait` comes last, where a server that cannot judge
+    /// that does not look.
+    pub fn encode_attempt(&self, wait: Option<FlushWait>) -> Vec<u8> {
         let mut bytes = encode(self);
-        overdue.iter().for_each(|overdue| encode_onto(overdue, &mut bytes));
+        wait.iter().for_each(|wait| encode_onto(wait, &mut bytes));
         bytes
     }
 
     /// The reverse of [`Self::encode_attempt`].
-    pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Option<Duration>), Malformed> {
+    pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Option<FlushWait>), Malformed> {
         let request = take(&mut bytes)?;
         Ok((request, (!bytes.is_empty()).then(|| take(&mut bytes)).transpose()?))
     }
@@ -117,4 +144,9 @@ pub enum Refusal {
     Denied,
     /// Its flush is overdue, and could erase what another client has stored since it was due.
     Overtaken,
+    /// Its [`FlushWait`] has no recent stamp. Send it again at once.
+    Unstamped {
+        /// The stamp to send.
+        stamp_ms: u64,
+    },
 }

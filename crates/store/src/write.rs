@@ -235,6 +235,19 @@ impl Write {
         }
     }
 
+    /// Whether it needs the old value, and leaves none with the expiry that it had.
+    pub(crate) fn replaces_expiry(&self) -> bool {
+        let Change::Conditional(change) = &self.change else {
+            return matches!(self.change, Change::Replace(_) | Change::Touch(_));
+        };
+        match change.edit {
+            Edit::Invalidate { touch } | Edit::Visit { touch, .. } | Edit::Count { touch, .. } => {
+                touch.is_some() && change.cas.is_none()
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it leaves nothing of what earlier writes did to its key, or to its shard, at once or
     /// after its delay.
     pub(crate) fn erases(&self) -> bool {

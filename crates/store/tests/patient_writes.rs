@@ -511,7 +511,6 @@ fn an_immediate_flush_is_not_replaced_by_a_later_one_with_an_earlier_date() {
 }
 
 #[test]
-#[ignore = "known bug: a-value-escapes-a-waiting-delayed-flush"]
 fn a_waiting_delayed_flush_erases_the_value_that_was_sent_within_its_delay() {
     let mut world = warm_world();
     world.push(flush(2), Retry::Patiently);
@@ -519,6 +518,28 @@ fn a_waiting_delayed_flush_erases_the_value_that_was_sent_within_its_delay() {
     world.run(LEADERLESS, 3000);
     world.run(Health::Well, 100);
     assert_ne!(world.shard.log, [flush(0), Write::set("k", "v")]);
+}
+
+#[test]
+fn a_flush_that_falls_due_while_it_waits_runs_where_it_was_due() {
+    let sets = |name: &str, count| {
+        Vec::from_iter((0..count).map(|number| Write::set(format!("{name}{number}"), "v")))
+    };
+    for health in [LEADERLESS, Health::Away, Health::Crowded] {
+        for (before, within) in [(0, 1), (1, 1), (0, 300), (300, 300)] {
+            let (before, within, after) = (sets("a", before), sets("b", within), sets("c", 2));
+            let mut world = warm_world();
+            for writes in [[&before[..], &[flush(2)], &within].concat(), after.clone()] {
+                writes.into_iter().for_each(|write| _ = world.push(write, Retry::Patiently));
+                for _ in 0..2500 {
+                    world.run(health, 1);
+                    world.delayed.clear();
+                }
+            }
+            world.run(Health::Well, 500);
+            assert!(world.shard.log == [before, within, vec![flush(0)], after].concat());
+        }
+    }
 }
 
 #[test]

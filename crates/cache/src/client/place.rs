@@ -34,6 +34,8 @@ pub(super) struct ShardPlace {
     pub(super) whereabouts: ArcSwap<Whereabouts>,
     pub(super) replicas: usize,
     pub(super) leader_hint: AtomicUsize,
+    /// When the shard may next be [reminded](super::reminder) of `epoch`.
+    pub(super) reminder_due_ns: AtomicU64,
     /// Only its time is used.
     time_hint: Mutex<Hints>,
 }
@@ -49,6 +51,7 @@ impl ShardPlace {
             replicas: whereabouts.addresses.len(),
             whereabouts: ArcSwap::from_pointee(whereabouts),
             leader_hint: AtomicUsize::new(0),
+            reminder_due_ns: AtomicU64::new(0),
             time_hint: Mutex::default(),
             read_server,
         }

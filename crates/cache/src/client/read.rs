@@ -188,6 +188,9 @@ impl Routes {
         let heard = reading.hear(&header, rest, has_moved)?;
         if let Heard::Again(NextCall { vouched, .. }) = heard {
             self.seen(shard).confirm(vouched);
+        } else if let Heard::Busy = heard {
+            let (refusal, _) = oncue_store::wire::Again::ref_from_prefix(rest).ok()?;
+            self.remind_of_epoch(shard, refusal.rank.into());
         }
         Some((header, heard))
     }

@@ -207,6 +207,14 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+    fn of_two_answers_from_two_logs_of_one_span_neither_hides_the_other() {
+        let (sightings, forked) = (Sightings::default(), Seen { position: 12, ..at(99, 1) });
+        [at(9, 1), forked].into_iter().for_each(|seen| sightings.advance(seen));
+        assert_eq!(sightings.all(), [at(9, 1), forked]);
+    }
+
+    #[test]
     fn a_token_that_comes_during_a_check_hides_nothing_of_that_check() {
         let sightings = Sightings::default();
         sightings.owed();

@@ -1,11 +1,13 @@
 //! A client in the sense of the promises.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
+use futures_lite::future::{or, poll_fn};
 use oncue::{ErrorKind, Handle, Outcome, Page, Time};
 use parking_lot::Mutex;
 
@@ -18,9 +20,9 @@ use super::position::Position;
 use super::quota::Quota;
 use super::read::Reader;
 use super::routes::Routes;
-use super::write::{Done, ShardWriters};
+use super::write::{Caller, ShardWriters};
 use crate::wire::call_error;
-use crate::{Change, Error, ItemRef, Reply, Retry, Write};
+use crate::{Change, Error, ItemRef, Reply, Retry, Timing, Write};
 
 /// One client of a cache: its writes apply in the order of the calls, and its reads see its saved
 /// writes and never go backwards. Clones are the same session.
@@ -32,7 +34,7 @@ pub struct Session {
     page_reader: Arc<PageReader>,
     writers: ShardWriters,
     deadline: Time,
-    timed_at: Option<Time>,
+    timing: Option<Timing<Time>>,
     quota: Option<Arc<dyn Quota>>,
 }
 
@@ -51,7 +53,7 @@ impl Session {
             page_reader,
             writers: ShardWriters::own(),
             deadline: Time::NEVER,
-            timed_at: None,
+            timing: None,
             quota: None,
         }
     }
@@ -65,11 +67,11 @@ impl Session {
     }
 
     /// The same session, but the times to live and the delays of the result's writes count from
-    /// `time`, and not from when they are saved. That keeps an expiry which was given as a date.
+    /// a given moment, and not from when they are saved. That keeps an expiry which was a date.
     /// An overdue flush fails if it could erase what another client has stored since.
     #[must_use]
-    pub fn timed_from(&self, time: Time) -> Self {
-        Self { timed_at: Some(time), ..self.clone() }
+    pub fn timed_from(&self, timing: Timing<Time>) -> Self {
+        Self { timing: Some(timing), ..self.clone() }
     }
 
     // Off by default. It bounds the memory of values on their way. It is off because only the
@@ -220,8 +222,20 @@ impl Session {
         retry: Retry,
     ) -> impl Future<Output = Outcome<Reply>> + Send + use<> {
         let (sender, receiver) = oneshot::channel();
-        self.enqueue(shard, write, retry, Box::new(|outcome| drop(sender.send(outcome))));
-        async { receiver.await.unwrap_or(Outcome::Timeout) }
+        let done = Box::new(|outcome| drop(sender.send(outcome)));
+        let reply = (retry == Retry::OrRelease).then(Arc::<OnceLock<Reply>>::default);
+        self.enqueue(shard, write, retry, Caller { done, reply: reply.clone() });
+        let claim = reply.map(|it| (it, self.writers.of(&self.routes, shard).into_owned()));
+        let deadline = self.deadline;
+        // A caller that finds no outcome at its deadline must be able to count on the release.
+        let last_look = poll_fn(move |_| match &claim {
+            Some((reply, writer)) if deadline <= oncue::now() => {
+                writer.stir();
+                reply.get().map_or(Poll::Pending, |&it| Poll::Ready(Outcome::Response(Ok(it))))
+            }
+            _ => Poll::Pending,
+        });
+        or(async { receiver.await.unwrap_or(Outcome::Timeout) }, last_look)
     }
 
     /// Like [`Session::write`], but to a shard of the caller's choice, and without a future.
@@ -235,23 +249,25 @@ impl Session {
         write: Write,
         done: impl FnOnce(Outcome<Reply>) + Send + 'static,
     ) {
-        self.enqueue(shard, write, Retry::Briefly, Box::new(done));
+        self.enqueue(shard, write, Retry::Briefly, Caller { done: Box::new(done), reply: None });
     }
 
-    fn enqueue(&self, shard: usize, write: Write, retry: Retry, done: Done) {
+    fn enqueue(&self, shard: usize, write: Write, retry: Retry, caller: Caller) {
         if let Err(error) = write.check() {
+            let Caller { done, .. } = caller;
             let error = Err(call_error(ErrorKind::Service, error));
             if self.class() == crate::Class::Volatile && matches!(write.change, Change::Set(_)) {
                 let then = move |deleted: Outcome<Reply>| done(deleted.and_then(|_| error));
-                return self.enqueue(shard, Write::delete(write.key), retry, Box::new(then));
+                let caller = Caller { done: Box::new(then), reply: None };
+                return self.enqueue(shard, Write::delete(write.key), retry, caller);
             }
             return done(Outcome::Response(error));
         }
         self.writers.of(&self.routes, shard).write(
-            (write, self.timed_at),
+            (write, self.timing),
             self.deadline,
             retry,
-            done,
+            caller,
         );
     }
 

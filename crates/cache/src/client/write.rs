@@ -12,7 +12,7 @@ use oncue_store::gate::{Notice, Sample, Sign, Verdict, Want};
 use oncue_store::wire::{Addressed, PART_BYTES_MAX, Place};
 use oncue_store::{
     Answer, Attempt, Ending, Heard, NextCall, PAUSE, RETRY_TIME, Reading, Refusal, Retry, Step,
-    Writer, WriterSet,
+    Timing, Writer, WriterSet,
 };
 use parking_lot::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
@@ -30,13 +30,29 @@ use crate::{Reply, Write};
 /// later write that would have erased it is saved. Nothing is lost.
 pub const SUPERSEDED: &str = "a later delete or flush has made this write needless";
 
-const OVERTAKEN: &str =
+/// The same for an overdue flush that never runs, since it could erase later writes.
+pub const OVERTAKEN: &str =
     "this flush has waited so long that it would erase later writes; send it again if it is needed";
 
 pub(super) type Done = Box<dyn FnOnce(Outcome<Reply>) + Send>;
 
+/// Who waits for a write.
+pub(super) struct Caller {
+    pub(super) done: Done,
+    /// Gets the reply under the writer's lock, and so before any later write is taken.
+    pub(super) reply: Option<Arc<OnceLock<Reply>>>,
+}
+
+impl Caller {
+    fn leave_reply(&self, ending: Ending) {
+        if let (Some(place), Ending::Saved(reply)) = (&self.reply, ending) {
+            place.get_or_init(|| reply);
+        }
+    }
+}
+
 /// With the moment from which its times count, if its caller has named one.
-type Timed = (Write, Option<Time>);
+type Timed = (Write, Option<Timing<Time>>);
 
 /// Where a session finds its writers.
 #[derive(Clone)]
@@ -52,7 +68,7 @@ pub(super) struct ShardWriter {
     owner: Option<Arc<Writers<Self>>>,
     routes: Arc<Routes>,
     shard: usize,
-    writers: Mutex<WriterSet<Done>>,
+    writers: Mutex<WriterSet<Caller>>,
     /// Why the latest attempt did not run, which is what a write that is given up is told.
     last_refusal: AtomicCell<oncue::Refusal>,
     /// The time that its latest write was given.
@@ -63,7 +79,7 @@ pub(super) struct ShardWriter {
 }
 
 enum Input {
-    Write(Timed, Time, Retry, Done),
+    Write(Timed, Time, Retry, Caller),
     /// With its server's notice, if the answer is the replica's own.
     Answer(Answer, Option<Notice>),
     /// It had no answer in time, from a server that is saving other writes or is flooded.
@@ -93,7 +109,7 @@ struct Decision {
     next: Next,
     /// The gate that gave it a place, unless it sends with that.
     unused_place: Option<Arc<ServerGate>>,
-    ended: Vec<(Done, Ending)>,
+    ended: Vec<(Caller, Ending)>,
     refusal: oncue::Refusal,
     timer_at: Option<Time>,
     /// Which writer of the set has decided, and which others must now.
@@ -157,8 +173,19 @@ impl ShardWriters {
 }
 
 impl ShardWriter {
-    pub(super) fn write(self: &Arc<Self>, write: Timed, deadline: Time, retry: Retry, done: Done) {
-        self.handle(0, Input::Write(write, deadline, retry, done));
+    pub(super) fn write(
+        self: &Arc<Self>,
+        write: Timed,
+        deadline: Time,
+        retry: Retry,
+        caller: Caller,
+    ) {
+        self.handle(0, Input::Write(write, deadline, retry, caller));
+    }
+
+    /// Has it look at the time. It will release any claim that is overdue and has no reply yet.
+    pub(super) fn stir(self: &Arc<Self>) {
+        self.handle(0, Input::Stir);
     }
 
     fn take_verdict(self: &Arc<Self>, number: usize, verdict: Verdict, gate: &Arc<ServerGate>) {
@@ -193,7 +220,7 @@ impl ShardWriter {
             gate.leave(self.shard, None);
         }
         stirred.into_iter().for_each(|other| self.handle(other, Input::Stir));
-        for (done, ending) in ended {
+        for (Caller { done, .. }, ending) in ended {
             done(match (ending, &error) {
                 (Ending::Saved(reply), _) => Outcome::Response(Ok(reply)),
                 (Ending::Busy, Some(error)) => Outcome::Response(Err(error.clone())),
@@ -238,7 +265,7 @@ impl ShardWriter {
             Step::Send(Attempt {
                 replica: rank,
                 request,
-                overdue,
+                flush_wait,
                 deadline,
                 spare,
                 size_time,
@@ -259,7 +286,7 @@ impl ShardWriter {
                     places,
                     writes,
                 };
-                Next::Send(sending, request.encode_attempt(overdue))
+                Next::Send(sending, request.encode_attempt(flush_wait))
             }
             Step::Pause => Next::Pause,
             Step::Wait => queue.unwrap_or(Next::Wait),
@@ -278,20 +305,21 @@ impl ShardWriter {
             .map(Time::from_nanos);
         let ((ended, stirred), refusal) =
             (writers.take_ended(number, now), self.last_refusal.load());
+        ended.iter().for_each(|(caller, ending)| caller.leave_reply(*ending));
         Decision { next, unused_place: passed, ended, refusal, timer_at, number, stirred }
     }
 
     /// Returns the number of the writer that has taken it, which for a write may be any.
     fn take_input(
         &self,
-        writers: &mut WriterSet<Done>,
+        writers: &mut WriterSet<Caller>,
         (number, input): (usize, Input),
         passed: &mut Option<Arc<ServerGate>>,
     ) -> usize {
         let writer = writers.writer(number);
         match input {
-            Input::Write(write, deadline, retry, done) => {
-                return self.push(writers, write, (deadline, retry), done);
+            Input::Write(write, deadline, retry, caller) => {
+                return self.push(writers, write, (deadline, retry), caller);
             }
             Input::Answer(answer, _) => {
                 self.last_refusal.store(refusal_of(&answer));
@@ -327,10 +355,10 @@ impl ShardWriter {
 
     fn push(
         &self,
-        writers: &mut WriterSet<Done>,
-        (write, timed_at): Timed,
+        writers: &mut WriterSet<Caller>,
+        (write, timing): Timed,
         (deadline, retry): (Time, Retry),
-        done: Done,
+        caller: Caller,
     ) -> usize {
         let writer = writers.writer(0);
         writer.learn(self.routes.place(self.shard).hints());
@@ -347,11 +375,14 @@ impl ShardWriter {
             Retry::Patiently => crate::now() + RETRY_TIME,
             _ => oncue_store::Time::from_nanos(deadline.as_nanos()),
         };
-        let timed_at = timed_at.map(|at| oncue_store::Time::from_nanos(at.as_nanos()));
-        writers.push_timed((write, timed_at), deadline, retry, done)
+        let timing = timing.map(|Timing { from, is_date }| Timing {
+            from: oncue_store::Time::from_nanos(from.as_nanos()),
+            is_date,
+        });
+        writers.push_timed((write, timing), deadline, retry, caller)
     }
 
-    fn hear(&self, writer: &mut Writer<Option<Done>>, answer: Answer) {
+    fn hear(&self, writer: &mut Writer<Option<Caller>>, answer: Answer) {
         if let Answer::Done(_, progress) = &answer {
             self.routes.seen(self.shard).advance(progress.seen());
         }
@@ -529,17 +560,17 @@ fn refusal_of(answer: &Answer) -> oncue::Refusal {
 
 #[cfg(test)]
 mod tests {
-    use futures_lite::future::block_on;
+    use futures_lite::future::{block_on, poll_once};
     use oncue::{Config, Host, Service};
     use oncue_store::{Progress, WriteRequest, decode, encode};
 
     use super::*;
     use crate::wire::Methods;
-    use crate::{Cache, ServerEntry, ShardMap};
+    use crate::{Cache, Change, Edit, ServerEntry, ShardMap};
 
     /// Leaves a writer at its gate, for a write whose time is over by `now`. Its only other write
     /// is a patient one, which a full shard has refused and which rests until long after.
-    fn wait_at_the_gate_in_vain(writer: &mut Writer<Option<Done>>, now: oncue_store::Time) {
+    fn wait_at_the_gate_in_vain(writer: &mut Writer<Option<Caller>>, now: oncue_store::Time) {
         let patient = Write::set("patient", "v");
         writer.push_with(patient, now + RETRY_TIME, Retry::Patiently, None);
         assert!(matches!(writer.poll(now + RETRY_TIME / 2), Step::Send(_)));
@@ -575,6 +606,43 @@ mod tests {
         let outcome = block_on(session.write_retrying(0, Write::delete("k"), Retry::Patiently));
         ran.lock().dedup();
         assert_eq!((outcome, ran.lock().len()), (Outcome::Response(Ok(Reply::Deleted)), 1));
+    }
+
+    #[test]
+    fn a_claim_that_will_not_be_released_has_its_outcome_by_its_deadline() {
+        // Keeps the probe from being answered until both writes wait.
+        static GATHERING: Mutex<()> = Mutex::new(());
+        let methods = Methods::of("test");
+        let service = Service::new(methods.service).handle(methods.write, move |_, payload| {
+            let request: WriteRequest = decode(&payload[size_of::<Addressed>()..]).unwrap();
+            drop(GATHERING.lock());
+            let mut response = encode(&match request.writes.len() {
+                2 => Answer::Done(vec![Reply::Stored { cas: 1 }; 2], Progress::default()),
+                _ => Answer::Refused(Refusal::Expired { time_ms: 1 }),
+            });
+            Notice::default().add_to(&mut response);
+            Ok(response[..].into())
+        });
+        let config =
+            Config { core_wait_max: RETRY_TIME / 3, ..Config::new(([127, 0, 0, 1], 0).into()) };
+        let server = Host::bind(config.clone()).unwrap().service(service).start().unwrap();
+        let caller = Host::bind(config).unwrap().start().unwrap();
+        let map = ShardMap::spread(vec![ServerEntry::new("s0", server.address())], &["test"], 1);
+        let deadline = oncue::now() + Duration::from_secs(3);
+        let cache = Cache::new(&map, "test").unwrap();
+        let session = cache.session(caller.client()).with_deadline(deadline);
+
+        // The thread that has both replies is held up as it hands over the first.
+        let (go_on, hold) = std::sync::mpsc::channel::<()>();
+        let both = GATHERING.lock();
+        session.start_write(0, Write::set("other", "v"), move |_| _ = hold.recv());
+        let lease = Write::new("k", Change::edit(None, Edit::Lease(None)));
+        let claim = session.write_retrying(0, lease, Retry::OrRelease);
+        drop(both);
+        std::thread::sleep(deadline - oncue::now() + PAUSE);
+        let outcome = block_on(poll_once(claim));
+        drop(go_on);
+        assert_eq!(outcome, Some(Outcome::Response(Ok(Reply::Stored { cas: 1 }))));
     }
 
     #[test]

@@ -13,8 +13,8 @@ use oncue::{Buffer, Times};
 use oncue_store::gate::Visit;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{
-    Answer, Conditions, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time, Usage,
-    WriteRequest,
+    Answer, Conditions, FlushWait, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time,
+    Usage, WriteRequest,
 };
 use zerocopy::FromBytes;
 
@@ -212,7 +212,7 @@ impl Engine {
                 self.waits.record(now.saturating_sub(arrived_at));
                 let check = if may_flush { Ok } else { WriteRequest::refuse_flushes };
                 let attempt = self.read_attempt(&payload);
-                match attempt.and_then(|(request, overdue)| Ok((check(request)?, overdue))) {
+                match attempt.and_then(|(request, wait)| Ok((check(request)?, wait))) {
                     Ok(attempt) => {
                         self.replicas.ask((slot, answer), &mut self.outlets, |replica, ticket| {
                             replica.hear_writer(header.known);
@@ -284,7 +284,7 @@ impl Engine {
     fn read_attempt(
         &mut self,
         payload: &[u8],
-    ) -> Result<(WriteRequest, Option<Duration>), Refusal> {
+    ) -> Result<(WriteRequest, Option<FlushWait>), Refusal> {
         let decode =
             |bytes: &[u8]| WriteRequest::decode_attempt(bytes).map_err(|_| Refusal::Invalid);
         let (header, start) = Addressed::ref_from_prefix(payload).map_err(|_| Refusal::Invalid)?;

@@ -38,3 +38,14 @@ fn a_client_that_has_read_or_written_is_served_after_an_old_folder_repeats_its_e
         assert_eq!([get(&session, "key"), get(&session, "other")], [None, Some("value".into())]);
     }
 }
+
+#[test]
+fn a_client_that_only_reads_is_served_by_a_shard_that_has_forgotten_its_epoch() {
+    let mut cluster = Cluster::stopped(3, 1, |_| {});
+    cluster.map.caches[0].class = Class::Volatile;
+    cluster.start_all();
+    let epoch = cluster.server(0).status().into_iter().find(|it| it.is_volatile).unwrap().epoch;
+    let mut map = cluster.map.clone();
+    map.caches[0].epochs = vec![Epoch { number: 30_000, ..epoch }].into();
+    assert_eq!(get(&cluster.session_of(Cache::new(&map, "test").unwrap()), "key"), None);
+}

@@ -231,9 +231,23 @@ fn a_flush_that_waits_in_its_socket_erases_no_later_value() {
 }
 
 #[test]
-#[ignore = "known bug, at times: a-late-flush-can-pass-for-a-prompt-one"]
 fn a_flush_that_waits_in_a_busy_socket_erases_no_later_value() {
     flush_at_a_paused_gateway("delete other noreply\r\n");
+}
+
+#[test]
+fn a_flush_that_waits_behind_unread_replies_erases_no_later_value_of_its_own_gateway() {
+    let outage = Outage::begin(&[]);
+    outage.end();
+    let (mut client, mut other) = (TcpStream::connect(outage.address).unwrap(), outage.connect());
+    insist(&mut other, &format!("set large 0 0 500000\r\n{}\r\n", "v".repeat(500_000)));
+    let requests = "get large\r\n".repeat(200) + "flush_all noreply\r\nquit\r\n";
+    client.write_all(requests.as_bytes()).unwrap();
+    thread::sleep(TIMEOUT);
+    assert_eq!(insist(&mut other, "set n 0 0 1\r\n7\r\n"), ["STORED"]);
+    _ = std::io::copy(&mut client, &mut std::io::sink());
+    wait_until("it ends", || other.stat("cmd_flush") == 1 && other.stat("pending_noreply") == 0);
+    assert_eq!(outage.counter(), "7");
 }
 
 /// Its client sends `more` just before the gateway goes on.
@@ -255,6 +269,40 @@ fn flush_at_a_paused_gateway(more: &str) {
 }
 
 #[test]
+#[ignore = "known bug: a-value-escapes-a-waiting-delayed-flush"]
+fn a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay() {
+    let outage = Outage::begin(&[]);
+    outage.end();
+    let client = outage.connect();
+    signal(outage.gateway.pid(), Signal::SIGSTOP);
+    wait_until("it stops", || is_frozen(outage.gateway.pid()));
+    client.send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\n");
+    drop(client);
+    thread::sleep(Duration::from_secs(2));
+    signal(outage.gateway.pid(), Signal::SIGCONT);
+    outage.end_and_drain();
+    assert_eq!(outage.counter(), "NOT_FOUND");
+}
+
+#[test]
+#[ignore = "known bug: a-late-flush-can-pass-for-a-prompt-one"]
+fn a_flush_that_is_held_up_before_any_gateway_has_it_erases_no_later_value() {
+    let (outage, proxy) = (Outage::begin(&[]), TcpListener::bind("127.0.0.1:0").unwrap());
+    outage.end();
+    let mut client = TcpStream::connect(proxy.local_addr().unwrap()).unwrap();
+    client.write_all(b"flush_all noreply\r\n").unwrap();
+    drop(client);
+    thread::sleep(TIMEOUT);
+    assert_eq!(insist(&mut outage.cluster.connect(0), "set n 0 0 1\r\n7\r\n"), ["STORED"]);
+    outage.connect().send(&std::io::read_to_string(proxy.accept().unwrap().0).unwrap());
+    let mut watcher = outage.connect();
+    wait_until("it ends", || {
+        watcher.stat("cmd_flush") == 1 && watcher.stat("pending_noreply") == 0
+    });
+    assert_eq!(outage.counter(), "7");
+}
+
+#[test]
 fn a_value_that_comes_after_its_unix_time_has_expired() {
     let outage = Outage::begin(&[]);
     outage.end();
@@ -264,6 +312,17 @@ fn a_value_that_comes_after_its_unix_time_has_expired() {
     client.send("7\r\n");
     wait_until("it ends", || client.stat("pending_noreply") == 0);
     assert_eq!(insist(&mut client, "get n\r\n"), ["END"]);
+}
+
+#[test]
+fn a_waiting_value_keeps_its_unix_time_though_an_add_waits_behind_it() {
+    let outage = Outage::begin(&[]);
+    let (client, expiry) = (outage.connect(), UNIX_EPOCH.elapsed().unwrap().as_secs() + 5);
+    client.send(&format!("set n 0 {expiry} 1 noreply\r\n7\r\nadd n 0 {expiry} 1 noreply\r\n8\r\n"));
+    drop(client);
+    thread::sleep(Duration::from_millis(5100));
+    outage.end_and_drain();
+    assert_eq!(insist(&mut outage.connect(), "get n\r\n"), ["END"]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use oncue::Time;
+use oncue_cache::Timing;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::memory::Charge;
@@ -110,7 +111,7 @@ pub(crate) struct Held {
     pub(crate) steps: usize,
     pub(crate) deadline: Time,
     /// As in its [steps](crate::step::Step).
-    pub(crate) timed_at: Option<Time>,
+    pub(crate) timing: Option<Timing<Time>>,
     pub(crate) charge: Charge,
 }
 

@@ -11,11 +11,12 @@ use super::rounds::Queued;
 use super::settings::PRESENCE;
 use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
-use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
+use crate::request::{PROMPT_TIME, REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
 use crate::wire::Known;
 use crate::{
-    Answer, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest, decode, encode,
+    Answer, FlushWait, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest,
+    decode, encode,
 };
 
 /// While something is waiting to expire, entries come at least this often, so that log time keeps
@@ -100,11 +101,11 @@ impl Replica {
         self.handle_attempt(ticket, (request, None), deadline, now);
     }
 
-    /// The same, for one whose flush may be [`overdue`](crate::Attempt::overdue).
+    /// The same, for one whose flush may have waited.
     pub fn handle_attempt(
         &mut self,
         ticket: u64,
-        (mut request, overdue): (WriteRequest, Option<Duration>),
+        (mut request, wait): (WriteRequest, Option<FlushWait>),
         deadline: Time,
         now: Time,
     ) {
@@ -123,7 +124,7 @@ impl Replica {
         }
         if let Some((tickets, _)) = self.serving.writes.get_mut(&id) {
             tickets.push(ticket);
-        } else if let Err(refusal) = self.check_write(&request, overdue) {
+        } else if let Err(refusal) = self.check_write(&request, wait) {
             return self.answer(ticket, Err(refusal));
         } else {
             self.aim_releases(&mut request);
@@ -185,7 +186,7 @@ impl Replica {
     fn check_write(
         &mut self,
         request: &WriteRequest,
-        overdue: Option<Duration>,
+        wait: Option<FlushWait>,
     ) -> Result<(), Refusal> {
         if request.writes.len() > REQUEST_WRITES_MAX
             || request.writes.iter().any(|write| write.check().is_err())
@@ -207,18 +208,24 @@ impl Replica {
         } else if request.expires_ms < self.request_time_ms() + REQUEST_LIFE_MIN_MS {
             Err(Refusal::Expired { time_ms: self.state.summary.request_time_ms() })
         } else {
-            overdue.map_or(Ok(()), |overdue| self.check_overdue_flush(request.client, overdue))
+            wait.map_or(Ok(()), |wait| self.check_flush(request.client, wait))
         }
     }
 
     /// A flush must erase nothing that another client has stored since it was due. If log time has
     /// missed part of an outage, a value only seems younger than it is.
-    fn check_overdue_flush(&mut self, client: u128, overdue: Duration) -> Result<(), Refusal> {
+    fn check_flush(&mut self, client: u128, wait: FlushWait) -> Result<(), Refusal> {
+        let time_ms = self.log_time_ms();
+        let way = wait.way(time_ms).ok_or(Refusal::Unstamped { stamp_ms: time_ms })?;
+        let overdue = wait.overdue.map(|overdue| overdue.saturating_add(way));
+        let Some(overdue) = overdue.filter(|&it| it >= PROMPT_TIME || wait.is_repeated) else {
+            return Ok(());
+        };
         if self.state.summary.term != self.term() {
             // Entries of the last leader may be yet to apply.
             return Err(Refusal::Overloaded);
         }
-        let due = Duration::from_millis(self.log_time_ms()).saturating_sub(overdue);
+        let due = Duration::from_millis(time_ms).saturating_sub(overdue);
         let is_alone = Duration::from_millis(self.state.authors.alone_since_ms(client)) <= due
             && self.serving.writes.keys().all(|&(name, _)| is_name_of(client, name));
         is_alone.then_some(()).ok_or(Refusal::Overtaken)

@@ -320,3 +320,27 @@ fn an_empty_value_that_is_claimed_is_told_from_a_lease() {
     let settled = through_snapshot(state).table.items().filter(|item| item.is_settled());
     assert_eq!(Vec::from_iter(settled.map(|item| item.key().to_vec())), [b"value"]);
 }
+
+#[test]
+#[ignore = "known bug: a-lost-version-can-come-again-by-chance"]
+fn a_log_that_has_gone_back_takes_no_stale_cas_whatever_its_leader_draws() {
+    let log_with = |nonce| {
+        let mut state = State::new(Table::new(1));
+        apply(&mut state, 0, Action::Open { nonce, epoch_number: 1, pins_from: 0 });
+        run(&mut state, "k", Change::Set(value("v", None)))
+    };
+    let lost = log_with(7 << 32);
+    assert_eq!((0..1 << 21).find(|&nonce| log_with(nonce) == lost), None);
+}
+
+#[test]
+#[ignore = "known bug: an-unmeasured-outage-blurs-expiry"]
+fn a_flush_in_doubt_takes_a_value_that_was_stored_before_it_was_due() {
+    let state = &mut State::new(two_keys());
+    run(state, "*", Change::FlushAll(Duration::from_secs(10)));
+    // The outage took no time, but one of the two clocks that measured it has jumped.
+    apply(state, 0, Action::Gap { missed_ms_max: 60_000 });
+    run(state, "k", Change::Set(value("v", None)));
+    apply(state, 10_000, Action::Tick);
+    assert_eq!(get(state, "k"), None);
+}

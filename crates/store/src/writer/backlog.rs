@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ending;
-use super::pending::{Due, Ended, Pending};
+use super::pending::{Callers, Due, Ended, Pending};
 use crate::{Change, Time, Write};
 
 /// Patient writes, and any other write that must follow one of them, oldest first.
@@ -30,6 +30,15 @@ impl<Tag> Default for Backlog<Tag> {
         let (writes, keys, flushes, tail, prompt_deadline) = Default::default();
         Self { writes, keys, flushes, tail, prompt_deadline }
     }
+}
+
+/// A patient flush that has a delay.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct DelayedFlush {
+    pub(super) number: u64,
+    pub(super) due_at: Time,
+    /// That of the last write that its writer took before then.
+    pub(super) last_number: u64,
 }
 
 pub(super) fn is_flush(write: &Write) -> bool {
@@ -68,6 +77,40 @@ impl<Tag> Backlog<Tag> {
         }
         self.note(&write, deadline);
         self.writes.insert(place, (write, callers));
+    }
+
+    fn place_of(&self, number: u64) -> Option<usize> {
+        self.writes.binary_search_by_key(&number, |(_, callers)| callers.number).ok()
+    }
+
+    pub(super) fn has(&self, number: u64) -> bool {
+        self.place_of(number).is_some()
+    }
+
+    pub(super) fn into_writes(self) -> VecDeque<Pending<Tag>> {
+        self.writes
+    }
+
+    /// Moves the flush behind the patient writes that were sent before it was due. It passes no
+    /// later write, which it would erase, and no other flush, which it would replace.
+    pub(super) fn put_off_flush(&mut self, flush: DelayedFlush) {
+        let Some(start) = self.place_of(flush.number) else { return };
+        let is_earlier = |it: &Callers<Tag>| {
+            it.number <= flush.last_number || it.timed_at().is_some_and(|at| at < flush.due_at)
+        };
+        let behind = self.writes.range(start + 1..);
+        let earlier = behind.take_while(|(write, callers)| !is_flush(write) && is_earlier(callers));
+        let doomed = earlier.zip(start + 1..).filter(|((_, callers), _)| callers.has_patient());
+        let Some((_, end)) = doomed.last() else { return };
+        for place in start..end {
+            // The numbers stay in order.
+            let numbers = (self.writes[place].1.number, self.writes[place + 1].1.number);
+            self.writes.swap(place, place + 1);
+            (self.writes[place].1.number, self.writes[place + 1].1.number) = numbers;
+        }
+        if self.len() - end <= self.tail {
+            self.tail = (self.tail + 1).min(self.len());
+        }
     }
 
     pub(super) fn pop_front(&mut self) -> Option<Pending<Tag>> {

@@ -2,11 +2,13 @@
 //!
 //! A late value normally expires when its caller meant. But a later write to its key, such as a
 //! touch, may have been sent while it lived, and must then find it. Such a value keeps enough of
-//! its time that the two end as they would if both had been sent when they are saved.
+//! its time that the two end as they would if both had been sent when they are saved. A date
+//! would be the same even then, so that is put off only for a write that gives another expiry.
 //!
 //! Likewise a later flush may have been sent in time to replace a delayed one, which must then
 //! erase nothing.
 
+use std::collections::hash_map::Entry;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -27,17 +29,30 @@ impl Reliance {
     }
 }
 
-/// By the hash of its key, the latest patient write that gives a time to live, and when that ends.
+/// By the hash of its key, the latest patient write that gives a time to live.
 #[derive(Debug, Default)]
-pub(super) struct Expiring(FxHashMap<u64, (Time, Weak<AtomicBool>)>);
+pub(super) struct Expiring(FxHashMap<u64, Watched>);
+
+#[derive(Debug)]
+struct Watched {
+    expires_at: Time,
+    is_date: bool,
+    reliance: Weak<AtomicBool>,
+}
 
 impl Expiring {
     /// Takes a write that was sent no earlier than `sent_at`.
     pub(super) fn note_follower(&mut self, write: &Write, sent_at: Time, is_patient: bool) {
-        // A flush that is not patient may well be refused, and then replaces nothing.
+        // A write that is not patient may well be refused, and then replaces nothing.
+        let matters = |earlier: &Watched| match earlier.is_date {
+            _ if is_flush(write) => is_patient,
+            true => is_patient && write.replaces_expiry(),
+            false => write.outlasts_old_value(),
+        };
         if !self.0.is_empty()
-            && (write.outlasts_old_value() || is_flush(write) && is_patient)
-            && let Some((expires_at, reliance)) = self.0.remove(&hash_of(write))
+            && let Entry::Occupied(earlier) = self.0.entry(hash_of(write))
+            && matters(earlier.get())
+            && let Watched { expires_at, reliance, .. } = earlier.remove()
             && let Some(reliance) = reliance.upgrade()
         {
             reliance.store(sent_at < expires_at, Relaxed);
@@ -45,13 +60,19 @@ impl Expiring {
     }
 
     /// Takes a write that has an expiry or a delay. At most `open_max` writes have not ended.
-    pub(super) fn watch(&mut self, write: &Write, expires_at: Time, open_max: usize) -> Reliance {
+    pub(super) fn watch(
+        &mut self,
+        write: &Write,
+        (expires_at, is_date): (Time, bool),
+        open_max: usize,
+    ) -> Reliance {
         if self.0.len() > 2 * open_max {
-            self.0.retain(|_, (_, reliance)| reliance.strong_count() > 0);
+            self.0.retain(|_, watched| watched.reliance.strong_count() > 0);
             self.0.shrink_to(2 * open_max);
         }
         let reliance = Arc::default();
-        self.0.insert(hash_of(write), (expires_at, Arc::downgrade(&reliance)));
+        let watched = Watched { expires_at, is_date, reliance: Arc::downgrade(&reliance) };
+        self.0.insert(hash_of(write), watched);
         Reliance(reliance)
     }
 }

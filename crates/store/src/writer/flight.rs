@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::REQUEST_BYTES_MAX;
+use super::backlog::is_flush;
 use super::pending::{Callers, Due, Ended, Pending};
 use super::queue::Queue;
 use crate::request::REQUEST_WRITES_MAX;
-use crate::{Time, Write, WriteRequest};
+use crate::{FlushWait, Time, Write, WriteRequest};
 
 #[derive(Debug)]
 pub(super) struct Flight<Tag> {
@@ -35,6 +36,9 @@ pub(super) struct Flight<Tag> {
     pub(super) sent_at: Time,
     /// How long its most overdue flush was so at the last attempt, and which write that is.
     pub(super) overdue: Option<(Duration, usize)>,
+    /// These two are as in its [`FlushWait`].
+    pub(super) stamp_ms: Option<u64>,
+    pub(super) stale_stamps: u32,
 }
 
 impl<Tag> Flight<Tag> {
@@ -55,6 +59,8 @@ impl<Tag> Flight<Tag> {
             held_until: now,
             sent_at: now,
             overdue: None,
+            stamp_ms: None,
+            stale_stamps: 0,
         }
     }
 
@@ -90,6 +96,25 @@ impl<Tag> Flight<Tag> {
         let overdue =
             writes.filter_map(|((write, it), index)| Some((it.update(write, now)?, index)));
         self.overdue = overdue.max();
+    }
+
+    /// What the last attempt says of its flushes. One whose delay begins when it is saved cannot be
+    /// late.
+    pub(super) fn flush_wait(&self) -> Option<FlushWait> {
+        let mut writes = self.request.writes.iter().zip(&self.callers);
+        let has_any = writes.any(|(write, it)| is_flush(write) && it.timed_at().is_some());
+        (has_any && self.probe.is_none()).then_some(FlushWait {
+            overdue: self.overdue.map(|(time, _)| time),
+            is_repeated: self.unknown > 0,
+            stamp_ms: self.stamp_ms,
+            stale_stamps: self.stale_stamps,
+        })
+    }
+
+    /// The next attempt goes without a rest, in which the stamp would grow old.
+    pub(super) fn take_stamp(&mut self, stamp_ms: u64) {
+        self.stale_stamps += u32::from(self.stamp_ms.is_some());
+        (self.stamp_ms, self.held_until) = (Some(stamp_ms), self.sent_at);
     }
 
     /// Shortens a request that may have run, and so must keep its ID.

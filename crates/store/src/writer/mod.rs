@@ -15,8 +15,10 @@ mod pending;
 mod queue;
 mod set;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::backlog::DelayedFlush;
 use self::expiring::Expiring;
 use self::flight::Flight;
 pub use self::hints::Hints;
@@ -25,7 +27,7 @@ use self::queue::Queue;
 pub use self::set::WriterSet;
 use crate::gate::Verdict;
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX, SHARED_LIFE_MS};
-use crate::{Answer, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
+use crate::{Answer, FlushWait, PAUSE, Progress, Refusal, Reply, Time, Write, WriteRequest};
 
 /// How long a patient write is tried.
 pub const RETRY_TIME: Duration = Duration::from_secs(60);
@@ -71,6 +73,15 @@ pub enum Retry {
     Patiently,
 }
 
+/// The moment from which a write's times to live, or its delay, count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing<Moment = Time> {
+    /// That moment.
+    pub from: Moment,
+    /// They stand for dates, and so would end no later had the write been sent later.
+    pub is_date: bool,
+}
+
 /// How a write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -93,8 +104,8 @@ pub struct Attempt<'a> {
     pub replica: usize,
     /// What to send.
     pub request: &'a WriteRequest,
-    /// If that has a flush which has waited until well after it was due, how long ago that was.
-    pub overdue: Option<Duration>,
+    /// What is sent with that, if it has a flush that can be late.
+    pub flush_wait: Option<FlushWait>,
     /// When to stop waiting and report [`Answer::Unknown`].
     pub deadline: Time,
     /// Its first write must end this much sooner, so its replica should refuse it by then.
@@ -156,6 +167,8 @@ pub struct Writer<Tag> {
     waiting: Queue<Tag>,
     writes_taken: u64,
     expiring: Expiring,
+    /// All but the last are due.
+    delayed_flushes: VecDeque<DelayedFlush>,
     polled_at: Time,
     ended: Ended<Tag>,
 }
@@ -184,6 +197,7 @@ impl<Tag> Writer<Tag> {
             waiting: Queue::new(),
             writes_taken: 0,
             expiring: Expiring::default(),
+            delayed_flushes: VecDeque::new(),
             polled_at: Time::ZERO,
             ended,
         }
@@ -233,7 +247,7 @@ impl<Tag> Writer<Tag> {
 
     fn push_timed(
         &mut self,
-        (mut write, timed_at): (Write, Option<Time>),
+        (mut write, timing): (Write, Option<Timing>),
         deadline: Time,
         retry: Retry,
         tag: Tag,
@@ -245,6 +259,7 @@ impl<Tag> Writer<Tag> {
             return self.ended.push((tag, Ending::Busy));
         }
         self.writes_taken += 1;
+        let (timed_at, is_date) = (timing.map(|it| it.from), timing.is_some_and(|it| it.is_date));
         let mut callers = Callers::new((&write, timed_at), deadline, retry, tag, self.writes_taken);
         let sent_at = callers.timed_at().unwrap_or(self.polled_at);
         self.expiring.note_follower(&write, sent_at, callers.has_patient());
@@ -255,7 +270,14 @@ impl<Tag> Writer<Tag> {
         {
             let (at, open_max) =
                 (sent_at.saturating_add(ttl), self.waiting.len() + REQUEST_WRITES_MAX);
-            callers.reliance = Some(self.expiring.watch(&write, at, open_max));
+            callers.reliance = Some(self.expiring.watch(&write, (at, is_date), open_max));
+            if backlog::is_flush(&write) {
+                // It replaces any that is still to come.
+                while self.delayed_flushes.pop_back_if(|it| sent_at < it.due_at).is_some() {}
+                let number = callers.number;
+                let flush = DelayedFlush { number, due_at: at, last_number: number };
+                self.delayed_flushes.push_back(flush);
+            }
         }
         self.waiting.push((write, callers));
     }
@@ -335,6 +357,9 @@ impl<Tag> Writer<Tag> {
         mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
         self.polled_at = now;
+        if let Some(flush) = self.delayed_flushes.back_mut().filter(|it| now < it.due_at) {
+            flush.last_number = self.writes_taken;
+        }
         let by = now + ATTEMPT_TIME_MIN - Duration::from_nanos(1);
         let due = Due { by, patient_by: by };
         let mut verdict = match self.phase {
@@ -358,6 +383,7 @@ impl<Tag> Writer<Tag> {
             Phase::Ready | Phase::MustPause => None,
         };
         self.end_due(due);
+        self.put_off_due_flushes(now);
         if self.flight.is_none() && self.is_held {
             self.phase = Phase::Ready;
             return Step::Wait;
@@ -392,6 +418,25 @@ impl<Tag> Writer<Tag> {
             return Step::Pause;
         }
         Step::Wait
+    }
+
+    /// A delayed flush that falls due while it waits will run at once. So it must now follow the
+    /// writes that were sent within its delay. No attempt is under way.
+    fn put_off_due_flushes(&mut self, now: Time) {
+        while let Some(&flush) = self.delayed_flushes.front().filter(|it| it.due_at <= now) {
+            if let Some(flight) = &mut self.flight
+                && flight.callers.iter().any(|callers| callers.number == flush.number)
+            {
+                if flight.unknown > 0 {
+                    // An empty request settles whether it has run.
+                    return flight.withhold_after(0);
+                }
+                self.waiting.put_back(flight.split_off(0));
+                self.flight = None;
+            }
+            self.waiting.put_off_flush(flush);
+            self.delayed_flushes.pop_front();
+        }
     }
 
     /// Takes the verdict for which it has waited at a gate. If the next step is not to send, a
@@ -474,7 +519,7 @@ impl<Tag> Writer<Tag> {
             }
         }
         flight.update(now);
-        let overdue = flight.overdue.filter(|_| flight.probe.is_none()).map(|(time, _)| time);
+        let flush_wait = flight.flush_wait();
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
@@ -484,7 +529,7 @@ impl<Tag> Writer<Tag> {
         let spare = deadline.saturating_sub(flight.deadline);
         flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
-        Attempt { replica: self.leader, request, overdue, deadline, spare, size_time, places }
+        Attempt { replica: self.leader, request, flush_wait, deadline, spare, size_time, places }
     }
 
     /// Ends a [`Step::Pause`].
@@ -534,6 +579,7 @@ impl<Tag> Writer<Tag> {
                     self.doubt_ms = flight.request.expires_ms;
                 }
                 flight.extensions += 1;
+                flight.stale_stamps = 0;
                 self.leader = after(self.leader);
             }
             Answer::Refused(refusal) => self.handle_refusal(refusal, after),
@@ -593,6 +639,7 @@ impl<Tag> Writer<Tag> {
             Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
                 flight.withhold_after(0)
             }
+            Refusal::Unstamped { stamp_ms } => flight.take_stamp(stamp_ms),
             Refusal::Overtaken if flight.unknown > 0 => flight.withhold_after(0),
             Refusal::Overtaken => self.give_up_overdue_flush(),
             // So it does here, and a flush that is denied can then fail alone.

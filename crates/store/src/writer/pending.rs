@@ -7,10 +7,8 @@ use smallvec::{SmallVec, smallvec};
 use super::backlog::is_flush;
 use super::expiring::Reliance;
 use super::{Ending, RETRY_TIME, Retry};
-use crate::{Reply, Time, Write};
-
-/// A write that is less late than this counts as prompt, as any other write does.
-const AGE_MIN: Duration = Duration::from_millis(100);
+use crate::request::PROMPT_TIME;
+use crate::{Change, Reply, Time, Write};
 
 pub(super) type Ended<Tag> = Vec<(Tag, Ending)>;
 pub(super) type Pending<Tag> = (Write, Callers<Tag>);
@@ -191,7 +189,7 @@ impl<Tag> Callers<Tag> {
             *write = Write::nothing(&write.key);
             return None;
         }
-        overdue.filter(|&overdue| overdue >= AGE_MIN)
+        overdue
     }
 
     fn is_relied_on(&self) -> bool {
@@ -204,8 +202,9 @@ impl<Tag> Callers<Tag> {
         // A flush that has adopted patient writes may go on long after its own caller has gone.
         self.timed_at = self.timed_at.or(self.has_patient().then_some(now));
         let waited = now.saturating_sub(self.timed_at?);
-        if waited < AGE_MIN && !self.is_timed_exactly {
-            return None;
+        if waited < PROMPT_TIME && !self.is_timed_exactly {
+            let Change::FlushAll(delay) = write.change else { return None };
+            return waited.checked_sub(delay);
         }
         // No write that relies on the value waits for longer than this.
         let kept =

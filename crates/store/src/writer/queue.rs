@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::REQUEST_BYTES_MAX;
-use super::backlog::Backlog;
+use super::backlog::{Backlog, DelayedFlush};
 use super::pending::{Due, Ended, Pending};
 use crate::request::REQUEST_WRITES_MAX;
 use crate::{Time, Write};
@@ -180,6 +180,17 @@ impl<Tag> Queue<Tag> {
         if self.rests_until <= now {
             self.rests_until = now + REST;
         }
+    }
+
+    /// As [`Backlog::put_off_flush`], if the flush still waits.
+    pub(super) fn put_off_flush(&mut self, flush @ DelayedFlush { number, .. }: DelayedFlush) {
+        if self.refused.has(number) || self.ready.iter().any(|(_, it)| it.number == number) {
+            // The order in which they came is right for any of them.
+            let ahead = self.ready.drain(..).chain(std::mem::take(&mut self.refused).into_writes());
+            ahead.rev().for_each(|pending| self.backlog.insert(pending));
+            self.recount();
+        }
+        self.backlog.put_off_flush(flush);
     }
 
     /// Deletes and flushes are the way out of a full shard, so they must not wait for the writes

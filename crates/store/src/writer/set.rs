@@ -5,7 +5,7 @@
 //! that key, and flushes, wait until it has ended. If it timed out they wait for a *fence*: a later
 //! request of the same bypass, which changes nothing, and after which the shard would drop it.
 
-use super::{Ending, RETRY_TIME, Retry, Writer};
+use super::{Ending, RETRY_TIME, Retry, Timing, Writer};
 use crate::request::CLIENT_NAMES_MAX;
 use crate::{Change, Time, Write};
 
@@ -53,7 +53,7 @@ impl<Tag> WriterSet<Tag> {
     /// The same, for a write whose times to live, or whose delay, may count from a given moment.
     pub fn push_timed(
         &mut self,
-        (write, timed_at): (Write, Option<Time>),
+        (write, timing): (Write, Option<Timing>),
         deadline: Time,
         retry: Retry,
         tag: Tag,
@@ -64,7 +64,7 @@ impl<Tag> WriterSet<Tag> {
         }
         let may_pass = retry == Retry::Briefly && self.may_pass(&write);
         let number = may_pass.then(|| self.take_bypass(&write.key)).flatten().unwrap_or(0);
-        self.writer(number).push_timed((write, timed_at), deadline, retry, Some(tag));
+        self.writer(number).push_timed((write, timing), deadline, retry, Some(tag));
         number
     }
 

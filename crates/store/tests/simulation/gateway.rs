@@ -59,7 +59,7 @@ impl Gateway {
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
-        let timed = (write.clone(), is_dated.then_some(now));
+        let timed = (write.clone(), is_dated.then_some(Timing { from: now, is_date: true }));
         let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         self.sent.push(Sent { write, retry, is_dated, at: now, end: None });
@@ -78,10 +78,10 @@ impl Gateway {
             writer.resume();
         }
         match writer.poll(now) {
-            Step::Send(Attempt { replica, request, overdue, deadline, spare, .. }) => {
+            Step::Send(Attempt { replica, request, flush_wait, deadline, spare, .. }) => {
                 self.last_ticket += 1;
                 self.attempts[number] = Some((self.last_ticket, deadline));
-                let (attempt, time) = ((request.clone(), overdue), deadline - spare - now);
+                let (attempt, time) = ((request.clone(), flush_wait), deadline - spare - now);
                 let packet = Packet::Attempt { ticket: self.last_ticket, attempt, time };
                 match now < self.mute_until {
                     true => self.lost.push((replica, packet)),

@@ -13,8 +13,8 @@ use crate::faults::{self, Faults};
 use crate::gateway::{Gateway, Sent, run_ms};
 use crate::world::World;
 
-/// A flush is judged once it is 100 ms overdue, and comes up to 40 ms late.
-const LATENESS_MAX: Duration = Duration::from_millis(140);
+/// A flush is judged once it is 40 ms overdue, and comes up to 40 ms late.
+const LATENESS_MAX: Duration = Duration::from_millis(80);
 const TIMEOUT: Duration = Duration::from_millis(40);
 
 fn flush(delay_ms: u64) -> Write {
@@ -158,15 +158,46 @@ fn a_flush_that_waits_for_a_second_erases_no_later_value() {
 }
 
 #[test]
-#[ignore = "known bug: a-late-flush-can-pass-for-a-prompt-one"]
 fn a_flush_that_waits_for_under_100_ms_erases_no_later_value() {
     assert!(later_value_stays(50, false));
 }
 
 #[test]
-#[ignore = "known bug: a-late-flush-can-pass-for-a-prompt-one"]
 fn a_flush_that_the_network_holds_back_erases_no_later_value() {
     assert!(later_value_stays(1_000, true));
+}
+
+#[test]
+fn a_flush_that_outlasts_the_shortest_cut_erases_no_later_value() {
+    assert!(later_value_stays(31, false) && later_value_stays(31, true));
+}
+
+#[test]
+fn a_flush_whose_stamped_attempt_is_held_back_erases_no_later_value() {
+    for (delay_ms, lead_ms) in [0, 500].into_iter().flat_map(|it| (1..8).map(move |ms| (it, ms))) {
+        let (mut world, mut gateways) = two_gateways();
+        gateways[0].push(flush(delay_ms), Retry::Patiently, false, world.now);
+        run_ms(&mut world, &mut gateways, lead_ms);
+        gateways[0].mute_until = world.now + Duration::from_secs(2);
+        run_ms(&mut world, &mut gateways, 1_000);
+        save(&mut world, &mut gateways, 1, Write::set("k", "v"));
+        for (rank, packet) in gateways[0].lost.drain(..) {
+            world.servers[rank].deliver(packet, world.now);
+        }
+        run_ms(&mut world, &mut gateways, 2_000);
+        assert!(is_read(&world, 0, "k"), "a delay of {delay_ms} ms, cut after {lead_ms}");
+    }
+}
+
+#[test]
+fn a_prompt_flush_runs_though_another_gateway_keeps_storing() {
+    let (mut world, mut gateways) = two_gateways();
+    gateways[0].push(flush(0), Retry::Patiently, true, world.now);
+    for _ in 0..100 {
+        gateways[1].push(Write::set("k", "v"), Retry::Briefly, false, world.now);
+        run_ms(&mut world, &mut gateways, 1);
+    }
+    assert!(!is_read(&world, 0, "first"));
 }
 
 /// Whether `k` stays, if a saved write would take it in a second, and a `reprieve` waits for two.

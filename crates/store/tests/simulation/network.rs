@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use oncue_store::{Answer, Envelope, Time, Urgency, WriteRequest};
+use oncue_store::{Answer, Envelope, FlushWait, Time, Urgency, WriteRequest};
 use rand::prelude::*;
 
 #[derive(Clone)]
@@ -20,10 +20,10 @@ pub(crate) enum Packet {
         /// How long its caller waits.
         time: Time,
     },
-    /// The same, with how long its flush is overdue.
+    /// The same, with its flush's wait.
     Attempt {
         ticket: u64,
-        attempt: (WriteRequest, Option<Duration>),
+        attempt: (WriteRequest, Option<FlushWait>),
         time: Time,
     },
     Barrier {

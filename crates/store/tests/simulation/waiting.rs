@@ -14,7 +14,7 @@ const TICKET: u64 = u64::MAX;
 fn ask(
     world: &mut World,
     rank: usize,
-    attempt: (WriteRequest, Option<Duration>),
+    attempt: (WriteRequest, Option<FlushWait>),
 ) -> Option<Refusal> {
     let now = world.clock(rank);
     let replica = world.replica(rank);
@@ -48,20 +48,47 @@ fn an_overdue_flush_erases_nothing_that_another_client_has_stored_since() {
             world.run_ms(900);
             let leader = (0..3).find(|&rank| world.status(rank).is_some_and(|it| it.leads));
             let flush = request(100, Write::new("*", Change::FlushAll(Duration::ZERO)));
-            let attempt = (flush, Some(Duration::from_millis(overdue_ms)));
+            let overdue = Some(Duration::from_millis(overdue_ms));
+            let wait = FlushWait { overdue, ..FlushWait::default() };
+            let answer = ask(&mut world, leader.unwrap(), (flush.clone(), Some(wait)));
+            let Some(Refusal::Unstamped { stamp_ms }) = answer else { panic!("{answer:?}") };
+            let attempt = (flush, Some(FlushWait { stamp_ms: Some(stamp_ms), ..wait }));
             assert_eq!(ask(&mut world, leader.unwrap(), attempt), refusal, "{client}, {write:?}");
         }
     }
 }
 
 #[test]
+fn a_flush_gets_through_a_path_that_is_always_slow() {
+    let (mut world, mut writer) = (idle_world(), Writer::new(1 << 40, 3).shared(true));
+    let flush = Write::new("*", Change::FlushAll(Duration::from_secs(100)));
+    writer.push_with(flush, world.now + RETRY_TIME, Retry::Patiently, ());
+    let is_taken = (0..20).any(|_| {
+        match writer.poll(world.now) {
+            Step::Send(Attempt { replica, request, flush_wait, .. }) => {
+                world.run_ms(100);
+                let refusal = ask(&mut world, replica, (request.clone(), flush_wait));
+                let Some(refusal) = refusal else { return true };
+                writer.handle_answer(Answer::Refused(refusal));
+            }
+            _ => writer.resume(),
+        }
+        false
+    });
+    assert!(is_taken);
+}
+
+#[test]
 fn a_server_that_cannot_judge_an_overdue_flush_still_reads_its_request() {
     let flush = request(1, Write::new("*", Change::FlushAll(Duration::ZERO)));
     assert_eq!(flush.encode_attempt(None), encode(&flush));
-    for overdue in [None, Some(Duration::from_secs(2))] {
-        let bytes = flush.encode_attempt(overdue);
+    let overdue = Some(Duration::from_secs(2));
+    for wait in
+        [None, Some(FlushWait { overdue, is_repeated: true, stamp_ms: Some(7), stale_stamps: 1 })]
+    {
+        let bytes = flush.encode_attempt(wait);
         assert_eq!(decode(&bytes), Ok(flush.clone()));
-        assert_eq!(WriteRequest::decode_attempt(&bytes), Ok((flush.clone(), overdue)));
+        assert_eq!(WriteRequest::decode_attempt(&bytes), Ok((flush.clone(), wait)));
     }
 }
 

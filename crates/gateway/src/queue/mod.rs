@@ -32,6 +32,8 @@ pub(crate) struct Queue {
     departed: BTreeMap<usize, Departed>,
     /// A binary client has been told that those before this request are in doubt.
     doubted_before: usize,
+    /// A quiet read that has failed, and whose error waits for the end of its batch.
+    failed_read: Option<Box<Slot>>,
     /// Of all the slots together.
     pub(crate) load: Load,
 }
@@ -64,6 +66,8 @@ struct Slot {
     open_steps: usize,
     failed_steps: usize,
     failure: Option<Failure>,
+    /// It was the queue's `failed_read`, and no end has come.
+    ends_batch: bool,
     _charge: Charge,
 }
 
@@ -105,6 +109,7 @@ impl Queue {
             open_steps: load.steps,
             failed_steps: 0,
             failure: None,
+            ends_batch: false,
             _charge: charge,
         });
         self.next_request() - 1
@@ -135,8 +140,48 @@ impl Queue {
             entry.remove();
         }
         if was_owed_reply {
-            self.cut_from(request);
+            self.cut_after_lost_outcome(request);
         }
+    }
+
+    /// Gives no reply that would pass for the success of this request. A binary client sends again
+    /// a write whose reply it is waiting for, though that may have run, so it gets a timeout.
+    pub(crate) fn cut_after_lost_outcome(&mut self, request: usize) {
+        let mut later = (self.first_request..).zip(&mut self.slots).filter(|it| it.0 > request);
+        let last = match later.find(|(_, slot)| !slot.is_in_background()) {
+            Some((awaited, slot)) if slot.implies_success() && slot.load.writes > 0 => {
+                slot.failure = Some(Failure::Timeout);
+                awaited
+            }
+            _ => request,
+        };
+        self.cut_from(last + 1);
+    }
+
+    /// No more of a failed batch has come, so its error waits no longer. Says if there is one.
+    pub(crate) fn end_batch(&mut self) -> bool {
+        let Some(slot) = self.failed_read.take() else { return false };
+        self.slots.push_back(Slot { ends_batch: true, load: Load::default(), ..*slot });
+        true
+    }
+
+    /// Takes the next request after a failed quiet read. Returns whether it is to have no reply.
+    ///
+    /// python-binary-memcached stops at the first error of a batch, and turns a closed connection
+    /// into the answer to its next request. But it ends its batch with a read, which can have the
+    /// only error.
+    fn go_on_with_failed_batch(&mut self, output: &mut Vec<u8>, shared: &Shared) -> bool {
+        let Some(mut failed) = self.failed_read.take() else { return false };
+        match self.slots[0].batch_frame().map(|frame| frame.is_quiet) {
+            Some(true) => self.failed_read = Some(failed),
+            Some(false) => self.slots[0].failure = failed.failure,
+            None if self.has_said_all() => {}
+            None => {
+                failed.put(output, usize::MAX, shared);
+                self.cut_from(self.first_request);
+            }
+        }
+        self.failed_read.is_some()
     }
 
     /// Has the newest request, a write that may go on for long, hold up no reply after this time.
@@ -186,6 +231,9 @@ impl Queue {
             && let Some(slot) = self.slots.front()
             && (slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now)
         {
+            let is_skipped = self.go_on_with_failed_batch(output, shared);
+            let slot = &self.slots[0];
+            let is_held = !is_skipped && slot.fails_open_batch();
             let confirmed_from = match slot.is_fence() {
                 true => Some(0),
                 false => slot.implies_success().then_some(self.doubted_before),
@@ -204,7 +252,7 @@ impl Queue {
                     self.doubted_before = self.first_request;
                 }
             }
-            if self.slots[0].has_misleading_error() {
+            if !is_skipped && !is_held && self.slots[0].has_misleading_error() {
                 self.cut_from(self.first_request + 1);
             }
             has_put = true;
@@ -217,6 +265,8 @@ impl Queue {
                 slot.failure = Some(Failure::Timeout);
             }
             if is_cut
+                || is_skipped
+                || is_held
                 || departs
                 || slot.noreply && slot.is_in_background()
                 || slot.put(output, bytes_max, shared)
@@ -230,7 +280,9 @@ impl Queue {
                 self.load.reads -= slot.load.reads;
                 self.load.writes -= slot.load.writes;
                 self.load.write_bytes -= slot.load.write_bytes;
-                self.slots.pop_front();
+                if let Some(slot) = self.slots.pop_front().filter(|_| is_held) {
+                    self.failed_read = Some(Box::new(slot));
+                }
                 self.first_request += 1;
             }
         }
@@ -251,6 +303,18 @@ impl Slot {
     /// In the binary protocol, a reply says that the quiet writes before it have succeeded.
     fn implies_success(&self) -> bool {
         self.frame.as_ref().is_some_and(|frame| !frame.is_quiet)
+    }
+
+    /// Its frame, if it is a binary read whose client knows its reply only by the key.
+    fn batch_frame(&self) -> Option<&Frame> {
+        let read = Operation::Get { with_key: true, touches: false };
+        self.frame.as_deref().filter(|frame| frame.operation == read && frame.opaque == 0)
+    }
+
+    fn fails_open_batch(&self) -> bool {
+        self.failure.is_some()
+            && !self.ends_batch
+            && self.batch_frame().is_some_and(|it| it.is_quiet)
     }
 
     /// Stock clients take the error of a quiet read, or of a quiet binary write, for the end of its
@@ -310,3 +374,6 @@ impl Slot {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

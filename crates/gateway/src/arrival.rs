@@ -1,0 +1,156 @@
+//! For how long a request may have lain in its socket.
+//!
+//! The kernel joins the segments that wait, and tells only when the last came. So the gateway keeps
+//! track of when a byte had *not* come yet.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use oncue::Time;
+
+const BEAT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A longer gap between two beats is a pause.
+const GAP_MAX: Duration = Duration::from_millis(50);
+
+/// A socket that is not empty is measured this often, or less as its backlog grows older.
+const MARK_INTERVAL_MIN: Duration = Duration::from_millis(10);
+const MARKS_PER_AGE: u32 = 16;
+const MARKS_MAX: usize = 128;
+
+/// Shows when the whole gateway was paused, and so heard of no input.
+pub(crate) struct Pulse {
+    beat_at_ns: AtomicU64,
+    /// The beats on either side of the last pause.
+    pause_ns: [AtomicU64; 2],
+}
+
+impl Pulse {
+    pub(crate) fn new() -> Arc<Self> {
+        Arc::new(Self { beat_at_ns: u64::MAX.into(), pause_ns: Default::default() })
+    }
+
+    pub(crate) async fn keep_beating(self: Arc<Self>) {
+        loop {
+            self.beat(oncue::now());
+            tokio::time::sleep(BEAT_INTERVAL).await;
+        }
+    }
+
+    fn beat(&self, now: Time) {
+        let last = Time::from_nanos(self.beat_at_ns.load(SeqCst));
+        if now - last > GAP_MAX {
+            self.pause_ns[0].store(last.as_nanos(), SeqCst);
+            self.pause_ns[1].store(now.as_nanos(), SeqCst);
+        }
+        self.beat_at_ns.store(now.as_nanos(), SeqCst);
+    }
+
+    /// The earliest that input can have come, if it woke its connection at this time.
+    fn earliest(&self, woken_at: Time) -> Time {
+        let [last, from, to] = [&self.beat_at_ns, &self.pause_ns[0], &self.pause_ns[1]]
+            .map(|it| Time::from_nanos(it.load(SeqCst)));
+        if woken_at - last > GAP_MAX {
+            last
+        } else if woken_at < to + BEAT_INTERVAL {
+            woken_at.min(from)
+        } else {
+            woken_at
+        }
+    }
+}
+
+/// One connection's.
+pub(crate) struct Arrivals<'a> {
+    pulse: &'a Pulse,
+    /// Since when input would have woken the connection.
+    empty_since: Option<Time>,
+    earliest: Time,
+    read_bytes: u64,
+    /// By each of these times, no more than so much had come in all.
+    marks: VecDeque<(Time, u64)>,
+}
+
+impl<'a> Arrivals<'a> {
+    pub(crate) fn new(pulse: &'a Pulse) -> Self {
+        let (earliest, read_bytes, marks) = Default::default();
+        Self { pulse, empty_since: Some(Time::ZERO), earliest, read_bytes, marks }
+    }
+
+    /// Nothing of the last read came before this time.
+    pub(crate) fn earliest(&self) -> Time {
+        self.earliest
+    }
+
+    /// Comes before any reads, and also if there is no room for them.
+    pub(crate) fn look(&mut self, woken_at: Time, now: Time, unread: impl FnOnce() -> usize) {
+        if let Some(since) = self.empty_since {
+            self.earliest = since.max(self.pulse.earliest(woken_at));
+            return;
+        }
+        let marked_at = self.marks.back().map_or(self.earliest, |&(at, _)| at);
+        if now - marked_at >= MARK_INTERVAL_MIN.max((now - self.earliest) / MARKS_PER_AGE) {
+            let (bytes, is_full) =
+                (self.read_bytes + unread() as u64, self.marks.len() == MARKS_MAX);
+            self.marks.pop_back_if(|last| last.1 == bytes || is_full);
+            self.marks.push_back((now, bytes));
+        }
+    }
+
+    pub(crate) fn note_read(&mut self, bytes: usize) {
+        self.note_held_back();
+        while let Some((at, _)) = self.marks.pop_front_if(|mark| mark.1 <= self.read_bytes) {
+            self.earliest = at;
+        }
+        self.read_bytes += bytes as u64;
+    }
+
+    /// Input may now be left in the socket.
+    pub(crate) fn note_held_back(&mut self) {
+        self.empty_since = None;
+    }
+
+    pub(crate) fn note_drained(&mut self, now: Time) {
+        self.empty_since.get_or_insert(now);
+        self.marks = VecDeque::new();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::from_nanos(ms * 1_000_000)
+    }
+
+    #[test]
+    fn input_that_is_found_after_a_pause_may_be_as_old_as_the_pause() {
+        let pulse = Pulse::new();
+        pulse.beat(at(1000));
+        assert_eq!([1020, 3000].map(|ms| pulse.earliest(at(ms))), [at(1020), at(1000)]);
+        pulse.beat(at(3000));
+        assert_eq!([3001, 3030].map(|ms| pulse.earliest(at(ms))), [at(1000), at(3030)]);
+    }
+
+    #[test]
+    fn a_socket_that_is_never_empty_has_input_little_older_than_its_backlog() {
+        for backlog_ms in [1, 100, 5000] {
+            let pulse = Pulse::new();
+            let mut arrivals = Arrivals::new(&pulse);
+            // A byte comes in each millisecond.
+            for ms in 0..60_000 {
+                let now = at(1000 + ms);
+                arrivals.look(now, now, || 1 + ms.min(backlog_ms) as usize);
+                arrivals.note_held_back();
+                if ms >= backlog_ms {
+                    arrivals.note_read(1);
+                    let age_ms = (now - arrivals.earliest()).as_millis() as u64;
+                    assert!((backlog_ms..=backlog_ms * 11 / 10 + 11).contains(&age_ms), "{age_ms}");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Which connections have stored values lately.
+//!
+//! A leader refuses an overdue flush if another of its clients has stored since. To it, all of a
+//! gateway's connections are one client, so the gateway does the same among those.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use oncue::Time;
+use parking_lot::Mutex;
+
+/// The last two connections that had a value saved, latest first, and when they did.
+type Latest = [(u64, Time); 2];
+
+pub(crate) struct Authors {
+    count: AtomicU64,
+    shards: Box<[Mutex<Latest>]>,
+}
+
+impl Authors {
+    pub(crate) fn new(shards: usize) -> Arc<Self> {
+        Arc::new(Self { count: 0.into(), shards: (0..shards).map(|_| Mutex::default()).collect() })
+    }
+}
+
+/// One connection.
+pub(crate) struct Author {
+    all: Arc<Authors>,
+    number: u64,
+}
+
+impl Author {
+    pub(crate) fn new(all: &Arc<Authors>) -> Arc<Self> {
+        Arc::new(Self { all: Arc::clone(all), number: all.count.fetch_add(1, Relaxed) })
+    }
+
+    pub(crate) fn note_stored(&self, shard: usize) {
+        let mut latest = self.all.shards[shard].lock();
+        *latest = [(self.number, oncue::now()), self.other_in(&latest)];
+    }
+
+    /// The time after which no other connection has had a value saved in the shard.
+    pub(crate) fn alone_since(&self, shard: usize) -> Time {
+        self.other_in(&self.all.shards[shard].lock()).1
+    }
+
+    fn other_in(&self, latest: &Latest) -> (u64, Time) {
+        latest[usize::from(latest[0].0 == self.number)]
+    }
+}

@@ -1,0 +1,109 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_lite::stream;
+use oncue::{Outcome, Time};
+use oncue_cache::{Change, Portion, Reply, Write};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::sync::Notify;
+
+use crate::{Call, Limits, Portions, Store, serve_one};
+
+const GET: u8 = 0x00;
+const INCREMENT: u8 = 0x05;
+const NO_OP: u8 = 0x0a;
+const GET_WITH_KEY: u8 = 0x0c;
+const GET_WITH_KEY_QUIETLY: u8 = 0x0d;
+const DELETE_QUIETLY: u8 = 0x14;
+const NOT_FOUND: u8 = 0x01;
+const TIMED_OUT: u8 = 0x86;
+
+/// Reads of `bad` time out. A delete has the given outcome, once another write has run.
+#[derive(Clone)]
+struct Faulty(Outcome<Reply>, Arc<Notify>);
+
+impl Store for Faulty {
+    fn shards(&self) -> usize {
+        1
+    }
+
+    fn write_by(&self, _: Time, _: usize, write: Write) -> Call<Outcome<Reply>> {
+        let Self(outcome, has_run) = self.clone();
+        Box::pin(async move {
+            if write.change == Change::Delete {
+                has_run.notified().await;
+                return outcome;
+            }
+            has_run.notify_one();
+            let reply = Reply::Counted { number: 1, cas: 1, old_ttl_s: None, is_new: false };
+            Outcome::Response(Ok(reply))
+        })
+    }
+
+    fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
+        Box::pin(stream::iter(keys.into_iter().enumerate().map(|(index, key)| {
+            let outcome =
+                if key == "bad" { Outcome::Timeout } else { Outcome::Response(Ok(vec![None])) };
+            Portion { indexes: vec![index], outcome }
+        })))
+    }
+}
+
+fn connect(outcome_of_delete: Outcome<Reply>, timeout: Duration) -> DuplexStream {
+    let ((client, stream), store) = (duplex(1 << 20), Faulty(outcome_of_delete, Arc::default()));
+    tokio::spawn(serve_one(stream, store, Limits { timeout, ..Limits::default() }));
+    client
+}
+
+fn request(opcode: u8, extras_bytes: u8, key: &str) -> Vec<u8> {
+    let mut bytes = vec![0; 24 + usize::from(extras_bytes)];
+    bytes[..5].copy_from_slice(&[0x80, opcode, 0, key.len() as u8, extras_bytes]);
+    bytes[11] = extras_bytes + key.len() as u8;
+    [&bytes, key.as_bytes()].concat()
+}
+
+/// The opcode and the status of the next reply, unless the gateway has hung up.
+async fn reply(client: &mut DuplexStream) -> Option<(u8, u8)> {
+    let mut header = [0; 24];
+    client.read_exact(&mut header).await.ok()?;
+    client.read_exact(&mut vec![0; header[11].into()]).await.unwrap();
+    Some((header[1], header[7]))
+}
+
+#[tokio::test]
+async fn a_count_that_has_run_gets_a_reply_though_a_quiet_write_ends_its_connection() {
+    for outcome in [Outcome::Response(Ok(Reply::NotFound)), Outcome::Timeout] {
+        let timeout = Duration::from_secs(1);
+        let mut client = connect(outcome, timeout);
+        client.write_all(&request(DELETE_QUIETLY, 0, "k")).await.unwrap();
+        tokio::time::sleep(timeout * 3 / 2).await;
+        client.write_all(&request(INCREMENT, 20, "n")).await.unwrap();
+        while reply(&mut client).await.expect("its client would send it again").0 != INCREMENT {}
+    }
+}
+
+#[tokio::test]
+async fn a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connection() {
+    let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+    for count in [1, 3, 5000] {
+        let quiet = ["bad", "good"].map(|key| request(GET_WITH_KEY_QUIETLY, 0, key));
+        let batch = [quiet.concat().repeat(count), request(GET_WITH_KEY, 0, "good")];
+        client.write_all(&batch.concat()).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, TIMED_OUT)));
+        client.write_all(&request(GET, 0, "good")).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((GET, NOT_FOUND)));
+    }
+}
+
+#[tokio::test]
+async fn any_other_failed_batch_has_its_error_and_then_the_end() {
+    let mut marked = request(GET_WITH_KEY, 0, "good");
+    marked[12] = 1;
+    for end in [request(NO_OP, 0, ""), request(GET, 0, "good"), marked, Vec::new()] {
+        let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+        client.write_all(&[request(GET_WITH_KEY_QUIETLY, 0, "bad"), end].concat()).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY_QUIETLY, TIMED_OUT)));
+        assert_eq!(reply(&mut client).await, None);
+    }
+}
