@@ -286,8 +286,12 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn wind_down(&mut self, now: Time) {
         // What came between the last read and the close would be lost.
         let can_close = self.owes_nothing() && self.may_leave_writes();
+        let begun = self.parser.begun(&self.socket.input);
         if let Stage::Parting(parting) = &mut self.stage {
+            let has_half_a_write = self.parser.noreply_value().is_some()
+                || begun == Begun::Line && self.pipeline.has_had_unheeded();
             match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
+                Verdict::Quiet if can_close && has_half_a_write => self.shared.note_cut_short(),
                 Verdict::Quiet if can_close => {}
                 // Only a reset tells a client that never reads of a write that was dropped.
                 Verdict::Overdue
@@ -298,11 +302,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 _ => return,
             }
             self.stage = Stage::Leaving(EndedBy::Gateway);
-        } else if let Some(&since) = self.shared.stopping_since.get() {
-            let is_between_requests = self.parser.begun(&self.socket.input) == Begun::Nothing;
-            if is_between_requests && self.owes_nothing() || now - since >= LAST_REQUEST_TIME {
-                self.pipeline.cut();
-            }
+        } else if let Some(&since) = self.shared.stopping_since.get()
+            && (begun == Begun::Nothing && self.owes_nothing() || now - since >= LAST_REQUEST_TIME)
+        {
+            self.pipeline.cut();
         }
     }
 

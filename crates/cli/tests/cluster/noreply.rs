@@ -162,6 +162,16 @@ fn a_client_that_never_pauses_between_requests_is_cut_off_and_the_stop_fails() {
 }
 
 #[test]
+fn a_stop_fails_if_it_leaves_half_of_a_noreply_write() {
+    let mut outage = Outage::begin(&[]);
+    outage.end();
+    let mut client = outage.connect();
+    client.expect("mn\r\nset n 0 0 10 noreply\r\n12345", "MN\r\n");
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    assert!(!outage.gateway.wait().success());
+}
+
+#[test]
 fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
     let mut outage = Outage::begin(&[]);
     let mut client = outage.cluster.connect(0);
