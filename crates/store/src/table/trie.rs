@@ -499,4 +499,24 @@ mod tests {
         model.keys().for_each(|key| drop(trie.set(key, None)));
         assert!(matches!(trie.root, Link::Empty) && trie.memory_bytes() == 0);
     }
+
+    #[test]
+    #[ignore = "known bug: a-thinned-table-keeps-its-leaves"]
+    fn a_key_costs_at_most_100_bytes_once_most_others_are_deleted() {
+        fn node_bytes(link: &Link) -> usize {
+            size_of::<Link>()
+                + match link {
+                    Link::Empty => 0,
+                    Link::Branch(_, node) => node.slice.iter().map(node_bytes).sum(),
+                    Link::Leaf(Leaf(node)) => size_of_val(&node.header) + size_of_val(&node.slice),
+                }
+        }
+        let (mut trie, value) = (Trie::new(1), ItemRef { value: b"v", flags: 0, cas: 1 });
+        for key in (0..100_000u32).map(u32::to_le_bytes) {
+            trie.set(&key, Some(Item::new(&key, value, NEVER_MS)));
+        }
+        (5_000..100_000u32).for_each(|key| drop(trie.set(&key.to_le_bytes(), None)));
+        let bytes = node_bytes(&trie.root) / 5_000;
+        assert!(bytes <= 100, "the nodes alone take {bytes} bytes for each key");
+    }
 }
