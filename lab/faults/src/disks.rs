@@ -147,19 +147,22 @@ impl Rot {
         let one = [files.choose(random).expect("the node has written something").clone()];
         let victims =
             if matches!(self, Self::FlippedBits | Self::BadHeaders) { &files[..] } else { &one };
-        for path in victims {
-            let file = File::options().read(true).write(true).open(path).unwrap();
-            let (at, mut byte) = (random.random_range(0..file.metadata().unwrap().len()), [0]);
-            file.read_exact_at(&mut byte, at).unwrap();
-            match self {
-                Self::FlippedBits => file.write_all_at(&[byte[0] ^ 4], at),
-                Self::BadHeaders => file.write_all_at(&random.random::<[u8; 32]>(), 0),
-                Self::Truncated => file.set_len(at),
-                Self::MissingFile => fs::remove_file(path),
-            }
-            .unwrap();
-            println!("{self:?}: {} at {at}", path.display());
+        victims.iter().for_each(|path| self.harm(path, random));
+    }
+
+    /// Harms one file.
+    pub fn harm(self, path: &Path, random: &mut impl Rng) {
+        let file = File::options().read(true).write(true).open(path).unwrap();
+        let (at, mut byte) = (random.random_range(0..file.metadata().unwrap().len()), [0]);
+        file.read_exact_at(&mut byte, at).unwrap();
+        match self {
+            Self::FlippedBits => file.write_all_at(&[byte[0] ^ 4], at),
+            Self::BadHeaders => file.write_all_at(&random.random::<[u8; 32]>(), 0),
+            Self::Truncated => file.set_len(at),
+            Self::MissingFile => fs::remove_file(path),
         }
+        .unwrap();
+        println!("{self:?}: {} at {at}", path.display());
     }
 }
 

@@ -137,6 +137,22 @@ fn a_volatile_cache_keeps_its_promise_through_losses_that_would_stop_a_durable_o
 
 #[test]
 fn a_volatile_cache_fills_the_servers_and_holds_up_neither_durable_writes_nor_moves() {
+    vacate_beside_a_full_volatile_cache(|cluster, _| _ = printed(run(cluster, "cluster drain s0")));
+}
+
+#[test]
+fn a_volatile_cache_that_fills_the_servers_holds_up_no_repair() {
+    vacate_beside_a_full_volatile_cache(|cluster, first| {
+        first.kill();
+        printed(run(cluster, "cluster repair --after-seconds 5"));
+        let source = oncue_fleet::MapSource::open(cluster.map.as_ref(), None).unwrap();
+        wait_until("it is repaired", || {
+            source.refresh().is_ok_and(|it| it.replica_counts()[0] == 0)
+        });
+    });
+}
+
+fn vacate_beside_a_full_volatile_cache(vacate_first: fn(&Cluster, &mut Process)) {
     if !require(Need::Etcd) {
         return;
     }
@@ -148,13 +164,13 @@ fn a_volatile_cache_fills_the_servers_and_holds_up_neither_durable_writes_nor_mo
         wait_until("it is ready", || cluster.http(number, "/ready").contains("200 OK"));
         process
     };
-    let _servers = Vec::from_iter(cluster.nodes.servers.iter().enumerate().map(restart));
+    let mut servers = Vec::from_iter(cluster.nodes.servers.iter().enumerate().map(restart));
     printed(run(&cluster, "cache add pages --volatile --shards 4"));
     let (_gateway, mut pages) = gateway(&cluster, "pages");
     assert!(load(&mut pages, 0..8_000).iter().all(|it| it == "STORED"));
     wait_until("it is full", || listed(&cluster, "pages")[1] == 5);
     assert!(load(&mut cluster.connect(0), 0..3_000).iter().all(|it| it == "STORED"));
-    printed(run(&cluster, "cluster drain s0"));
+    vacate_first(&cluster, &mut servers[0]);
     wait_until("it has shrunk", || (900..1_050).contains(&listed(&cluster, "pages")[0]));
     pages.expect("mg k0\r\nmg k7999\r\n", "EN\r\nHD\r\n");
     assert_eq!(listed(&cluster, "default")[0], 3_000);

@@ -65,6 +65,25 @@ fn servers_come_back_with_corrupt_disks() {
     });
 }
 
+/// The log names its server too. Only if both are harmed must an operator say whose the folder is.
+#[test]
+fn servers_come_back_with_a_corrupt_owner_file() {
+    let mut trial = start_with_snapshots(Setup::default());
+    for (rot, harms_others) in Rot::ALL.into_iter().flat_map(|rot| [(rot, false), (rot, true)]) {
+        let server = trial.random.random_range(0..SERVERS);
+        trial.cluster.nodes.kill(server);
+        let folder = trial.cluster.disks[server].path();
+        rot.harm(&folder.join("owner"), &mut trial.random);
+        if harms_others {
+            rot.strike(folder, &mut trial.random);
+            std::fs::write(folder.join("owner"), format!("s{server}")).unwrap();
+        }
+        trial.cluster.restart_or_reboot(server, Kept);
+        trial.await_recovery();
+    }
+    trial.finish();
+}
+
 /// Two servers save writes that the third lacks. One of the two forgets them, and the other dies.
 /// The two that are left are a majority, and would lose those writes if they elected a leader.
 #[test]
