@@ -1,5 +1,17 @@
 # The promises, and their verdicts
 
+## Three checks of `fd74a182`
+
+Three models that wrote none of the code ran the shipped programs. One checked 1.1 million outcomes of the store through 390 faults and commands, with 172 backups. One checked 137,000 calls to linked, attached and gRPC services through 360 faults. One followed the runbooks.
+Neither record had a lost or repeated write, or a wrong answer. Their other trials found 21 bugs, each of which has its page. They judged few times, and ran few cases of [the known issues](../docs/known-issues.md), so "held" clears none of those.
+
+| verdict | promises |
+|---|---|
+| held | P1, P2, P3, P4, P6, P11, P12, P13, P15, P22, P26, P33, P39, P40, P41, P42, P43, P44, P45, P63, P64, P66, P67, P68, P72, P78, P88, P92, P95, P96, P97, P98, P99, P101, P103, P104, P106, P113, P117, P120, P123, P127, P133, P137, P139, P145, P151, P155, P161, P174, P183, P190, P191, P195, P196, P197, P198, P199, P202, P216, P218, P227 |
+| held in part | P9, P10, P16, P38, P49, P50, P51, P52, P53, P54, P55, P57, P58, P62, P73, P79, P80, P82, P87, P93, P124, P125, P135, P144, P148, P150, P152, P153, P154, P166, P181, P188, P192, P194, P201, P203, P225 |
+| broken | P14, P20, P36, P46, P48, P59, P60, P61, P85, P94, P121, P138, P156, P157, P158, P175, P189, P200, P222, P223, P229 |
+| not checked | P5, P7, P8, P17, P18, P19, P21, P23, P24, P25, P27, P28, P29, P30, P31, P32, P34, P35, P37, P47, P56, P65, P69, P70, P71, P74, P75, P76, P77, P81, P83, P84, P86, P89, P90, P91, P100, P102, P105, P107, P108, P109, P110, P111, P112, P114, P115, P116, P118, P119, P122, P126, P128, P129, P130, P131, P132, P134, P136, P140, P141, P142, P143, P146, P147, P149, P159, P160, P162, P163, P164, P165, P167, P168, P169, P170, P171, P172, P173, P176, P177, P178, P179, P180, P182, P184, P185, P186, P187, P193, P204, P205, P206, P207, P208, P209, P210, P211, P212, P213, P214, P215, P217, P219, P220, P221, P224, P226, P228 |
+
 ## A check of the store, at `0be6ce6b`
 
 A model that wrote none of the code checked about 500,000 requests to gateways and 376,000 native ones. They met kills, pauses, cuts, power cuts and emptied disks, beside moves and added and volatile caches.

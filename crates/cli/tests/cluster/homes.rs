@@ -82,6 +82,20 @@ fn a_new_home_gets_the_latest_map_of_the_old_one_which_is_closed() {
 }
 
 #[test]
+fn a_running_server_follows_a_map_that_moves_twice() {
+    let Some(story) = Story::begin() else { return };
+    story.old.save(&story.folder.path().join("copy.toml")).unwrap();
+    for key in ["second", "third"] {
+        printed(story.run("copy.toml", &format!("use-etcd {} --key /{key}", story.url)));
+    }
+    printed(story.run("copy.toml", "repair --after-seconds 777"));
+    let last = story.cluster.nodes.servers[1].data_dir.join("last.toml");
+    wait_until("it has the change", || {
+        ShardMap::load(&last).is_ok_and(|it| it.repair_after_seconds == Some(777))
+    });
+}
+
+#[test]
 fn a_copy_from_before_a_move_opens_no_second_home() {
     let Some(story) = Story::begin() else { return };
     story.old.save(&story.folder.path().join("copy.toml")).unwrap();

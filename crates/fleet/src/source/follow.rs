@@ -13,6 +13,7 @@ use oncue_etcd::Backoff;
 use parking_lot::Mutex;
 
 use super::etcd::{Etcd, Stored};
+use super::moving::with_login_of;
 use super::{MapSource, file};
 use crate::Error;
 use crate::hosts::{self, Found, Hosts};
@@ -24,6 +25,8 @@ const LOOKUP_REST: Duration = Duration::from_millis(50);
 /// Once etcd is back, the stewards have this long to put a new address there.
 const ADDRESS_GRACE: Duration = Duration::from_secs(30);
 const FILE_RETRY: Duration = Duration::from_secs(1);
+/// Homes that name each other must not be asked without a pause.
+const HOMES_MAX: usize = 16;
 
 struct Follower<Take> {
     source: MapSource,
@@ -160,7 +163,7 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
 
     /// For the time of one watch. If a server dies before all have restarted, its repair needs
     /// those that have not, and they cannot restart without it.
-    fn follow_successor(&self, old: &Etcd, new: &Etcd) -> Result<(), Error> {
+    fn follow_successor(&self, old: &Etcd, mut new: Etcd) -> Result<(), Error> {
         let with_way_to = |etcd: &Etcd, map: &ShardMap| {
             Arc::new(ShardMap { etcd: Some(etcd.entry().clone()), ..map.clone() })
         };
@@ -168,9 +171,13 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             let map = stored.map().map(|map| with_way_to(old, map));
             self.source.learn_stored(map.as_ref()).and_then(|()| self.hand_over())
         };
-        let stored = new.get(&with_way_to(new, &self.source.latest()))?;
-        learn(&stored)?;
-        new.watch(stored, learn)
+        for _ in 0..HOMES_MAX {
+            let stored = new.get(&with_way_to(&new, &self.source.latest()))?;
+            learn(&stored)?;
+            let Some(home) = stored.moved_to() else { return new.watch(stored, learn) };
+            new = Etcd::new(with_login_of(&new, home))?;
+        }
+        Err(crate::invalid("the map has moved too often; restart this with its latest copy".into()))
     }
 
     fn follow_etcd(
@@ -184,7 +191,7 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             let stored = self.source.ask(etcd)?;
             if let Some(home) = stored.moved_to() {
                 self.give_news()?;
-                self.follow_successor(etcd, &self.source.successor(etcd, home)?)?;
+                self.follow_successor(etcd, self.source.successor(etcd, home)?)?;
                 continue;
             }
             self.hand_over()?;

@@ -80,10 +80,9 @@ impl MapSource {
     /// The way to a map that has left `old`: that of this process's file, once that has changed,
     /// and until then the old login. The old `ca_file` decides who may be shown that.
     pub(super) fn successor(&self, old: &Etcd, moved_to: &EtcdEntry) -> Result<Etcd, Error> {
-        let EtcdEntry { endpoints, key, .. } = moved_to.clone();
         let in_file = self.0.file.load().ok().and_then(|map| map.etcd);
         let changed = in_file.filter(|it| home_of(it) != home_of(old.entry()));
-        Etcd::new(changed.unwrap_or(EtcdEntry { endpoints, key, ..old.entry().clone() }))
+        Etcd::new(changed.unwrap_or(with_login_of(old, moved_to)))
     }
 
     /// Closes the map in the etcd that `own` names. Returns that, unless it showed no open map.
@@ -131,4 +130,8 @@ impl MapSource {
 /// Without the login, which is each machine's own.
 fn home_of(entry: &EtcdEntry) -> EtcdEntry {
     EtcdEntry { endpoints: entry.endpoints.clone(), key: entry.key.clone(), ..Default::default() }
+}
+
+pub(super) fn with_login_of(old: &Etcd, home: &EtcdEntry) -> EtcdEntry {
+    EtcdEntry { endpoints: home.endpoints.clone(), key: home.key.clone(), ..old.entry().clone() }
 }
