@@ -42,4 +42,4 @@ A write now changes two counters. During a pass, a request also copies up to 256
 
 **What is left.** Twice the quota is still reached, probably because the old size's pages come free only once most of its keys have gone, by when the new size has its own. We expected it to fall below that again, but in two minutes of light writes it did not. With a quota of 64, five sizes from 3,000 to 12,000 bytes and pipelines of 20, it grew by 166, and before by 268.
 So the default limit fell from half of a cgroup's to a third.
-A pass moves only with writes, and does not see the holes between threads. Durable caches run the same code, but were not measured.
+That was not the most: [a later run took 3.4 times the limit](bugs/memory-passes-three-times-the-limit.md), and showed why memory did not fall again. Holes are now counted for each engine, and a pass moves by bytes and by time. It does not see the holes between threads.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::iter::once;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use crate::compactor::Compactor;
 use crate::link::{Arrival, Departure, Parcel, Rebuffs};
 use crate::{
     Answer, Envelope, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time, Usage,
@@ -149,12 +150,13 @@ pub struct Engine<Waiter> {
     usage: Usage,
     outgoing: Parcel<Departure>,
     rebuffs: Rebuffs,
+    compactor: Compactor,
 }
 
 impl<Waiter> Default for Engine<Waiter> {
     fn default() -> Self {
-        let (residents, stirred, timers, usage, outgoing, rebuffs) = Default::default();
-        Self { residents, stirred, timers, usage, outgoing, rebuffs }
+        let (residents, stirred, timers, usage, outgoing, rebuffs, compactor) = Default::default();
+        Self { residents, stirred, timers, usage, outgoing, rebuffs, compactor }
     }
 }
 
@@ -176,6 +178,7 @@ impl<Waiter> Engine<Waiter> {
             is_saving_snapshot: false,
         };
         self.usage.add(&resident.usage);
+        self.compactor.note_change(0, resident.usage.key_bytes());
         assert!(self.residents.insert(slot, resident).is_none(), "the slot is in use");
         self.stir(slot);
     }
@@ -327,8 +330,23 @@ impl<Waiter> Engine<Waiter> {
             self.timers.pop_first();
             self.stir(slot).expect("one that is gone has no timer").wake_at = Time::MAX;
         }
+        self.close_holes(now);
         self.stirred.make_contiguous().sort_unstable();
         self.stirred.len()
+    }
+
+    fn close_holes(&mut self, now: Time) {
+        let memory_bytes = self.usage.key_bytes();
+        let replicas = self.residents.values().filter_map(|it| it.replica.as_deref());
+        for _ in 0..self.compactor.plan(replicas.map(Replica::table), memory_bytes, now) {
+            let Some(from) = self.compactor.slot() else { return };
+            let Some((&slot, resident)) = self.residents.range_mut(from..).next() else {
+                return self.compactor.begin_again(memory_bytes);
+            };
+            self.compactor
+                .step(slot, |pass| resident.run(|it| it.close_holes(pass)) != Some(false));
+            self.stir(slot);
+        }
     }
 
     /// Lets one replica act, and carries out what it asks.
@@ -345,10 +363,13 @@ impl<Waiter> Engine<Waiter> {
         all.add(&self.usage);
         resident.advance(conditions, &all, now);
 
+        let written_bytes = resident.run(Replica::take_written_bytes).unwrap_or(0);
+        let had_bytes = resident.usage.key_bytes();
         let replica = resident.replica.as_deref();
         self.usage.remove(&resident.usage);
         resident.usage = replica.map_or(Usage::NONE, Usage::of);
         self.usage.add(&resident.usage);
+        self.compactor.note_change(written_bytes, had_bytes.abs_diff(resident.usage.key_bytes()));
         let wake_at = replica.map_or(Time::MAX, Replica::wake_at);
         if wake_at != resident.wake_at {
             self.timers.remove(&(std::mem::replace(&mut resident.wake_at, wake_at), slot));
@@ -368,6 +389,6 @@ impl<Waiter> Engine<Waiter> {
 
     /// When it next wants to advance.
     pub fn wake_at(&self) -> Time {
-        self.timers.first().map_or(Time::MAX, |(at, _)| *at)
+        self.timers.first().map_or(Time::MAX, |(at, _)| *at).min(self.compactor.wake_at())
     }
 }

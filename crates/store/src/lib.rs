@@ -11,6 +11,7 @@
 pub mod batch;
 mod checkpoint;
 mod codec;
+mod compactor;
 mod date;
 mod edit;
 mod engine;

@@ -7,8 +7,14 @@ use std::ops::{Add, Sub};
 
 use crate::{Headroom, Replica};
 
-/// Log in memory and snapshots on their way in may take a server this far past its memory limit.
+const HEADROOM_BYTES_MIN: u64 = 64 << 20;
 const HEADROOM_BYTES: u64 = 256 << 20;
+
+/// Log in memory and snapshots on their way in may take a server this far past its memory limit.
+/// Its process is allowed three times that limit, so a small one has less.
+fn headroom_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / 2).clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES)
+}
 
 /// The memory of some replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,16 +30,16 @@ pub struct Footprint {
 impl Footprint {
     const NONE: Self = Self { key_bytes: 0, log_bytes: 0, incoming_bytes: 0 };
 
-    /// For durable replicas, how much of the memory limit the volatile keys must leave to them.
-    pub fn claimed_bytes(self) -> u64 {
-        self.key_bytes + self.incoming_bytes + self.log_bytes.saturating_sub(HEADROOM_BYTES)
+    fn bytes_over(self, limit_bytes: u64) -> u64 {
+        (self.key_bytes + self.log_bytes + self.incoming_bytes).saturating_sub(limit_bytes)
     }
 
     /// What they leave to one of them, which is receiving `own_incoming_bytes`.
     pub(crate) fn headroom(self, limit_bytes: u64, own_incoming_bytes: u64) -> Headroom {
         let bytes_max = limit_bytes.saturating_add(HEADROOM_BYTES);
         Headroom {
-            is_used_up: self.key_bytes + self.log_bytes + self.incoming_bytes > bytes_max,
+            // Log that may never be needed goes well before a write is refused for its sake.
+            is_used_up: self.bytes_over(limit_bytes) > headroom_bytes(limit_bytes) / 2,
             snapshot_bytes_max: bytes_max.saturating_sub(self.incoming_bytes - own_incoming_bytes),
         }
     }
@@ -101,6 +107,17 @@ impl Usage {
         }
     }
 
+    /// How much of the memory limit the volatile keys must leave to the rest.
+    pub fn claimed_bytes(&self, limit_bytes: u64) -> u64 {
+        let log_bytes = self.durable.log_bytes + self.volatile.log_bytes;
+        let excess_bytes = log_bytes.saturating_sub(headroom_bytes(limit_bytes));
+        self.durable.key_bytes + self.durable.incoming_bytes + excess_bytes
+    }
+
+    pub(crate) fn key_bytes(&self) -> u64 {
+        self.durable.key_bytes + self.volatile.key_bytes
+    }
+
     pub(crate) fn incoming_bytes(&self) -> u64 {
         self.durable.incoming_bytes + self.volatile.incoming_bytes
     }
@@ -116,7 +133,8 @@ impl Usage {
 
     /// Whether durable replicas may grow. Volatile ones evict instead.
     pub(crate) fn has_durable_room(&self, limit_bytes: u64) -> bool {
-        self.durable.key_bytes < limit_bytes && !self.durable.headroom(limit_bytes, 0).is_used_up
+        self.durable.key_bytes < limit_bytes
+            && self.durable.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
     }
 }
 
@@ -139,11 +157,25 @@ mod tests {
     }
 
     #[test]
+    fn a_small_server_lets_logs_go_before_they_double_its_memory_or_have_a_write_refused() {
+        let limit_bytes = 100 << 20;
+        let durable = Footprint { key_bytes: 90 << 20, log_bytes: 60 << 20, incoming_bytes: 0 };
+        assert!(durable.headroom(limit_bytes, 0).is_used_up);
+        assert!(Usage { durable, ..Usage::NONE }.has_durable_room(limit_bytes));
+    }
+
+    #[test]
+    fn volatile_keys_make_way_for_their_own_logs() {
+        let volatile = Footprint { log_bytes: HEADROOM_BYTES + LIMIT_BYTES, ..Footprint::NONE };
+        assert_eq!(Usage { volatile, ..Usage::NONE }.claimed_bytes(LIMIT_BYTES), LIMIT_BYTES);
+    }
+
+    #[test]
     fn durable_logs_push_volatile_keys_out_before_they_have_writes_refused() {
         let with_log = |log_bytes| {
             let usage =
                 Usage { durable: Footprint { log_bytes, ..Footprint::NONE }, ..Usage::NONE };
-            (usage.durable.claimed_bytes(), usage.has_durable_room(LIMIT_BYTES))
+            (usage.claimed_bytes(LIMIT_BYTES), usage.has_durable_room(LIMIT_BYTES))
         };
         assert_eq!(with_log(HEADROOM_BYTES), (0, true));
         assert_eq!(with_log(HEADROOM_BYTES + LIMIT_BYTES), (LIMIT_BYTES, true));

@@ -179,9 +179,9 @@ impl Keeper {
         let volatile = Vec::from_iter(self.held.iter().filter(|it| it.limits.is_volatile));
         let mut usage = Usage::NONE;
         self.shared.inboxes.iter().for_each(|it| usage.add(&it.usage.load()));
-        let durable_bytes = usage.durable.claimed_bytes();
+        let claimed_bytes = usage.claimed_bytes(self.memory_limit_bytes);
         let quotas = volatile.iter().map(|it| it.quota_bytes).collect();
-        let bytes = ceiling_bytes(self.memory_limit_bytes, durable_bytes, quotas);
+        let bytes = ceiling_bytes(self.memory_limit_bytes, claimed_bytes, quotas);
         if std::mem::replace(&mut self.ceiling_bytes, bytes) != bytes {
             self.inform_held();
         }

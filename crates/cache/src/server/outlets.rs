@@ -34,6 +34,7 @@ struct Published {
     slot: Arc<Slot>,
     /// The position and the lineage of its view.
     shown: Option<(u64, (Epoch, u32))>,
+    copies: u64,
     status_at: Time,
 }
 
@@ -108,6 +109,7 @@ impl Surroundings for Outlets {
         let published = self.published.entry(index).or_insert_with(|| Published {
             slot: self.shared.slot(index),
             shown: None,
+            copies: 0,
             status_at: Time::ZERO,
         });
         let slot = &published.slot;
@@ -131,7 +133,13 @@ impl Surroundings for Outlets {
             let view = Arc::new(view);
             retired = slot.view.swap(Some(Arc::clone(&view)));
             self.outgrown.extend(retired.take_if(|old| view.follows(old)));
+        } else if published.shown == shown
+            && published.copies != replica.copies()
+            && let Some(view) = slot.view.load().as_ref().and_then(|it| replica.with_copies(it))
+        {
+            self.outgrown.extend(slot.view.swap(Some(Arc::new(view))));
         }
+        published.copies = replica.copies();
         slot.leader.store(replica.leader().map_or(NO_RANK, |rank| rank as u8), Ordering::Relaxed);
         let is_outdated = |status: &Arc<oncue_store::Status>| {
             !status.ready || status.roster.version != replica.roster().version

@@ -210,12 +210,7 @@ fn a_few_warm_keys_do_not_keep_the_memory_of_each_size_that_values_have_had() {
     let folder = tempfile::tempdir().unwrap();
     let cluster =
         Cluster::start(folder.path(), &["--servers", "1", "--volatile", "--quota-mib=64"]);
-    let resident_mib = || {
-        let path = format!("/proc/{}/status", cluster.nodes.servers[0].pid);
-        let status = std::fs::read_to_string(path).unwrap();
-        let kib = status.split_whitespace().skip_while(|&word| word != "RssAnon:").nth(1);
-        kib.unwrap().parse::<u64>().unwrap() >> 10
-    };
+    let resident_mib = || crate::memory::resident_mib(cluster.nodes.servers[0].pid);
     let (before_mib, mut client, mut keys) = (resident_mib(), cluster.connect(0), 0);
     for bytes in [3_000, 4_000, 6_000, 8_000, 12_000] {
         let value = "v".repeat(bytes);

@@ -18,6 +18,7 @@ mod homes;
 mod hostile;
 mod identity;
 mod logs;
+mod memory;
 mod meta;
 mod noreply;
 mod outage;

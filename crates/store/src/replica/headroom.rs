@@ -1,13 +1,15 @@
-//! The memory that a replica holds besides its keys: log for its followers, and a snapshot that it
-//! is receiving. Its server charges that to its memory limit.
+//! The memory that a replica holds besides its keys: log for its followers, a snapshot that it is
+//! receiving, and holes. Its server charges the first two to its memory limit, and closes the last.
 
 use super::Replica;
 use super::message::Standing;
+use crate::View;
+use crate::table::{Pass, Table};
 
 /// What a server has left for all that.
 #[derive(Clone, Copy, Debug)]
 pub struct Headroom {
-    /// There is none. Log is then kept only for a follower that is catching up, and can.
+    /// It is short. Log is then kept only for a follower that is catching up, and can.
     pub is_used_up: bool,
     /// The largest snapshot that this replica may receive.
     pub snapshot_bytes_max: u64,
@@ -28,6 +30,29 @@ impl Replica {
     /// The size of the log that it has in memory.
     pub fn log_bytes(&self) -> u64 {
         self.node.store().held_bytes()
+    }
+
+    /// When this changes, its last view keeps items of which it has made copies to close holes.
+    pub fn copies(&self) -> u64 {
+        self.state.table.copies()
+    }
+
+    /// That view, with those copies. It gives the same answers, and for no longer.
+    pub fn with_copies(&self, view: &View) -> Option<View> {
+        let is_current = self.life.caught_up && view.position() == self.progress().position;
+        is_current.then(|| view.with_table(&self.state.table))?
+    }
+
+    pub(crate) fn table(&self) -> &Table {
+        &self.state.table
+    }
+
+    pub(crate) fn take_written_bytes(&mut self) -> u64 {
+        self.state.table.take_written_bytes()
+    }
+
+    pub(crate) fn close_holes(&mut self, pass: &mut Pass) -> bool {
+        self.state.table.compact(pass)
     }
 
     /// Whether its leader has more keys than it could receive.

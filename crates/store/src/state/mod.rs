@@ -32,7 +32,7 @@ pub use snapshot::{Snapshot, SnapshotReader};
 use crate::batch::EntryRef;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
-use crate::table::{Age, Compaction, FIRST_CAS, Hits, Item, NEVER_MS};
+use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS};
 use crate::wire::Known;
 use crate::{
     Epoch, ItemRef, Malformed, REPLICAS_MAX, Refusal, Reply, Roster, Table, Time, WriteRequest,
@@ -157,7 +157,6 @@ pub(crate) struct State {
     pub(crate) summary: Summary,
     pub(crate) results: Results,
     pub(crate) table: Table,
-    compaction: Compaction,
     pub(crate) authors: Authors,
     claims: Claims,
 }
@@ -237,6 +236,11 @@ impl View {
         self.table.has_origin_of(&earlier.table)
     }
 
+    pub(crate) fn with_table(&self, table: &Table) -> Option<Self> {
+        let (table, history, hits) = (table.clone(), self.history.clone(), self.hits.clone());
+        table.has_origin_of(&self.table).then_some(Self { table, history, hits, ..*self })
+    }
+
     /// It may answer clients that have seen no more than this.
     pub fn position(&self) -> u64 {
         self.position
@@ -288,8 +292,8 @@ impl State {
             age: 0,
             evictions: 0,
         };
-        let (results, compaction, authors, claims) = Default::default();
-        Self { summary, results, table, compaction, authors, claims }
+        let (results, authors, claims) = Default::default();
+        Self { summary, results, table, authors, claims }
     }
 
     pub(crate) fn view(
@@ -397,7 +401,6 @@ impl State {
     fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
         let cas_before = self.summary.last_cas;
         let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
-        self.table.compact(&mut self.compaction, request.writes.len());
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
         if self.summary.last_cas != cas_before {
             self.authors.note(client, self.summary.time_ms);

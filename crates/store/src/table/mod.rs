@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub(crate) use fingerprint::Fingerprint;
-pub(crate) use holes::Compaction;
-use holes::Holes;
+use holes::Sizes;
+pub(crate) use holes::{Holes, Pass, STEP_BYTES};
 pub(crate) use item::{Header, Item, NEVER_MS};
 pub use item::{ItemRef, KEY_OVERHEAD_BYTES_MAX, key_overhead_bytes};
 pub(crate) use trie::Items;
@@ -30,16 +30,20 @@ pub struct Table {
     trie: Trie,
     keys: u64,
     /// Shared by all that were cloned from one new table.
-    holes: Arc<Holes>,
-    /// Their sum.
-    hole_bytes: u64,
+    origin: Arc<()>,
+    sizes: Arc<Sizes>,
+    /// Since that was last asked.
+    written_bytes: u64,
+    /// How many items it has copied to close holes.
+    copies: u64,
 }
 
 impl Table {
     /// An empty one. `seed` should be random, so that clients cannot choose keys that collide.
     /// Replicas need not agree on it.
     pub fn new(seed: u64) -> Self {
-        Self { trie: Trie::new(seed), keys: 0, holes: Arc::default(), hole_bytes: 0 }
+        let (keys, origin, sizes, written_bytes, copies) = Default::default();
+        Self { trie: Trie::new(seed), keys, origin, sizes, written_bytes, copies }
     }
 
     /// What it was made with.
@@ -70,7 +74,7 @@ impl Table {
     }
 
     pub(crate) fn has_origin_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.holes, &other.holes)
+        Arc::ptr_eq(&self.origin, &other.origin)
     }
 
     /// Brings into the processor's cache what writing to these keys will touch.
@@ -89,6 +93,7 @@ impl Table {
 
     /// The same for a write. One that replaces a value counts as a use of its key.
     pub(crate) fn write(&mut self, item: &Item, age: Age) {
+        self.written_bytes += item.memory_bytes();
         let Some(old) = self.set(item.key(), Some(item)) else { return };
         item.note().store(old.note().load(Relaxed), Relaxed);
         item.warm(age);
@@ -133,6 +138,14 @@ impl Table {
 
     pub(crate) fn memory_bytes(&self) -> u64 {
         self.trie.memory_bytes()
+    }
+
+    pub(crate) fn take_written_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.written_bytes)
+    }
+
+    pub(crate) fn copies(&self) -> u64 {
+        self.copies
     }
 
     pub(crate) fn keys(&self) -> u64 {

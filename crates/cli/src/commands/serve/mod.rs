@@ -4,6 +4,7 @@ mod drain;
 mod events;
 pub(crate) mod file;
 mod http;
+mod memory;
 mod metrics;
 mod snapshot;
 
@@ -165,10 +166,10 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
     if let Some(mebibytes) = arguments.memory_limit_mib {
         config.memory_limit_bytes = u64::from(mebibytes) << 20;
     } else if let Some(bytes) = super::doctor::cgroup_memory_bytes() {
-        // The rest is for logs, snapshots on their way, and what the allocator keeps.
-        config.memory_limit_bytes = config.memory_limit_bytes.min(bytes / 3);
+        config.memory_limit_bytes = config.memory_limit_bytes.min(memory::limit_within(bytes));
     }
     let memory_limit_bytes = config.memory_limit_bytes;
+    memory::tune_allocator(memory_limit_bytes);
     if let Some(seconds) = arguments.scrub_interval_seconds {
         config.scrub_interval = Duration::from_secs(seconds.into());
     }
