@@ -49,4 +49,6 @@ Not tried: one call for many sessions' writes.
 [Two causes in the client](../flood-timeouts.md) were mended later, and the audit's floods then passed on a quiet machine. At a load of 100 on 32 CPUs, up to 2.9% still timed out.
 A flood of pages that mostly read [can also get a third of the answers](../verdicts.md#what-else-it-found) that a light load does. It is not known whether the cause is the same.
 
+[Ending the yields](yields-cost-whole-time-slices.md) about halved the audit's timeouts, but three steps of six still had 0.5 to 1.4%. Both marked tests failed about as often as before, with 0.4 to 0.9%. What is left in the trace is threads that are preempted at work, on CPUs that are 73 to 90% busy.
+
 **Test.** `few_writes_time_out_in_a_flood_whose_callers_and_servers_share_their_cpus`, `a_flood_of_large_values_on_two_cpus_has_few_timeouts_and_no_election`.

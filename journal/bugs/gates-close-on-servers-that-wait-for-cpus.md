@@ -46,6 +46,7 @@ The fit is now gone, and [the margin holds only at a gate that is full or goes u
 It refused under 0.05% in three runs, and 1.3, 4.2 and 5.5% in the others, with 0.09 to 0.21% of timeouts. The old build refused 0.4 to 7.2%, had 0.05% of timeouts at most, and made about a fifth more writes. The builds' servers differed too.
 At a load of 150 both refused 13 to 46%. Whether writers gather at a busy gate made no difference there.
 [Attempts that outlive their first write](../flood-timeouts.md) changed nothing that stood out: in twelve pairs of runs at a load of about 80, 9 to 52% were refused before and 8 to 44% after, and 0.3 to 2.6% timed out in both.
+[Threads that yielded](yields-cost-whole-time-slices.md) were a part of why attempts were slow. Without that, the marked test passed in three runs of three on quiet CPUs, against one of three. The audit's lightest step, on two CPUs, still had 5 to 12% refused.
 
 **Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`.
 On real hosts, `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused` still fails at times.

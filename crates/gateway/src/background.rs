@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use oncue::Time;
 use oncue_cache::{Reply, shard_of};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use crate::memory::{Account, Charge, Pool};
 use crate::stats::{Counter, Stats};

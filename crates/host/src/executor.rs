@@ -104,7 +104,7 @@ fn queue(dialer: &Weak<Dialer>, mut task: Runnable) {
     let Some(dialer) = dialer.upgrade().filter(|it| !it.is_stopped()) else { return };
     while let Err(back) = dialer.tasks.ready.push(thread_stripe(), task) {
         // Every stripe's lock is taken, and a task may not be lost.
-        std::thread::yield_now();
+        oncue_sync::give_way();
         task = back;
     }
     if dialer.is_stopped() { dialer.tasks.drop_ready() } else { dialer.sleep.wake_one() }

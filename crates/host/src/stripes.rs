@@ -104,7 +104,7 @@ impl<T> Stripes<T> {
         while !self.is_empty() {
             if self.pop(0).is_none() {
                 // It is in a stripe whose holder needs a CPU.
-                oncue_sync::thread::yield_now();
+                oncue_sync::give_way();
             }
         }
     }

@@ -24,7 +24,7 @@ pub fn schedules(test: fn()) {
     shuttle::Runner::new(stalling, config()).run(test);
 }
 
-/// Shuttle's mutex, with the methods of `parking_lot`'s.
+/// Shuttle's mutex, with the methods of [the plain one](crate::plain::Mutex).
 #[derive(Debug, Default)]
 pub struct Mutex<T>(shuttle::sync::Mutex<T>);
 

@@ -9,13 +9,14 @@
 // covers it.
 #[cfg(shuttle)]
 pub mod explore;
+pub mod plain;
 mod prefetch;
 
 pub use prefetch::{prefetch, prefetch_lines, prefetch_to_change, prefetch_to_write};
 
 #[cfg(not(shuttle))]
 pub use {
-    parking_lot::{Mutex, MutexGuard},
+    plain::{Mutex, MutexGuard},
     std::{sync::atomic, thread, thread_local},
 };
 
@@ -25,3 +26,11 @@ pub use {
     shuttle::sync::{MutexGuard, atomic},
     shuttle::{thread, thread_local},
 };
+
+/// Lets a thread that this one waits for have the CPU. It sleeps, for [`plain`]'s reason.
+pub fn give_way() {
+    #[cfg(not(shuttle))]
+    thread::sleep(std::time::Duration::from_micros(10));
+    #[cfg(shuttle)]
+    thread::yield_now();
+}

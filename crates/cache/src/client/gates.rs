@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use arc_swap::ArcSwap;
 use oncue::{Client, Shard};
 use oncue_store::gate::{Gate, Sample, Verdict, WRITES_A_PLACE, Want};
-use parking_lot::{Mutex, MutexGuard};
+use oncue_sync::plain::{Mutex, MutexGuard};
 
 use super::pause;
 
@@ -78,7 +78,7 @@ impl ServerGate {
     pub(super) fn leave_weighed(self: &Arc<Self>, load: (usize, usize), sample: Option<Sample>) {
         let mut state = self.0.lock();
         state.gate.leave_weighed(load, sample, crate::now());
-        self.serve(&mut state);
+        drop(self.serve(state));
     }
 
     pub(super) fn excuses_silence(&self, sent_at: oncue_store::Time) -> bool {
@@ -96,7 +96,7 @@ impl ServerGate {
         pause::then(&client.clone(), move || {
             let mut state = self.0.lock();
             state.gate.set_away(route.as_ref().is_some_and(Shard::is_away));
-            self.serve(&mut state);
+            state = self.serve(state);
             state.has_timer = state.gate.has_waiters();
             if state.has_timer {
                 drop(state);
@@ -105,17 +105,20 @@ impl ServerGate {
         });
     }
 
-    fn serve(self: &Arc<Self>, state: &mut MutexGuard<State>) {
+    fn serve<'a>(self: &'a Arc<Self>, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
         if !state.gate.has_waiters() || std::mem::replace(&mut state.is_serving, true) {
-            return;
+            return state;
         }
         // The clock stands still, or a flood could keep this core here for as long as it lasts.
         let now = crate::now();
         while let Some((waiter, verdict)) = state.gate.poll(now) {
             let tell = AssertUnwindSafe(move || waiter(verdict, self));
             // It may end a write, and a caller's callback that panics must not strand the others.
-            MutexGuard::unlocked(state, || _ = catch_unwind(tell));
+            drop(state);
+            _ = catch_unwind(tell);
+            state = self.0.lock();
         }
         state.is_serving = false;
+        state
     }
 }

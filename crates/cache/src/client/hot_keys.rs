@@ -8,7 +8,7 @@ use bytes::Bytes;
 use oncue::{Client, RawMethod, Resolver, Time};
 use oncue_store::Target;
 use oncue_store::hot::HotKeys;
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use super::item::{Item, ReadSink};
 

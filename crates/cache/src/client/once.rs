@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use oncue::{Buffer, Outcome, Sink};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 pub(super) fn once(then: impl FnOnce(Outcome<Buffer>) + Send + 'static) -> Arc<dyn Sink> {
     Arc::new(Once(Mutex::new(Some(then))))

@@ -11,7 +11,7 @@ use oncue::{
 use oncue_store::hot::repeated;
 use oncue_store::wire::{FOUND, GetResponse, MISSING};
 use oncue_store::{Reading, Target, decode, encode};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use super::hot::Answered;

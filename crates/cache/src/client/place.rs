@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use oncue_store::gate::Notice;
 use oncue_store::wire::Known;
 use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use crate::wire::Whereabouts;
 

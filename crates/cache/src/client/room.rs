@@ -11,7 +11,7 @@ use std::time::Duration;
 use oncue::{Buffer, Client, Outcome, Refusal, Resolver, Time};
 use oncue_store::PAUSE;
 use oncue_store::batch::RESPONSE_BYTES_MAX;
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use super::pause;
 

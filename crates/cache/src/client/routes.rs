@@ -10,7 +10,7 @@ use arc_swap::ArcSwapOption;
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, RawMethod, Shard, Sink, Time};
 use oncue_store::Target;
 use oncue_store::wire::{Addressed, Place};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use super::cache::Cache;
 use super::gates::ServerGate;

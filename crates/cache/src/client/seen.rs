@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use oncue_store::wire::{OTHERS_MAX, Place};
 use oncue_store::{Epoch, SPANS_MAX, Seen};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 use portable_atomic::AtomicU128;
 
 /// Beyond so many tokens with no call to their shard in between, only a span's last is added.

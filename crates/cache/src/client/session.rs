@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use oncue::{ErrorKind, Handle, Outcome, Page, Time};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use super::barrier::Barrier;
 use super::batch::Batch;

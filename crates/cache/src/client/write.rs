@@ -14,7 +14,7 @@ use oncue_store::{
     Answer, Attempt, Ending, Heard, NextCall, PAUSE, RETRY_TIME, Reading, Refusal, Retry, Step,
     Writer, WriterSet,
 };
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::gates::{ServerGate, Waiter};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_lite::StreamExt;
 use oncue::{Outcome, Time};
 use oncue_cache::{Change, Claim, Edit, Write, shard_of};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use crate::store::{Call, Store};
 

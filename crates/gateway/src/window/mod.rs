@@ -15,7 +15,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use oncue::Time;
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 use tokio::sync::{MutexGuard, Notify};
 
 use self::limit::Limit;

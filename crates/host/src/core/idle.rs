@@ -21,6 +21,9 @@ const REST_WATCH_EVERY: Duration = Duration::from_millis(25);
 /// Waking can take a millisecond, so a poller that is due within this keeps pinned cores awake.
 const POLLER_HORIZON: Duration = Duration::from_millis(50);
 
+/// Work that a turn leaves in a queue has mostly just come, or is about to be taken.
+const VAIN_TURNS_MAX: u64 = 2;
+
 impl Shared {
     /// When some core should be awake. To spin at a lock might keep its holder from a CPU.
     fn wake_at(&self, now: Time) -> Time {
@@ -66,10 +69,11 @@ impl Core<'_> {
             alarm.set(keeps_alarm.then_some(due_at));
             alarm.get().unwrap_or(own_at) - now
         };
-        if shared.has_queued_work() {
+        self.vain_turns = if shared.has_queued_work() { self.vain_turns + 1 } else { 0 };
+        if self.vain_turns > VAIN_TURNS_MAX {
             // It is another core's, by fixed pools, or in a stripe whose holder needs a CPU.
             shared.dialer.sleep.wake_one();
-            std::thread::yield_now();
+            oncue_sync::give_way();
         }
         let sleep = || shared.dialer.sleep.sleep(shared.sources(), timeout);
         // It takes four system calls, and helps only where cores share handlers.

@@ -53,6 +53,8 @@ struct Core<'a> {
     pollers_due_at: Time,
     /// Since when it has seen one of the application's tasks waiting, if it has.
     saw_task_at: Time,
+    /// How many turns in a row have found nothing, although work was queued.
+    vain_turns: u64,
 }
 
 /// Runs core `index` until the host stops.
@@ -96,6 +98,7 @@ impl<'a> Core<'a> {
             urgent_lanes: 0,
             pollers_due_at: Time::NEVER,
             saw_task_at: Time::NEVER,
+            vain_turns: 0,
         }
     }
 
@@ -114,6 +117,8 @@ impl<'a> Core<'a> {
         self.review();
         if is_idle {
             self.idle();
+        } else {
+            self.vain_turns = 0;
         }
     }
 

@@ -166,7 +166,7 @@ fn resume(shared: &Weak<Shared>, lane: usize, target: Target, task: Runnable) {
     let mut work = Work::Resume { task, claim };
     while let Some(back) = shared.enqueue(crate::now(), lane, work) {
         // Every queue's lock is taken. This work may not be lost, so for once we wait.
-        std::thread::yield_now();
+        oncue_sync::give_way();
         work = back;
     }
     shared.dialer.sleep.wake_one();

@@ -166,7 +166,7 @@ impl<M: Half> Station<M> {
                 machine.apply(crate::now(), back);
                 break;
             }
-            oncue_sync::thread::yield_now();
+            oncue_sync::give_way();
             input = back;
         }
         self.kick();
