@@ -20,6 +20,7 @@ mod identity;
 mod logs;
 mod memory;
 mod meta;
+mod mixed;
 mod noreply;
 mod outage;
 mod pipelines;
