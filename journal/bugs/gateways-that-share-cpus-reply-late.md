@@ -12,7 +12,7 @@ A request may use 40 ms, so a wait of over 10 near its end makes it late. The re
 
 **Fix.** None was found. Fewer threads (two or one for the connections, and one for calls) and a scheduler's slice of 0.3 ms each left late replies in most runs.
 `SCHED_BATCH`, for all of a gateway's threads or for either kind, changed nothing that stood out. In those 15 steps, each that had more than three late replies had also lost 2% or more of its time to the hypervisor.
-[Ending the yields](yields-cost-whole-time-slices.md) left no late reply in seven audits on quiet CPUs, but did nothing for the marked test: its slowest reply took 77 to 87 ms in four runs, against 72 to 94. Its 256 client threads and its servers may use the gateways' CPUs too, and it counts its own threads' waits.
+[Ending the yields](yields-cost-whole-time-slices.md) left no late reply in six audits on quiet CPUs, but did nothing for the marked test: its slowest reply took 77 to 87 ms in four runs, against 72 to 94. Its 256 client threads and its servers may use the gateways' CPUs too, and it counts its own threads' waits.
 Give each gateway CPUs of its own, or a shorter `--timeout-ms`.
 
 **Test.** `gateways_that_share_two_cpus_reply_in_time_in_a_flood`.

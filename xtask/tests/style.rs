@@ -45,6 +45,8 @@ const UNSAFE_MODULES: &[&str] = &[
     "crates/store/src/table/block.rs",
     // The prefetch instructions, which the standard library has only as unstable or unsafe.
     "crates/sync/src/prefetch.rs",
+    // A test's stand-in for libc's `sched_yield`, which counts its calls.
+    "crates/sync/tests/yields.rs",
     // A test node's stand-ins for two of libc's functions, which make its clock jump.
     "lab/faults/src/node/clock.rs",
 ];
