@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_lite::future::{or, poll_fn};
 use oncue::{ErrorKind, Handle, Outcome, Page, Time};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use super::barrier::Barrier;
 use super::batch::Batch;
