@@ -17,11 +17,11 @@ Another model has checked the rows that call an old test wrong, or its mechanism
 | 8 | background pages are shed first | no case at 200% | **Restored**, and passes. |
 | 9 | a stall begins no overload | removed | **Fails**, and is marked: [a short stall begins one](bugs/a-short-stall-begins-an-overload.md). |
 | 10 | two of overload | marked | **Open**, as known issues. |
-| 11 | a swamped server | simulated | **Open.** The real form is back, as `a_real_swamped_server_*`. It needs quiet CPUs, so it is ignored, and was not run. |
+| 11 | a swamped server | simulated | **Open.** The real form is back, as `a_real_swamped_server_*`. On eight CPUs of its own it **fails**: 8% time out, nearly all in callers that were too busy to send them. It is a marked test of [that bug](bugs/overload-ends-in-timeouts.md). |
 | 12 | news of an overload's end | 200% for 300 ms, not 130% for 75 | **The old load no longer sets the scene.** It fails where it expects the idle caller to be cut off still. Neither is, so there is no old cutoff to lift. The checks are the same. |
 | 13 | a sender that only stalled | 5 expired leases, not 50 | **The old count is wrong**, and fails. Calls of one rank now share leases. The count only shows that the stall struck, and calls of fifty ranks still reach 50. Both cases allow no probation. |
 | 14 | a neighbour within its share | 60% of its share, not 80% | **Restored**, and passes. At first 99% were lost, since the test booked 500 µs of work in a lump just before the server looked, so 80% read as 90%, which is full. It now books the same work evenly. The test that was removed wanted a neighbour within its share to be refused, which is now forbidden. |
-| 15 | a light load beside tonic | one case, with a margin of a quarter and 2.5% | **Open.** Both cases are back with 1%, as `a_light_load_loses_no_more_pages_than_on_tonic`. It needs quiet CPUs, so it is ignored, and was not run. |
+| 15 | a light load beside tonic | one case, with a margin of a quarter and 2.5% | **Open.** Both cases are back with 1%, as `a_light_load_loses_no_more_pages_than_on_tonic`. It **fails**, and is marked: [a quota costs pages](bugs/a-cpu-quota-costs-more-pages-than-on-tonic.md). |
 | 16 | a probe needs no grant; one cache's methods | removed | **Their mechanisms are gone.** `a_deferred_request_comes_back_by_one_grant_and_not_by_its_probes` has the opposite rule. Access now goes by the shard's cache, as `a_cluster_runs_on_credentials_*` checks for reads, writes and scans. It sends no bare barrier, which the old test did. |
 | 17 | a stall and being past shedding | removed | **Its mechanism is gone**, with the old controller. Row 9 asks the like of today's, and fails. |
 | 18 | two of bulk loads | one removed; 30 s, not 20 | The 20 s are **restored**: it takes 2.2 s under load. The other is **open**, as [a known issue](bugs/a-bulk-load-loses-writes-to-stalls.md) with its own marked test. |

@@ -268,7 +268,7 @@ fn writes_stop_for_under_200_ms_while_servers_fail_and_return() {
 }
 
 #[test]
-#[ignore = "needs quiet CPUs"]
+#[ignore = "known bug, at times: overload-ends-in-timeouts"]
 fn a_real_swamped_server_lets_under_one_call_in_a_thousand_time_out() {
     let (folder, workload) = (tempfile::tempdir().unwrap(), "/../../workloads/swamped.toml");
     let path = folder.path().join("r.json");

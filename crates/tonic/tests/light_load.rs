@@ -177,7 +177,7 @@ async fn a_light_load_under_a_quota_of_half_a_cpu_loses_about_as_few_pages_as_on
 
 /// Under a quota of half a CPU, and on floating threads. One page in a hundred is left to chance.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs quiet CPUs"]
+#[ignore = "known bug, at times: a-cpu-quota-costs-more-pages-than-on-tonic"]
 async fn a_light_load_loses_no_more_pages_than_on_tonic() {
     for cpus in [0.5, 2.0] {
         if require(Need::CpuQuota) {

@@ -75,7 +75,6 @@ impl Scrubber {
 
     /// Asks a replica for a snapshot, and waits for `is_done` for as long as one may still come.
     fn save_snapshot(&self, slot: usize, is_done: impl Fn() -> bool) -> io::Result<()> {
-        self.disk.restore_folders()?;
         self.shared.order(Order::SaveSnapshot { slot });
         let (slot, mut expected_at) = (self.shared.slot(slot), Instant::now());
         while !is_done() && expected_at.elapsed() < UNREADY_WAIT {

@@ -226,6 +226,21 @@ fn a_leaver_keeps_what_may_be_the_last_copy() {
 }
 
 #[test]
+#[ignore = "known bug: a-copy-is-made-from-a-rotten-snapshot"]
+fn a_running_leaver_keeps_the_keys_that_its_snapshot_has_lost() {
+    let mut cluster = Cluster::new(4, 1);
+    let (session, snapshots) = (cluster.session(), cluster.folder(0).join("snapshots"));
+    (0..20).for_each(|key| _ = write(&session, Write::set(format!("k{key}"), vec![key; 900_000])));
+    let shard_id = cluster.map.shard_id(&cluster.map.caches[0], 0);
+    let snapshot = snapshots.join(format!("{shard_id:016x}"));
+    wait_until("it has a snapshot", || snapshot.exists());
+    fs::write(snapshot, "rot").unwrap();
+    make_move(&mut cluster, 0, 3);
+    let export = Export::read(&folders_set_aside(&cluster, 0)[0], None).unwrap();
+    assert_eq!(export.into_values().count(), 20);
+}
+
+#[test]
 fn what_is_set_aside_is_deleted_only_once_every_replica_shows_that_it_has_it_all() {
     let mut cluster = Cluster::new(4, 1);
     write(&cluster.session(), Write::set("key", "value"));

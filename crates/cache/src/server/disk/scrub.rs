@@ -82,7 +82,7 @@ impl Disk {
         let find_loss = |_purging| self.log.ledger.lock().find_loss();
         if let Some(path) = find_loss(self.log.purging.lock()) {
             tracing::warn!("{} is gone or cut short, and is written anew", path.display());
-            return Ok(true);
+            return self.restore_folders().map(|()| true);
         }
         let (flushes, open_file) = (self.log.flushes(), *self.log.files().end());
         let seen_flushes = Cell::new(0);

@@ -100,6 +100,16 @@ fn a_copy_that_is_set_aside_has_the_entries_on_both_sides_of_rot() {
 }
 
 #[test]
+fn a_deleted_log_is_mended_with_no_replicas_help() {
+    let folder = Folder::new();
+    let disk = folder.open();
+    fs::remove_dir_all(folder.path("log")).unwrap();
+    assert!(disk.scrub_log(&|_| Ok(())).unwrap());
+    disk.rebuild_log().unwrap();
+    assert!(!disk.scrub_log(&|_| Ok(())).unwrap());
+}
+
+#[test]
 fn a_file_that_ends_inside_its_header_is_only_damaged() {
     let folder = Folder::new();
     write(&folder.open(), 1, b"saved");
