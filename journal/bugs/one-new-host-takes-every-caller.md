@@ -8,7 +8,7 @@ With the new division whole, a running caller used two shards while a new one us
 **Cause.** [The key `shards`](callers-disagree-on-the-number-of-shards.md) was written only once hosts were seen to differ, from the keys that etcd had at that instant. Until then each caller chose alone. And any division with fewer gaps would do.
 
 **Fix.** A service's first host writes the key. It changes only to a whole division, and at once only if a host of the old one has withdrawn or been replaced at its address. Otherwise the old hosts get 20 s.
-The same mistake was left after etcd lost its keys, since a new host can be first to write the key again. A host that remembers another now counts one more change, which names the new division if that is whole, and else the old. Running callers keep theirs meanwhile.
+The same mistake was left after etcd lost its keys, since a new host can be first to write the key again. A host that remembers another now counts one more change, which names the new division if that is whole, and else the old. Running callers keep theirs meanwhile. To prefer the new one [was wrong](an-emptied-etcd-passes-for-a-new-one.md).
 
 **Options that were turned down.** To write the key only for a whole division leaves callers to choose alone while a service starts. A lease on the key would lapse with the hosts' own.
 

@@ -51,6 +51,9 @@ impl Names {
     ///
     /// It blocks for one look at the source. A service that has no host yet is no error, and nor is
     /// a source that is down: the result says so when it is asked for a shard.
+    ///
+    /// If etcd has only just heard of a sharded service, it blocks for up to 5 s more, in case etcd
+    /// has lost hosts that divide the keys differently.
     pub fn find(&self, service: &str, client: &Client) -> Result<Hosts, Error> {
         check_name(service)?;
         let advice = match &self.0 {

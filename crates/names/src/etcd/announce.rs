@@ -5,17 +5,21 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use oncue::Serving;
 use oncue_etcd::api::{Client, Compare, Event, KeyValue, Keys, Status, Step, Txn};
 
 use super::division::{self, Division, Occasion};
 use super::follow::shards;
-use super::keeper::own_leases;
+use super::keeper::{Keeper, own_leases};
 use super::watcher::{Listener, Subscription};
 use super::{LEASE_TIME, Lease, Registry};
 use crate::{Error, Shards};
+
+/// A host that has left a gap waits this long for callers to be moved, before it drains.
+const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
+const ROLL_CALL_STEP: Duration = Duration::from_millis(20);
 
 impl Registry {
     pub(crate) fn announce(
@@ -27,19 +31,23 @@ impl Registry {
     ) -> Result<Lease, Error> {
         let (folder, is_in_doubt) = (self.folder(service), Arc::default());
         let keys = [format!("{folder}/{address}"), format!("{folder}/{}", division::KEY)];
+        let is_on_call = Arc::default();
         let lease = self.keeper.add(Entry {
             key: keys[0].clone(),
             folder,
             shards,
             serving,
             is_in_doubt: Arc::clone(&is_in_doubt),
+            is_on_call: Arc::clone(&is_on_call),
+            answered: Cell::default(),
             checked_on: Cell::default(),
             has_written: Cell::default(),
             division: Cell::default(),
         });
-        for key in keys {
-            self.watcher
-                .add(Subscription::new(Keys::one(key), Alarm(Arc::downgrade(&is_in_doubt))))?;
+        for (key, on_call) in keys.into_iter().zip([None, Some((is_on_call, self.keeper.clone()))])
+        {
+            let alarm = Alarm { is_in_doubt: Arc::downgrade(&is_in_doubt), on_call };
+            self.watcher.add(Subscription::new(Keys::one(key), alarm))?;
         }
         Ok(lease)
     }
@@ -47,15 +55,24 @@ impl Registry {
 
 /// Has an entry checked at the next renewal. Callers have heard of a new division by then, so no
 /// host declines one that is only a moment behind.
-struct Alarm(Weak<AtomicBool>);
+struct Alarm {
+    is_in_doubt: Weak<AtomicBool>,
+    /// A host that is waiting to be used is checked at once, since this may be a roll call.
+    on_call: Option<(Arc<AtomicBool>, Keeper)>,
+}
 
 impl Listener for Alarm {
     fn is_wanted(&self) -> bool {
-        self.0.strong_count() > 0
+        self.is_in_doubt.strong_count() > 0
     }
 
     fn replace(&mut self, _: &[KeyValue]) {
-        self.0.upgrade().inspect(|is_in_doubt| is_in_doubt.store(true, SeqCst));
+        self.is_in_doubt.upgrade().inspect(|is_in_doubt| is_in_doubt.store(true, SeqCst));
+        if let Some((is_on_call, keeper)) = &self.on_call
+            && is_on_call.swap(false, SeqCst)
+        {
+            keeper.hasten();
+        }
     }
 
     fn change(&mut self, _: &Event) {
@@ -72,6 +89,10 @@ pub(super) struct Entry {
     serving: Weak<Serving>,
     /// Its key, or that of the division, has changed since the last check began.
     is_in_doubt: Arc<AtomicBool>,
+    /// Its division is not in use, and it has not hastened the keeper since its last check.
+    is_on_call: Arc<AtomicBool>,
+    /// The open roll call, if it has answered that.
+    answered: Cell<Option<i64>>,
     /// The process's lease at the last check, if that succeeded.
     checked_on: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
@@ -97,6 +118,7 @@ impl Entry {
         lease: i64,
         is_new: bool,
     ) -> Result<(), Status> {
+        self.note_if_on_call();
         self.is_in_doubt.store(false, SeqCst);
         self.checked_on.set(None);
         let found = client.get(Keys::one(&self.key)).await?;
@@ -113,11 +135,29 @@ impl Entry {
             self.settle(client, occasion).await?;
             self.has_written.set(true);
         }
+        self.answer_roll_call(client, lease).await?;
         self.checked_on.set(Some(lease));
         if let Some(serving) = self.serving.upgrade() {
             // A caller that cannot reach etcd may still use a division that the others have left.
             serving.require_changes(self.division.get().changes_needed(self.shards.count));
         }
+        Ok(())
+    }
+
+    fn note_if_on_call(&self) {
+        self.is_on_call.store(self.division.get().is_other_than(self.shards.count), SeqCst);
+    }
+
+    /// The host whose answer makes its division whole moves the callers there.
+    async fn answer_roll_call(&self, client: &Client, lease: i64) -> Result<(), Status> {
+        let division = self.division.get();
+        let roll_call = division.roll_call.filter(|_| division.is_other_than(self.shards.count));
+        if roll_call.is_some() && roll_call != self.answered.get() {
+            let write = Step::put(&self.key, encode(&self.shards), Some(lease));
+            client.txn(Txn::new(Compare::lease_in(&self.key, own_leases(lease)), [write])).await?;
+            self.settle(client, Occasion::Routine).await?;
+        }
+        self.answered.set(roll_call);
         Ok(())
     }
 
@@ -141,13 +181,22 @@ impl Entry {
         // A key that is gone counts as having no lease.
         let otherwise = vec![Step::txn(write_if_on(0..1))];
         client.txn(Txn { otherwise, ..write_if_on(own_leases(held)) }).await?;
-        self.settle(client, Occasion::Change { replaced: None }).await
+        self.settle(client, Occasion::Change { replaced: None }).await?;
+        let (key, since) = (format!("{}/{}", self.folder, division::KEY), Instant::now());
+        let mut roll_call = self.division.get().roll_call;
+        while roll_call.is_some() && since.elapsed() < ROLL_CALL_TIME {
+            tokio::time::sleep(ROLL_CALL_STEP).await;
+            roll_call =
+                client.get(Keys::one(&key)).await?.pairs.iter().find_map(division::roll_call);
+        }
+        Ok(())
     }
 
     async fn settle(&self, client: &Client, occasion: Occasion) -> Result<(), Status> {
         let mut division = self.division.get();
         let result = division.settle(client, (&self.folder, self.shards.count), occasion).await;
         self.division.set(division);
+        self.note_if_on_call();
         result
     }
 }

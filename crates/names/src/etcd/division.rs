@@ -3,8 +3,13 @@
 //! Which division is in use depends on the past, which a new caller has not seen. So the hosts
 //! keep it in the key `shards`, beside their own. The first host writes it, since it may be unable
 //! to reach etcd by the time that another differs.
+//!
+//! Two things that etcd says cannot be taken at their word. It may have lost the key, so one that
+//! is made anew is *on trial*, and gives way to any that a host remembers. And a host's key
+//! outlives it, so a change begins with a *roll call*, which the waiting hosts answer by writing
+//! their keys again.
 
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use oncue_etcd::api::{Client, Compare, KeyValue, Keys, Status, Step, Txn};
 use serde::{Deserialize, Serialize};
@@ -16,15 +21,54 @@ use crate::{SHARDS_MAX, Shards};
 
 pub(super) const KEY: &str = "shards";
 
-pub(super) fn is_key(pair: &KeyValue) -> bool {
-    str::from_utf8(&pair.key).is_ok_and(|key| key.rsplit('/').next() == Some(KEY))
+/// This one is made beside it, and lasts for [`RETURN_TIME`]. New callers wait until it has gone.
+pub(super) const NEW_KEY: &str = "new";
+/// Hosts that can reach an emptied etcd are back by then.
+pub(super) const RETURN_TIME: Duration = Duration::from_secs(5);
+
+pub(super) fn is_named(pair: &KeyValue, name: &str) -> bool {
+    str::from_utf8(&pair.key).is_ok_and(|key| key.rsplit('/').next() == Some(name))
 }
 
 /// The key's value, in TOML.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Record {
+    #[serde(flatten)]
+    agreed: Agreed,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_roll_call: bool,
+}
+
+fn record(pair: &KeyValue) -> Option<Record> {
+    let record = is_named(pair, KEY).then(|| toml::from_slice(&pair.value).ok())?;
+    record.filter(|it: &Record| (1..=SHARDS_MAX).contains(&it.agreed.count))
+}
+
+/// The revision of the roll call that `pair` makes, if any.
+pub(super) fn roll_call(pair: &KeyValue) -> Option<i64> {
+    record(pair)?.is_roll_call.then_some(pair.mod_revision)
+}
+
+/// The hosts whose keys were written after that revision.
+fn listed_after(pairs: &[KeyValue], revision: i64) -> Listing {
+    let later = pairs.iter().filter(|it| it.mod_revision > revision);
+    later.filter_map(|it| Some((host(it)?, shards(it)?))).collect()
+}
+
+/// A division that has passed its trial must count more changes than one that etcd has lost, and
+/// nobody knows how many that had. So it goes on from the date. A wrong clock can only let a host
+/// that returns too late take all callers back to the older one.
+fn changes_after_trial() -> u32 {
+    let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    u32::try_from(seconds).unwrap_or(0).max(1)
+}
+
+/// The division in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Agreed {
     pub(super) count: usize,
     /// How often it has changed, so that a host which has missed a change cannot undo it.
+    /// It is zero on trial.
     pub(super) changes: u32,
 }
 
@@ -37,8 +81,7 @@ impl Agreed {
 
 /// What `pair` says, if that is the key.
 pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
-    let agreed = is_key(pair).then(|| toml::from_slice(&pair.value).ok())?;
-    agreed.filter(|it: &Agreed| (1..=SHARDS_MAX).contains(&it.count))
+    Some(record(pair)?.agreed)
 }
 
 /// What the hosts have told a caller to use.
@@ -47,6 +90,8 @@ pub(super) struct Told {
     pub(super) agreed: Option<Agreed>,
     /// Since when etcd has contradicted that.
     doubted_since: Option<Instant>,
+    /// Since when it has named another division that is whole, but on trial.
+    on_trial_since: Option<Instant>,
 }
 
 impl Told {
@@ -54,17 +99,22 @@ impl Told {
     /// unable to reach it, so even then the caller leaves them only for a whole division.
     pub(super) fn hear(&mut self, now: Instant, (listing, found): (&Listing, Option<Agreed>)) {
         if let Some(known) = self.agreed.filter(|known| known.contradicts(found)) {
-            let has_lasted = now >= *self.doubted_since.get_or_insert(now) + LEASE_TIME;
             let whole = whole_counts(listing);
             let is_usable = match found {
                 Some(Agreed { count, .. }) => count == known.count || whole.contains(&count),
                 None => !whole.is_empty() && !whole.contains(&known.count),
             };
+            let mut has_lasted = now >= *self.doubted_since.get_or_insert(now) + LEASE_TIME;
+            // Its hosts say when a trial is over, unless they are of a release that has none.
+            let is_on_trial = found.is_some_and(|it| it.changes == 0 && it.count != known.count);
+            self.on_trial_since =
+                (is_on_trial && is_usable).then(|| self.on_trial_since.unwrap_or(now));
+            has_lasted &= self.on_trial_since.is_none_or(|since| now >= since + 2 * LEASE_TIME);
             if !(has_lasted && is_usable) {
                 return;
             }
         }
-        *self = Self { agreed: found, doubted_since: None };
+        *self = Self { agreed: found, ..Self::default() };
     }
 }
 
@@ -88,11 +138,24 @@ pub(super) struct Division {
     behind_since: Option<Instant>,
     /// When to look whether the hosts in use have died, if this one is waiting to be used.
     look_at: Option<Instant>,
+    /// Since when this host's division has been whole, while it is on trial.
+    whole_since: Option<Instant>,
+    /// The revision of the roll call that was open at the last look.
+    pub(super) roll_call: Option<i64>,
 }
 
 impl Division {
     pub(super) fn needs_look(self, now: Instant) -> bool {
-        self.look_at.is_some_and(|look_at| look_at <= now)
+        self.look_at.is_some_and(|look_at| look_at <= now) || self.has_passed_trial(now)
+    }
+
+    /// The hosts of any other division have then had their time to return.
+    fn has_passed_trial(self, now: Instant) -> bool {
+        self.whole_since.is_some_and(|since| now >= since + LEASE_TIME)
+    }
+
+    pub(super) fn is_other_than(self, count: usize) -> bool {
+        self.agreed.is_some_and(|it| it.count != count)
     }
 
     /// The fewest changes that a caller must have heard of to be right in using this number of
@@ -110,32 +173,70 @@ impl Division {
     ) -> Result<(), Status> {
         let key = format!("{folder}/{KEY}");
         // Only the hosts that are waiting to be used list all the keys as a routine.
-        if occasion == Occasion::Routine {
+        if occasion == Occasion::Routine && !self.has_passed_trial(Instant::now()) {
             let found = client.get(Keys::one(&key)).await?.pairs.iter().find_map(agreed);
             if found == self.agreed && found.is_some_and(|it| it.count == own) {
-                (self.behind_since, self.look_at) = (None, None);
+                (self.behind_since, self.look_at, self.roll_call) = (None, None, None);
                 return Ok(());
             }
         }
         loop {
             let pairs = client.get(Keys::under(folder)).await?.pairs;
-            let listing = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?))).collect();
-            let found = pairs.iter().find_map(agreed);
-            let next = self.next(Instant::now(), (&listing, found), own, occasion);
-            let is_waiting = next.or(self.agreed).is_some_and(|it| it.count != own);
+            let next = self.plan(Instant::now(), &pairs, own, occasion);
+            let is_waiting = self.is_other_than(own);
             self.look_at = is_waiting.then(|| Instant::now() + listing_delay(pairs.len()));
             let Some(next) = next else { return Ok(()) };
-            let revision = pairs.iter().find(|it| is_key(it)).map_or(0, |it| it.mod_revision);
+            let revision =
+                pairs.iter().find(|it| is_named(it, KEY)).map_or(0, |it| it.mod_revision);
             let unchanged = Compare::written_at(&key, revision);
-            let write = Step::put(&key, toml::to_string(&next).expect("it is plain numbers"), None);
-            if client.txn(Txn::new([unchanged], [write])).await?.has_succeeded {
-                (self.agreed, self.behind_since) = (Some(next), None);
-                return Ok(());
+            let value = toml::to_string(&next).expect("it is plain numbers");
+            let mut writes = vec![Step::put(&key, value, None)];
+            // Most services are stateless for life, and their first callers need not wait.
+            if self.agreed.is_none() && next.agreed.count > 1 {
+                let lease = client.grant_lease(None, RETURN_TIME).await?;
+                writes.push(Step::put(&format!("{folder}/{NEW_KEY}"), "", Some(lease)));
+            }
+            if client.txn(Txn::new([unchanged], writes)).await?.has_succeeded {
+                (self.agreed, self.behind_since) = (Some(next.agreed), None);
             }
         }
     }
 
     /// What to write, if anything.
+    fn plan(
+        &mut self,
+        now: Instant,
+        pairs: &[KeyValue],
+        own: usize,
+        mut occasion: Occasion,
+    ) -> Option<Record> {
+        let (listing, found) = (listed_after(pairs, 0), pairs.iter().find_map(agreed));
+        self.roll_call = pairs.iter().find_map(roll_call);
+        if self.roll_call.is_some() {
+            // Whoever made it has found that the old hosts get no more time.
+            occasion = Occasion::Change { replaced: found.map(|it| it.count) };
+        }
+        let next = self.next(now, (&listing, found), own, occasion);
+        let trusted = found.filter(|_| found == self.agreed);
+        let is_on_trial = trusted == Some(Agreed { count: own, changes: 0 });
+        self.whole_since = (is_on_trial && whole_counts(&listing).contains(&own))
+            .then(|| self.whole_since.unwrap_or(now));
+        let agreed = match (next, trusted, self.roll_call) {
+            (Some(_), Some(agreed), None) => return Some(Record { agreed, is_roll_call: true }),
+            (Some(next), Some(_), Some(revision)) => {
+                Agreed { count: *whole_counts(&listed_after(pairs, revision)).last()?, ..next }
+            }
+            // The gap has closed, and an old answer must not count at the next.
+            (None, Some(agreed), Some(_)) => agreed,
+            _ if self.has_passed_trial(now) => {
+                Agreed { count: own, changes: changes_after_trial() }
+            }
+            _ => next?,
+        };
+        Some(Record { agreed, is_roll_call: false })
+    }
+
+    /// What the key should say instead, if every host that is listed lives.
     fn next(
         &mut self,
         now: Instant,
@@ -153,9 +254,10 @@ impl Division {
         };
         let (whole, changes) = (whole_counts(listing), changes.saturating_add(1));
         // etcd lost the key, and a host that had never seen it made another. Callers may have heard
-        // either, so it takes a change to bring them together.
+        // either, so it takes a change to bring them together. One on trial has no claim.
         if let Some(known) = self.agreed.filter(|known| known.contradicts(found)) {
-            let count = if whole.contains(&count) { count } else { known.count };
+            let has_claim = found.is_some_and(|it| it.changes > 0) && whole.contains(&count);
+            let count = if has_claim { count } else { known.count };
             return Some(Agreed { count, changes });
         }
         self.agreed = found;
@@ -178,7 +280,7 @@ mod tests {
     #[test]
     fn a_caller_keeps_a_change_that_etcd_has_lost_until_no_host_has_put_it_back() {
         let [first, second] =
-            [(2, 0), (4, 1)].map(|(count, changes)| Some(Agreed { count, changes }));
+            [(2, 1), (4, 2)].map(|(count, changes)| Some(Agreed { count, changes }));
         let (mut told, start) = (Told::default(), Instant::now());
         let mut hear = |leases: u32, found| {
             told.hear(start + leases * LEASE_TIME, (&hosts(&[(2, 2), (4, 4)]), found));
@@ -252,6 +354,19 @@ mod tests {
         }
         let mut old = Division { agreed: known, ..Division::default() };
         let mut next = |it| old.next(start, (&hosts(&[(4, it)]), found), 2, Occasion::Returning);
-        assert_eq!([next(1), next(4)], [agreed(2, 1), agreed(4, 1)]);
+        assert_eq!([next(1), next(4)], [agreed(2, 1); 2]);
+    }
+
+    #[test]
+    fn a_running_caller_waits_out_the_trial_of_a_whole_division() {
+        let (start, known) = (Instant::now(), agreed(2, 9));
+        let mut told = Told { agreed: known, ..Told::default() };
+        let mut hear = |leases: u32, listed: &[_], found| {
+            told.hear(start + leases * LEASE_TIME, (&hosts(listed), found));
+            told.agreed
+        };
+        assert_eq!(hear(0, &[(2, 2)], None), known);
+        let heard = [5, 6, 7].map(|leases| hear(leases, &[(4, 4)], agreed(4, 0)));
+        assert_eq!(heard, [known, known, agreed(4, 0)]);
     }
 }

@@ -1,25 +1,41 @@
 //! Keeping up with a service's keys.
 
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::sync::mpsc::{self, SyncSender};
+use std::time::{Duration, Instant};
 
 use oncue_etcd::api::{Event, KeyValue, Keys};
 
 use super::Registry;
-use super::division::{self, Agreed, Told};
+use super::division::{self, Agreed, KEY, NEW_KEY, RETURN_TIME, Told, is_named};
 use super::heard::Heard;
 use super::watcher::{Listener, Subscription};
 use crate::hosts::Feed;
 use crate::{Error, Shards};
 
+/// In case etcd fails while the key that new callers wait for is there.
+const WAIT_MAX: Duration = RETURN_TIME.saturating_mul(2);
+
 impl Registry {
     /// Lists the keys before it returns, and then watches them for as long as `feed` is wanted.
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
         let (heard, told) = Default::default();
-        let follower = Follower { feed, heard, told, found: None, published: None };
+        let (waiter, wait) = mpsc::sync_channel(0);
+        let follower = Follower {
+            feed,
+            heard,
+            told,
+            found: None,
+            published: None,
+            is_new: false,
+            first_listed_at: None,
+            waiter: Some(waiter),
+        };
         let mut subscription = Subscription::new(Keys::under(&self.folder(service)), follower);
         subscription.list(&self.watcher.etcd);
-        self.watcher.add(subscription)
+        self.watcher.add(subscription)?;
+        let _ = wait.recv_timeout(WAIT_MAX);
+        Ok(())
     }
 }
 
@@ -31,12 +47,27 @@ struct Follower {
     found: Option<Agreed>,
     /// What the feed made of the keys, unless they have changed since.
     published: Option<Result<(), String>>,
+    /// Whether etcd has the [`NEW_KEY`].
+    is_new: bool,
+    first_listed_at: Option<Instant>,
+    /// [`Registry::follow`] returns when this is dropped.
+    waiter: Option<SyncSender<()>>,
 }
 
 impl Follower {
+    /// Whether etcd may just have lost a division that other callers use, and this has not seen.
+    fn must_wait(&self) -> bool {
+        self.is_new
+            && self.told.agreed.is_none()
+            && self.found.is_some_and(|it| it.changes == 0)
+            && self.first_listed_at.is_some_and(|at| at.elapsed() < WAIT_MAX)
+    }
+
     fn take(&mut self, Event { is_deletion, pair }: &Event) -> Option<()> {
-        if division::is_key(pair) {
+        if is_named(pair, KEY) {
             self.found = division::agreed(pair);
+        } else if is_named(pair, NEW_KEY) {
+            self.is_new = !is_deletion;
         } else if *is_deletion {
             self.heard.lapse(Instant::now(), host(pair)?);
         } else {
@@ -55,6 +86,8 @@ impl Listener for Follower {
         let hosts = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?)));
         self.heard.replace(Instant::now(), hosts.collect());
         self.found = pairs.iter().find_map(division::agreed);
+        self.is_new = pairs.iter().any(|it| is_named(it, NEW_KEY));
+        self.first_listed_at.get_or_insert_with(Instant::now);
         self.published = None;
     }
 
@@ -64,6 +97,10 @@ impl Listener for Follower {
     }
 
     fn conclude(&mut self, result: Result<(), &oncue_etcd::Error>) {
+        if result.is_ok() && self.must_wait() {
+            return;
+        }
+        self.waiter = None;
         if let Err(error) = result {
             return self.feed.report(Err(format!("cannot use etcd: {error}")));
         }

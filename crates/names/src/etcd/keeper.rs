@@ -30,10 +30,12 @@ pub(super) fn own_leases(lease: i64) -> Range<i64> {
 enum Order {
     Add(u64, Box<Entry>),
     Withdraw(u64),
+    Renew,
 }
 
 /// The thread closes an order's channel once it has carried that out. An entry has only two orders,
-/// and the first is waited for, which bounds the queue.
+/// and the first is waited for, and it asks for one renewal between two checks. That bounds the
+/// queue.
 #[derive(Clone)]
 pub(super) struct Keeper(Sender<(Order, SyncSender<()>)>);
 
@@ -59,6 +61,11 @@ impl Keeper {
         let id = rand::random();
         self.order(Order::Add(id, entry.into()), Duration::MAX);
         Lease(self.clone(), id)
+    }
+
+    /// Brings the next renewal forward, and does not wait for it.
+    pub(super) fn hasten(&self) {
+        self.order(Order::Renew, Duration::ZERO);
     }
 
     fn order(&self, order: Order, patience: Duration) {
@@ -98,7 +105,10 @@ impl Holder {
                     renew_at = self.renew(etcd, Some(id));
                 }
                 Ok((Order::Withdraw(id), _done)) => self.withdraw(etcd, id),
-                Err(RecvTimeoutError::Timeout) => renew_at = self.renew(etcd, None),
+                Ok((Order::Renew, _)) if is_idle => {}
+                Ok((Order::Renew, _)) | Err(RecvTimeoutError::Timeout) => {
+                    renew_at = self.renew(etcd, None)
+                }
                 Err(RecvTimeoutError::Disconnected) => return,
             }
         }

@@ -1,0 +1,134 @@
+//! Which number of shards callers use when etcd loses its keys, or lists hosts that have died.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use oncue_names::{Announcement, Names, Shards};
+use oncue_testing::wait_until;
+
+use super::Etcd;
+use super::sharing::wait_for_ports;
+use crate::caller;
+
+impl Etcd {
+    /// Nothing passes between these names and etcd while the lock is held.
+    fn names_behind_gate(&self) -> (Names, Arc<Mutex<()>>) {
+        let (listener, gate) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Mutex<_>>::default());
+        let (address, path) =
+            (listener.local_addr().unwrap(), self.folder.path().join("gate.toml"));
+        let (own, real) = (Arc::clone(&gate), self.url.replace("http://", ""));
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&real) else { return };
+                let back = (far.try_clone().unwrap(), near.try_clone().unwrap());
+                for (mut from, mut to) in [(near, far), back] {
+                    let (gate, mut bytes) = (Arc::clone(&own), [0; 4096]);
+                    std::thread::spawn(move || {
+                        while let Ok(count @ 1..) = from.read(&mut bytes) {
+                            drop(gate.lock());
+                            let _ = to.write_all(&bytes[..count]);
+                        }
+                    });
+                }
+            }
+        });
+        let table = format!("[etcd]\nendpoints = ['http://{address}']\nkey = '/oncue/map'");
+        std::fs::write(&path, table).unwrap();
+        (Names::open(path).unwrap(), gate)
+    }
+
+    fn value(&self, key: &str) -> String {
+        String::from_utf8(self.etcdctl(&format!("get /oncue/map/services/a/{key}")).stdout).unwrap()
+    }
+}
+
+fn announce(names: &Names, port: u16, shards: Shards) -> Announcement {
+    names.announce("a", ([127, 0, 0, 1], port).into(), shards).unwrap()
+}
+
+/// Its port is its number of shards.
+fn announce_whole(names: &Names, count: u16) -> Announcement {
+    announce(names, count, Shards::of(count.into(), 0..count.into()))
+}
+
+#[test]
+fn an_emptied_etcd_takes_no_caller_off_a_whole_division() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let ((_caller, client), (names, gate)) = (caller(), etcd.names_behind_gate());
+    let (_old, running) = (announce_whole(&names, 2), etcd.names().find("a", &client).unwrap());
+    wait_for_ports(&running, &[2]);
+
+    let cut = gate.lock();
+    assert!(etcd.control("del --prefix /"));
+    let _new = announce_whole(&etcd.names(), 4);
+    drop(cut);
+    wait_until("the old host is back", || !etcd.value("127.0.0.1:2").is_empty());
+    assert!(etcd.value("shards").contains("count = 2"));
+    assert_eq!(running.shard_count(), 2);
+    wait_for_ports(&etcd.names().find("a", &client).unwrap(), &[2]);
+}
+
+/// How long after etcd was emptied a new caller had taken up a newcomer's division, if it did.
+fn new_caller_follows_newcomer(count: u16) -> Option<Duration> {
+    let etcd = Etcd::start_and_wait()?;
+    let ((_caller, client), (names, gate)) = (caller(), etcd.names_behind_gate());
+    let _old = announce_whole(&names, 2);
+    wait_for_ports(&etcd.names().find("a", &client).unwrap(), &[2]);
+    let (_cut, emptied_at) = (gate.lock(), Instant::now());
+    assert!(etcd.control("del --prefix /"));
+    let _new = announce_whole(&etcd.names(), count);
+    let started = etcd.names().find("a", &client).unwrap();
+    (started.shard_count() == usize::from(count)).then(|| emptied_at.elapsed())
+}
+
+#[test]
+fn a_new_caller_gives_old_hosts_time_to_return_to_an_emptied_etcd() {
+    assert!(new_caller_follows_newcomer(4).is_none_or(|after| after > Duration::from_secs(3)));
+}
+
+#[test]
+#[ignore = "known bug: an-emptied-etcd-passes-for-a-new-one"]
+fn a_new_caller_never_follows_a_newcomer_to_an_emptied_etcd() {
+    assert_eq!([4, 1].map(new_caller_follows_newcomer), [None; 2]);
+}
+
+/// The old division has come by more changes than the new.
+#[test]
+fn a_host_that_returns_too_late_to_an_emptied_etcd_takes_no_caller_back() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let (names, gate) = etcd.names_behind_gate();
+    assert!(etcd.control("put /oncue/map/services/a/shards count=2\nchanges=7"));
+    let _old = announce_whole(&names, 2);
+
+    let cut = gate.lock();
+    assert!(etcd.control("del --prefix /"));
+    let _new = announce_whole(&etcd.names(), 4);
+    std::thread::sleep(Duration::from_secs(20));
+    wait_until("its trial is over", || !etcd.value("shards").contains("changes = 0"));
+    drop(cut);
+    wait_until("the old host is back", || !etcd.value("127.0.0.1:2").is_empty());
+    assert!(etcd.value("shards").contains("count = 4"));
+}
+
+/// One host of the waiting division lives, and the other has left only its key.
+#[test]
+fn a_restart_takes_no_caller_to_a_division_that_has_a_dead_host() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let ((_caller, client), old) = (caller(), announce_whole(&etcd.names(), 2));
+    let hosts = etcd.names().find("a", &client).unwrap();
+    wait_for_ports(&hosts, &[2]);
+    let _live = announce(&etcd.names(), 30, Shards::of(3, [0]));
+    assert!(etcd.control("put /oncue/map/services/a/127.0.0.1:31 count=3\nserved=[1,2]"));
+
+    drop(old);
+    let old = announce_whole(&etcd.names(), 2);
+    assert!(etcd.value("shards").contains("count = 2"));
+
+    let _revived = announce(&etcd.names(), 31, Shards::of(3, [1, 2]));
+    assert!(etcd.value("shards").contains("count = 2"));
+    drop(old);
+    wait_for_ports(&hosts, &[30, 31]);
+}

@@ -1,0 +1,20 @@
+# An emptied etcd passes for a new one
+
+**How it showed.** Two hosts served 2 shards, and never stopped. etcd came back empty, and a host of 4 shards reached it first. Within 3 s a running caller used 4 shards, for good, and missed its saved writes. 3 runs of 3.
+
+**Who found it.** A model that tested the connectors, and had not written them.
+
+**Cause.** The newcomer made the key `shards` anew, and a returning host [gave way to it if its division was whole](one-new-host-takes-every-caller.md). New callers believed it at once.
+
+**Fix.** A key that is made anew is on trial, and any host that remembers another overrules it. The trial ends once its division has been whole for 20 s, which is what vanished hosts get anyway. Running callers wait for that, or for 40 s if no host ends it.
+New callers wait for 5 s from the key's making, which a lease in etcd times, since hosts announce again within 3 s.
+
+**Options that were turned down.** If the remembered division always won, one host that returned after an hour would take all callers back. For the same reason the count of changes goes on from the date after a trial: from one, it would lose to any division that had changed twice.
+To have new callers wait for the whole trial would make every sharded service's first start take 20 s, and would still not cover a longer cut.
+
+**What is still open.** Take a service that has never run, and one whose hosts and callers are cut off from an etcd that has lost its keys. A new host and a new caller hear exactly the same in both. They must serve in the first, so after any bounded wait they serve in the second.
+A newcomer of one shard gets no wait at all. That is a choice: the wait would cost every stateless service 5 s and a lease at its first start. Hosts and callers of `0be6ce6b` follow their old rules.
+
+**Test.** `an_emptied_etcd_takes_no_caller_off_a_whole_division`, `a_new_caller_gives_old_hosts_time_to_return_to_an_emptied_etcd`, `a_host_that_returns_too_late_to_an_emptied_etcd_takes_no_caller_back`, `a_running_caller_waits_out_the_trial_of_a_whole_division`. `a_new_caller_never_follows_a_newcomer_to_an_emptied_etcd` is expected to fail.
+
+**Cost.** A sharded service is first called 5 s after its first host ever has announced it, unless its caller has been waiting for 10 s. Each service's key is written once more.
