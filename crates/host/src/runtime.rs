@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{JoinHandle, sleep};
 use std::time::Duration;
 
-use oncue_proto::{Downlink, Drain, MethodId, Server};
+use oncue_proto::{Downlink, Drain, Machine, MethodId, Server, Transmit};
 use oncue_sched::{Scheduler, ServiceSpec};
 use rand::TryRngCore;
 use socket2::Socket;
@@ -153,9 +153,27 @@ impl Drop for Runtime {
         // The destructors of the handlers that are left may use tokio.
         let reactor = self.shared.as_ref().and_then(|shared| shared.reactor.clone());
         let _entered = reactor.as_ref().map(Reactor::enter);
+        self.shared.as_deref().inspect(|shared| take_leave(&self.dialer, shared));
         self.dialer.end_all();
         self.dialer.tasks.drop_ready();
         self.shared = None;
+    }
+}
+
+/// Sends what the callers still owe their servers, once the cores have stopped.
+fn take_leave(dialer: &Dialer, shared: &Shared) {
+    let (now, mut keys, mut transmit) =
+        (os::now(), shared.config.secret.view(), Transmit::default());
+    for (caller, lane) in dialer.callers.iter().zip(&shared.lanes) {
+        caller.visit(|caller| {
+            caller.calls.take_leave();
+            while caller.calls.poll_transmit(now, &mut transmit) {
+                let _ = keys.load().send(&mut transmit, |sealed: &Transmit| {
+                    RestoreWatch::get().exit_if_restored();
+                    os::send(&lane.socket, sealed)
+                });
+            }
+        });
     }
 }
 

@@ -102,3 +102,20 @@ async fn a_drain_repeats_a_lost_answer_until_its_caller_has_it() {
     drop(pair.server);
     assert_eq!(started.await.into_result(), Ok(pattern(400)));
 }
+
+/// Nothing else frees an answer before its deadline, or 2 s of silence.
+#[tokio::test]
+async fn a_drain_repeats_no_answer_to_a_caller_that_has_stopped() {
+    let Pair { server, caller, client, shard } =
+        Pair::new(Service::new("test").handle(COUNT, |_, _| Ok(pattern(400))));
+    assert_eq!(client.call(&shard, COUNT, pattern(8)).await.into_result(), Ok(pattern(400)));
+    let address = caller.address();
+    drop(caller);
+    let heir = oncue_testing::rebind(|| UdpSocket::bind(address));
+    assert!(server.drain(PATIENCE));
+    heir.set_nonblocking(true).unwrap();
+    let sizes = std::iter::from_fn(|| heir.recv(&mut [0; 2000]).ok());
+    // A server that is stalled may repeat a few before it reads the acknowledgement.
+    let repeats = sizes.filter(|&bytes| bytes >= 400).count();
+    assert!(repeats < 40, "{repeats}");
+}

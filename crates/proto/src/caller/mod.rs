@@ -260,6 +260,12 @@ impl<T> Caller<T> {
         self.endings.pop_front()
     }
 
+    /// Acknowledges every answer now, and not with the next call, since there will be none. A
+    /// server that drains would wait for that.
+    pub fn take_leave(&mut self) {
+        self.sessions.owe_words();
+    }
+
     /// How many calls have not ended.
     pub fn open_calls(&self) -> usize {
         self.calls.len()

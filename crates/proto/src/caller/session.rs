@@ -310,6 +310,13 @@ impl Sessions {
         }
     }
 
+    pub(super) fn owe_words(&mut self) {
+        for (key, session) in self.slab.iter_mut().filter(|(_, it)| it.is_bound()) {
+            session.owes_word = true;
+            self.ready.join(key);
+        }
+    }
+
     pub(super) fn due_at(&self) -> Time {
         if self.ready.is_empty() { self.expiries.next() } else { Time::ZERO }
     }
