@@ -57,7 +57,8 @@ pub(crate) enum ToHost<'a> {
         call: u64,
         at_ns: u64,
     },
-    /// It takes `EndedAmidSilence`. This follows `Hello` in its letter, where no older host looks.
+    /// It takes `EndedAmidSilence` and `FellSilent`. This follows `Hello` in its letter, where no
+    /// older host looks.
     TakesSilences,
 }
 
@@ -94,6 +95,8 @@ pub(crate) enum ToService<'a> {
         verdict: Verdict<'a>,
         silent: Vec<SocketAddr>,
     },
+    /// On the line only: a replica of an earlier call of that kind is silent now, or is leaving.
+    FellSilent(SocketAddr),
 }
 
 /// What a process needs to start its workers.

@@ -1,14 +1,15 @@
 //! A service's own calls. They leave by the host's link, as the host's.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_host::{Error, Outcome, STORE_SERVICE, Sink, Ticket, new_cancel_id, now};
-use oncue_proto::{Buffer, Call, MethodId, Refusal, Replicas, Status, TIMEOUT_MAX, Time};
+use oncue_proto::{Buffer, Call, MethodId, Refusal, Replicas, Route, Status, TIMEOUT_MAX, Time};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::tenancy::Tenancy;
@@ -44,6 +45,8 @@ pub(super) struct Calls {
     turned_away: Arc<AtomicU64>,
     /// One table for each core, and one for the line. They keep what is known of servers alive.
     shards: Box<[Mutex<Shards>]>,
+    /// Those of their servers that may be in a pool, and whether each was silent at the last look.
+    drawn: Mutex<HashMap<SocketAddr, (Weak<Route>, bool)>>,
     /// The calls and timers that are open, spread by their IDs. The budget bounds them.
     open: [CachePadded<Mutex<Open>>; OPEN_TABLES],
 }
@@ -51,7 +54,13 @@ pub(super) struct Calls {
 impl Calls {
     pub(super) fn new(cores: usize, turned_away: Arc<AtomicU64>) -> Self {
         let shards = (0..=cores).map(|_| Mutex::default()).collect();
-        Self { budget: Budget::default(), turned_away, shards, open: Default::default() }
+        Self {
+            budget: Budget::default(),
+            turned_away,
+            shards,
+            drawn: Mutex::default(),
+            open: Default::default(),
+        }
     }
 
     fn table_of(&self, id: u64) -> MutexGuard<'_, Open> {
@@ -234,6 +243,24 @@ impl Tenancy {
         }
     }
 
+    /// A server says that it is leaving even to a caller with no call open. A service that heard
+    /// of that only from its calls would first draw eight that have all left.
+    pub(super) fn tell_of_silences(&self) {
+        let Calls { drawn, budget, .. } = &self.calls;
+        if budget.used_bytes() > BUDGET_BYTES {
+            return;
+        }
+        let mut news = Vec::new();
+        drawn.lock().retain(|&address, (route, was_silent)| {
+            let Some(is_silent) = route.upgrade().map(|it| it.is_silent()) else { return false };
+            if !std::mem::replace(was_silent, is_silent) && is_silent {
+                news.push(ToService::FellSilent(address));
+            }
+            true
+        });
+        news.iter().for_each(|it| self.line.post(Letter::new(it, Some(budget.charge(0)))));
+    }
+
     fn shard(&self, addresses: &Addresses) -> Result<Arc<Replicas>, Error> {
         let table = oncue_host::this_core().unwrap_or(self.desks.len());
         let mut shards = self.calls.shards[table].lock();
@@ -250,6 +277,13 @@ impl Tenancy {
             let in_reach = addresses.iter().copied().filter(|&it| resolve(&[it]).is_ok());
             resolve(&Addresses::from_iter(in_reach)).map_err(|_| error)
         })?;
+        if self.takes_silences && may_be_drawn(addresses) {
+            let mut drawn = self.calls.drawn.lock();
+            let routes = replicas.routes().iter().take(SHARDS_MAX.saturating_sub(drawn.len()));
+            for route in routes {
+                drawn.entry(route.address()).or_default().0 = Arc::downgrade(route);
+            }
+        }
         shards.insert(addresses.clone(), Arc::clone(&replicas));
         Ok(replicas)
     }

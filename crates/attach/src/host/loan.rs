@@ -41,10 +41,28 @@ const LOOK_EVERY: Duration = Duration::from_micros(100);
 struct Loan {
     visit: Arc<Visit>,
     due_at: Time,
-    /// When the turn began. Its handler may have been waiting, and not running, until then.
-    began_at: Time,
+    blame: Blame,
+}
+
+/// How long a worker has kept a turn open, less the time for which the host itself was away.
+#[derive(Clone, Copy)]
+struct Blame {
+    looked_at: Time,
+    /// Never before the turn began. Its handler may have been waiting, and not running, until then.
+    overdue_since: Time,
     /// Since when its worker has not answered. `None` if that has paused.
     silent_since: Option<Time>,
+}
+
+impl Blame {
+    /// A handler runs only in its turns, so a host that was stopped has stopped that too.
+    fn look(&mut self, now: Time, hang_limit: Duration) {
+        let gap = now - std::mem::replace(&mut self.looked_at, now);
+        let away = gap.saturating_sub(OVERDUE_TURN_EVERY.max(hang_limit / 10));
+        let excuse = |since: Time| (since + away).min(now).max(since);
+        self.overdue_since = excuse(self.overdue_since);
+        self.silent_since = self.silent_since.map(excuse);
+    }
 }
 
 /// One core's dealings with one name. There is at most one loan for each of its processes.
@@ -76,20 +94,22 @@ impl Loans {
         warden.set_alarm(self.core, ends_at);
         self.hand_over(visit.tenancy(), ends_at, Some(BACKSTOP));
         warden.clear_alarm(self.core);
-        self.collect(visit, began_at, None);
+        let overdue_since = visit.deadline.max(began_at);
+        self.collect(visit, Blame { looked_at: began_at, overdue_since, silent_since: None });
     }
 
     /// Gives one unfinished loan that is due another turn, or looks whether its worker is back.
     pub(super) fn carry_on(&mut self) {
         let now = now();
         let Some(position) = self.unfinished.iter().position(|it| it.due_at <= now) else { return };
-        let Loan { visit, began_at, silent_since, .. } = self.unfinished.remove(position);
+        let Loan { visit, mut blame, .. } = self.unfinished.remove(position);
         let tenancy = visit.tenancy();
         let hang_limit = tenancy.house.hang_limit;
-        match silent_since {
+        blame.look(now, hang_limit);
+        match blame.silent_since {
             _ if tenancy.is_over() => return,
             Some(_) => {}
-            None if now - visit.deadline.max(began_at) > hang_limit => {
+            None if now - blame.overdue_since > hang_limit => {
                 return tenancy.evict("a handler is still running long after its deadline");
             }
             None => {
@@ -97,7 +117,7 @@ impl Loans {
                 self.hand_over(tenancy, now + EXTRA_TURN, None);
             }
         }
-        self.collect(&visit, began_at, silent_since);
+        self.collect(&visit, blame);
     }
 
     fn seat<'a>(&self, tenancy: &'a Tenancy) -> (Seat<'a>, u32) {
@@ -129,19 +149,20 @@ impl Loans {
     }
 
     /// Takes whatever the worker has left in the seat.
-    fn collect(&mut self, visit: &Arc<Visit>, began_at: Time, silent_since: Option<Time>) {
+    fn collect(&mut self, visit: &Arc<Visit>, blame: Blame) {
         let tenancy = visit.tenancy();
         let (due_at, silent_since) = match self.read(visit) {
             Ok(Seen::Ended) => return,
             Err(Garbled) => return tenancy.evict("its shared memory was overwritten"),
             Ok(Seen::Paused) if now() < visit.deadline => (Time::ZERO, None),
             Ok(Seen::Paused) => (now() + OVERDUE_TURN_EVERY, None),
-            Ok(Seen::Silent) => (now() + LOOK_EVERY, silent_since.or(Some(now()))),
+            Ok(Seen::Silent) => (now() + LOOK_EVERY, blame.silent_since.or(Some(now()))),
         };
-        if silent_since.is_some_and(|since| now() - since > tenancy.house.hang_limit) {
+        if silent_since.is_some_and(|since| blame.looked_at - since > tenancy.house.hang_limit) {
             return tenancy.evict("a worker does not answer, as if its process were stopped");
         }
-        self.unfinished.push(Loan { visit: Arc::clone(visit), due_at, began_at, silent_since });
+        let blame = Blame { silent_since, ..blame };
+        self.unfinished.push(Loan { visit: Arc::clone(visit), due_at, blame });
     }
 
     fn read(&mut self, visit: &Arc<Visit>) -> Result<Seen, Garbled> {

@@ -32,6 +32,9 @@ const RING_EVERY: Duration = Duration::from_micros(250);
 const DOZE_AFTER: Duration = Duration::from_millis(5);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
+/// Well within the notice that a draining server gives.
+const TELL_EVERY: Duration = Duration::from_millis(50);
+
 /// Recalls the worker of any core whose turn is overdue.
 pub(super) struct Warden {
     alarms_ns: Box<[CachePadded<AtomicU64>]>,
@@ -56,7 +59,17 @@ impl Warden {
         let run = oncue_log::vital(move || warden.run());
         let thread = builder.name("oncue-warden".into()).spawn(run)?;
         self.thread.get_or_init(|| thread.thread().clone());
-        Ok(())
+        let (warden, builder) = (Arc::clone(self), std::thread::Builder::new());
+        let tell = oncue_log::vital(move || warden.tell_of_silences());
+        builder.name("oncue-silences".into()).spawn(tell).map(drop)
+    }
+
+    /// It has its own thread, since no alarm may wait for it.
+    fn tell_of_silences(&self) {
+        while let Some(tenancies) = self.sweep() {
+            tenancies.into_iter().for_each(|tenancy| tenancy.tell_of_silences());
+            std::thread::sleep(TELL_EVERY);
+        }
     }
 
     /// Ends every tenancy, now and to come.

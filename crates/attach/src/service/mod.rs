@@ -11,9 +11,9 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -21,6 +21,7 @@ use oncue_host::{Error, Hosted, Outcome, Reactor, Sink};
 use oncue_proto::{Call, Refusal, Time};
 
 use self::session::Session;
+use crate::Resolve;
 use crate::messages::ToHost;
 
 /// How often it tries to attach, and looks for calls that a stopped host has not ended.
@@ -35,6 +36,7 @@ pub struct Uplink {
     socket: PathBuf,
     session: ArcSwapOption<Session>,
     host_addresses: Arc<ArcSwap<Vec<SocketAddr>>>,
+    resolve: OnceLock<Arc<Resolve>>,
     calls_started: AtomicU64,
     calls_turned_away: AtomicU64,
     is_stopping: AtomicBool,
@@ -57,8 +59,21 @@ impl Uplink {
     /// For the host that listens at `socket`. Nothing happens until [`serve`](Self::serve).
     pub fn new(socket: PathBuf) -> Self {
         let (session, calls_started, calls_turned_away, is_stopping) = Default::default();
-        let host_addresses = Arc::default();
-        Self { socket, session, host_addresses, calls_started, calls_turned_away, is_stopping }
+        let (host_addresses, resolve) = Default::default();
+        Self {
+            socket,
+            session,
+            host_addresses,
+            resolve,
+            calls_started,
+            calls_turned_away,
+            is_stopping,
+        }
+    }
+
+    /// Names the client whose shards are to learn which servers the host finds silent.
+    pub fn tell_silences_to(&self, resolve: Resolve) {
+        self.resolve.get_or_init(|| resolve.into());
     }
 
     /// Where it attaches.
@@ -87,7 +102,7 @@ impl Uplink {
         let started_at = oncue_host::now();
         let mut warn_at = started_at;
         while !self.is_stopping.load(SeqCst) {
-            match Session::open(&self.socket, service, reactor) {
+            match Session::open(&self.socket, service, reactor, self.resolve.get().cloned()) {
                 Ok(session) if self.see_out(&session, started_at)? => break,
                 Ok(_) => tracing::warn!("detached from the host; attaching again"),
                 Err(Failure::Lasting(error)) => return Err(error),

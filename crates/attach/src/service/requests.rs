@@ -33,8 +33,9 @@ pub(super) struct Requests {
 pub(super) struct Task {
     future: Begun,
     bell: Arc<Bell>,
-    /// Its deadline, if it is a read. A write is never cut short.
-    drop_at: Option<Time>,
+    pub(super) deadline: Time,
+    /// A write is never cut short.
+    is_read: bool,
 }
 
 /// A task runs only when the host gives it a turn, so to wake it is to ask for one.
@@ -113,7 +114,7 @@ impl Requests {
                 let (session, request) = (Arc::downgrade(session), incoming.request);
                 let bell = Arc::new(Bell { session, request, has_turn_coming: true.into() });
                 let future = Begun::new(future, is_write.then_some(&self.reactor));
-                self.poll(Task { future, bell, drop_at: (!is_write).then_some(deadline) })
+                self.poll(Task { future, bell, deadline, is_read: !is_write })
             }
         };
         if let (Some(hold), Some(Answer::Response(_, response))) = (hold, &answer) {
@@ -132,7 +133,7 @@ impl Requests {
     /// Only a turn may run the service's code, so a read that waits asks for one to be dropped in.
     pub(super) fn cancel(&self, request: u64) {
         self.cancellations.nth(request).set();
-        let bell_of_read = |task: &Task| task.drop_at.map(|_| Arc::clone(&task.bell));
+        let bell_of_read = |task: &Task| task.is_read.then(|| Arc::clone(&task.bell));
         let bell = self.waiting.lock().get(&request).and_then(bell_of_read);
         bell.into_iter().for_each(Wake::wake);
     }
@@ -140,7 +141,7 @@ impl Requests {
     /// Gives a task a further turn, or drops it if it is a read whose caller has gone.
     pub(super) fn resume(&self, task: Task) -> Option<Answer> {
         let cancellation = self.cancellations.nth(task.bell.request);
-        if task.drop_at.is_some_and(|at| cancellation.is_set() || now() > at) {
+        if task.is_read && (cancellation.is_set() || now() > task.deadline) {
             return Some(Answer::Declined);
         }
         self.poll(task)

@@ -5,12 +5,13 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use nix::unistd::{Pid, geteuid};
 use oncue_host::{Error, Hosted, Reactor, now};
@@ -24,8 +25,8 @@ use super::{Failure, TICK, worker};
 use crate::bays::BayReader;
 use crate::line::{self, Budget, Letter, Line};
 use crate::messages::{ToHost, ToService, VERSION, Welcome};
-use crate::os;
 use crate::seat::{Seats, Side};
+use crate::{Resolve, os};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,10 +40,13 @@ pub(super) struct Session {
     pub(super) calls: Mutex<OpenCalls>,
     pub(super) budget: Budget,
     pub(super) is_released: AtomicBool,
+    resolve: Option<Arc<Resolve>>,
     was_attached: AtomicBool,
     is_over: AtomicBool,
     /// Each has its thread's ID once it has parked.
     workers: Mutex<Vec<(JoinHandle<()>, Option<Pid>)>>,
+    /// For each of those, the deadline of the request that has had its latest turn.
+    deadlines_ns: Box<[CachePadded<AtomicU64>]>,
 }
 
 impl Session {
@@ -51,6 +55,7 @@ impl Session {
         path: &Path,
         service: &Arc<Hosted>,
         reactor: &Reactor,
+        resolve: Option<Arc<Resolve>>,
     ) -> Result<Arc<Self>, Failure> {
         let (socket, welcome) = greet(path, service)?;
         let socket = Arc::new(socket);
@@ -59,6 +64,7 @@ impl Session {
         let recalls = welcome.cpus.iter().map(|_| os::receive_files(&socket).map(|[it]| it));
         let recalls = recalls.collect::<io::Result<_>>()?;
         let session = Arc::new(Self {
+            deadlines_ns: welcome.cpus.iter().map(|_| CachePadded::default()).collect(),
             welcome,
             seats,
             bays: BayReader::new(bays),
@@ -67,6 +73,7 @@ impl Session {
             calls: Mutex::default(),
             budget: Budget::default(),
             is_released: false.into(),
+            resolve,
             was_attached: false.into(),
             is_over: false.into(),
             workers: Mutex::default(),
@@ -114,6 +121,10 @@ impl Session {
                     self.take_ending(it)
                 }
                 Ok(ToService::Cancelled { request }) => self.requests.cancel(request),
+                Ok(ToService::FellSilent(address)) => {
+                    let shard = self.resolve.as_ref().and_then(|resolve| resolve(&[address]).ok());
+                    shard.inspect(|it| it.learn_silent(now(), &[address]));
+                }
                 _ => return self.end(),
             }
         }
@@ -137,10 +148,18 @@ impl Session {
         self.is_over.store(true, SeqCst);
     }
 
-    /// How long a handler that has lost its host keeps its weight. At the lowest weight, on a busy
-    /// CPU, even a short one might not finish within the hang limit.
-    pub(super) fn grace(&self) -> Duration {
-        self.welcome.hang_limit / 4
+    pub(super) fn note_deadline(&self, core: usize, deadline: Time) {
+        self.deadlines_ns[core].store(deadline.as_nanos(), Relaxed);
+    }
+
+    fn deadline(&self, core: usize) -> Time {
+        Time::from_nanos(self.deadlines_ns[core].load(Relaxed))
+    }
+
+    /// Whether a handler that has been without its core `since` then must lose its weight. At the
+    /// lowest weight, on a busy CPU, even a short one might not finish within the hang limit.
+    pub(super) fn must_give_way(&self, core: usize, since: Time) -> bool {
+        now() - since > self.welcome.hang_limit / 4 && now() > self.deadline(core)
     }
 
     /// Ends its calls and its workers. The writes that are waiting go on without it.
@@ -152,16 +171,17 @@ impl Session {
         result
     }
 
-    /// A handler that will not return may hold any lock, so the process cannot go on.
+    /// A handler that will not return may hold any lock, so the process cannot go on. One whose
+    /// host has gone gets as long as if that had stayed, and had detached it after its deadline.
     fn await_workers(&self) -> Result<(), Error> {
         let workers = std::mem::take(&mut *self.workers.lock());
-        let running = || workers.iter().filter(|(thread, _)| !thread.is_finished());
-        let since = now();
+        let running =
+            || workers.iter().enumerate().filter(|(_, (thread, _))| !thread.is_finished());
+        let (since, limit) = (now(), self.welcome.hang_limit);
         while running().next().is_some() {
-            if now() - since > self.grace() {
-                running().filter_map(|&(_, id)| id).for_each(os::give_way);
-            }
-            if now() - since > self.welcome.hang_limit {
+            let late = running().filter(|&(core, _)| self.must_give_way(core, since));
+            late.filter_map(|(_, &(_, id))| id).for_each(os::give_way);
+            if running().all(|(core, _)| now() - since.max(self.deadline(core) + limit) > limit) {
                 return Err(Error::Invalid(
                     "a handler does not return, so the host has detached this service; find what \
                      it loops on or waits for, and start the process again"

@@ -149,9 +149,13 @@ impl Worker {
     fn obey(&self, inbox: &[u8]) -> Result<Option<Answer>, Garbled> {
         let (session, requests) = (&self.session, &self.session.requests);
         match messages::each(inbox).last().ok_or(Garbled)?? {
-            ToService::Start(incoming) => Ok(requests.start(session, self.seat(), incoming)),
+            ToService::Start(incoming) => {
+                session.note_deadline(self.core, Time::from_nanos(incoming.content.deadline_ns));
+                Ok(requests.start(session, self.seat(), incoming))
+            }
             ToService::Resume { request } => {
                 let task = requests.take(request).ok_or(Garbled)?;
+                session.note_deadline(self.core, task.deadline);
                 for message in messages::each(inbox) {
                     session.take_ending(message?);
                 }
@@ -171,7 +175,7 @@ impl Worker {
                 self.seat().pass(Side::Host, turn, &[]);
                 if !self.await_turn(true) {
                     // The handler is let finish, but on a CPU that is somebody else's now.
-                    if now() - since > self.session.grace() {
+                    if self.session.must_give_way(self.core, since) {
                         os::give_way(gettid());
                     }
                     self.session.cut_off();

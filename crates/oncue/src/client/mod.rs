@@ -54,7 +54,15 @@ impl Client {
     }
 
     pub(crate) fn attached(uplink: &Arc<Uplink>) -> Self {
-        Self::with_identity(Identity::new(Link::Attached(Arc::clone(uplink)), None, 0))
+        let client =
+            Self::with_identity(Identity::new(Link::Attached(Arc::clone(uplink)), None, 0));
+        // Weak, since the identity holds the uplink.
+        let identity = Arc::downgrade(&client.identity);
+        uplink.tell_silences_to(Box::new(move |addresses| {
+            let gone = || Error::Invalid("the client has been dropped".into());
+            Ok(identity.upgrade().ok_or_else(gone)?.shard(addresses)?.0)
+        }));
+        client
     }
 
     /// Makes this client's shards for the services that attach to its host.

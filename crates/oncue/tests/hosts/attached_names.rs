@@ -4,7 +4,7 @@ use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue::{Outcome, Part, Refusal, Service, Serving};
+use oncue::{Config, Cores, Host, Outcome, Part, Refusal, Service, Serving};
 use oncue_testing::{is_in_own_process, wait_until};
 
 use crate::attached::{FAR_ECHO, Site};
@@ -66,4 +66,29 @@ async fn a_service_keeps_its_own_name_beside_an_announced_one_of_its_process() {
     assert_eq!(ask().await.into_result(), Ok(pattern(9)));
     let _alias = announce("canary");
     assert_eq!(ask().await, Outcome::Busy(Refusal::Declined));
+}
+
+#[test]
+fn a_pool_passes_over_the_replicas_that_drained_while_its_service_was_idle() {
+    if !is_in_own_process() {
+        return;
+    }
+    let site = Site::new(config());
+    let client = site.attach(echo()).0.client().with_timeout(PATIENCE).with_hedging(false);
+    let config = || Config { cores: Cores::Floating(1), ..config() };
+    let hosts = [(); 12].map(|()| Host::bind(config()).unwrap().service(echo()).start().unwrap());
+    let pool = client.pool(&hosts.each_ref().map(Host::address)).unwrap();
+    wait_until("each has answered", || {
+        block_on(client.call(&pool.draw(), ECHO, pattern(9))).into_result().unwrap();
+        hosts.iter().all(|it| it.stats().calls_answered > 0)
+    });
+    let [live, leaving @ ..] = &hosts;
+    std::thread::scope(|scope| {
+        for host in leaving {
+            scope.spawn(|| assert!(host.drain(PATIENCE)));
+        }
+    });
+    wait_until("every draw has the live replica", || {
+        (0..1000).all(|_| pool.draw().addresses().any(|it| it == live.address()))
+    });
 }

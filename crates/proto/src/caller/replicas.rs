@@ -71,6 +71,11 @@ impl Replicas {
         self.routes.iter().all(|route| route.is_silent())
     }
 
+    /// What is known of each.
+    pub fn routes(&self) -> &[Arc<Route>] {
+        &self.routes
+    }
+
     /// The addresses of those that are silent.
     pub fn silent(&self) -> impl Iterator<Item = SocketAddr> {
         self.routes.iter().filter(|route| route.is_silent()).map(|route| route.address)
