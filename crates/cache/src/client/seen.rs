@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use oncue_store::wire::{OTHERS_MAX, Place};
 use oncue_store::{Epoch, SPANS_MAX, Seen};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 use portable_atomic::AtomicU128;
 
 /// Beyond so many tokens with no call to their shard in between, only a span's last is added.
@@ -204,6 +204,14 @@ mod tests {
             sightings.advance(at(13, 2));
             assert_eq!(sightings.all(), [at(13, 2)]);
         }
+    }
+
+    #[test]
+    #[ignore = "known bug: restored-images-pass-once-their-fork-is-forgotten"]
+    fn of_two_answers_from_two_logs_of_one_span_neither_hides_the_other() {
+        let (sightings, forked) = (Sightings::default(), Seen { position: 12, ..at(99, 1) });
+        [at(9, 1), forked].into_iter().for_each(|seen| sightings.advance(seen));
+        assert_eq!(sightings.all(), [at(9, 1), forked]);
     }
 
     #[test]
