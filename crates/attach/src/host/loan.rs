@@ -60,8 +60,8 @@ impl Blame {
         let gap = now - std::mem::replace(&mut self.looked_at, now);
         let away = gap.saturating_sub(OVERDUE_TURN_EVERY.max(hang_limit / 10));
         let excuse = |since: Time| (since + away).min(now).max(since);
-        self.overdue_since = excuse(self.overdue_since);
         self.silent_since = self.silent_since.map(excuse);
+        self.overdue_since = excuse(self.overdue_since);
     }
 }
 
