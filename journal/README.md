@@ -76,6 +76,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
+- [warrants](warrants.md): how long a pair may serve without its third, and what that costs.
 - [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.

@@ -8,6 +8,8 @@
 
 **Fix.** Only a durable shard's recovery election waits for them. A start with a proof knows that its disk has not gone back.
 
-**Test.** `processes_that_restart_with_proofs_do_not_wait_for_a_dead_recorder`.
+Among five servers it still waited, since the one outsider that is left may have [missed a move](the-only-witness-is-passed-over.md). But two of a shard's three servers have a part in any move. So one outsider is now enough if none of the three has gone back, which their complete copies of the map show.
 
-**What is left.** Among four or five servers it still waits, since too few are left to [speak for the absent one](the-only-witness-is-passed-over.md) about moves.
+**Test.** `processes_that_restart_with_proofs_do_not_wait_for_a_dead_recorder`, `three_processes_of_five_that_restart_do_not_wait_for_a_dead_recorder` and `one_outsider_is_enough_only_for_members_that_have_all_stayed_up`.
+
+**What is left.** Among four servers it waits, as `0be6ce6b` did. The shard may have gone on from copies of the three disks while those machines stayed up, and only the fourth would know. Among five, such former servers are now stopped only if the one outsider that answers knows better, as at `0be6ce6b`.

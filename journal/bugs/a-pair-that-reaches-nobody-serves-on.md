@@ -1,7 +1,9 @@
 # A replaced or overruled pair that reaches nobody serves on
 
+It is fixed for `trust` where the map is in etcd and four servers are active, and open otherwise.
+
 **How it shows.** Two servers are frozen or cut off. An operator replaces them, or runs `trust` on the third. The two then run beside a client that knows no better, and reach no other server. They give old values, and acknowledge writes that are later set aside.
-They also do so for up to two seconds if they reach only a recorder, and for a round trip after a partition ends.
+They also do so for a round trip after a partition ends. A pair that woke beside a recorder did so for up to two seconds.
 
 **Who found it.** The manual admitted it, and a model showed it on real processes: 30 of 30 acknowledged writes were lost.
 
@@ -15,10 +17,18 @@ In both, s0 and s1 have the same disks, memories and clocks, and receive the sam
 
 **What was tried.** [The pair now stops](a-replaced-pair-is-never-told.md) as soon as it reaches its third or a recorder. With the map in etcd, an overruled pair already stopped on reading the new epoch there.
 
-A lease from etcd, which `trust` waits out, was weighed and not built. It makes the pair refuse in both histories, so one dead server and an outage of etcd would stop every shard of that server. Those are two ordinary faults, and it would break a promise for them. It would also not cover a replacement from copies of the disks, which runs no command that could wait.
+**Fix.** Where somebody outside the shard can be asked, the first history now gives way: a pair needs [a warrant](../warrants.md), which `trust` waits out. That page has the options and the cost. A replica that wakes also asks the recorders at once, within the 300 ms that it waits anyway.
 
-Another model found the argument sound only while that promise is kept, so for `trust` the lease is a fix that was declined. Nor does it cover the two seconds in which a waking pair answers beside a recorder that it could have asked first.
+**What is left.**
+
+- Three servers with a map file have nobody to ask. There the two histories differ only in one dead server, which a shard must survive.
+- With only etcd, or only recorders, a pair that was cut off and never paused serves on.
+- A replacement from copies of the disks runs no command that could wait, so the former pair has up to 4 s.
+- A recorder that is cut off with the pair, and that the operator drains as dead, goes on giving warrants.
+- A machine whose monotonic clock stands still while it is frozen keeps the rest of its warrant.
 
 **What an operator can do.** Make sure that the former servers are off, before replacing them or running `trust`.
 
 **Test.** `a_replaced_pair_that_reaches_nobody_saves_nothing` and `an_overruled_pair_that_reaches_nobody_saves_nothing` are expected to fail. `a_sound_pair_that_wakes_beside_a_dead_third_goes_on` is the first history.
+`a_pair_that_is_cut_off_from_everybody_stops_before_an_operator_has_waited` and `a_pair_that_wakes_from_a_long_pause_serves_only_once_somebody_has_answered` pass in the simulation.
+`a_pair_serves_on_the_word_of_etcd_or_of_a_recorder_and_not_without_both`, `a_pair_of_three_servers_needs_etcd_only_after_a_pause` and `trust_outwaits_the_warrants_of_a_pair_that_may_be_cut_off` run real processes.

@@ -20,6 +20,6 @@ Every running server has the same bytes and hears the same messages in both. To 
 The argument needs the map to go back too. It does not show that the wait is needed beside an etcd that is never restored, or when no machine has rebooted.
 
 **What holds.** The status names the server to start or drain, and draining it lets every shard go on with no new epoch. In the second history that gives old values, and the status warns of it.
-Among six or more, servers whose machines have stayed up still speak for a few absent ones, except for [a recorder in a recovery election](a-dead-recorder-stops-restarted-processes.md).
+Among five or more, servers whose machines have stayed up still speak for a few absent ones, except for [a recorder in a recovery election](a-dead-recorder-stops-restarted-processes.md).
 
 **Tests.** `shards_that_have_their_replicas_serve_although_a_few_servers_do_not_boot` is expected to fail. `after_a_power_cut_the_status_names_the_absent_server_and_draining_it_ends_the_wait` and `servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent` pass.

@@ -14,7 +14,10 @@ Their third replica used to follow them too, which [is fixed](a-third-gives-up-w
 
 **Cause.** The pair remembers nothing of the entries by which the two logs differ there, and nothing told it that those were worth keeping.
 
-**Fix.** [The stewards' record](../stewards-record.md) stops the pair, in all four cases below, if a server outside the shard has seen any of the lost entries. The rest of this page is about a shard with nobody outside.
+**Fix.** [The stewards' record](../stewards-record.md) stops the pair, in all four cases below, if a server outside the shard has seen any of the lost entries.
+With the map in etcd, so does [the entry that the pair stored there](three-servers-forget-what-only-two-knew.md) before it was restored. That was read only at a start. A leader that lacks a replica now reads it every 0.8 s, which is one more call to etcd, and holds it against its log. Images that write 32,768 entries before they reach etcd still pass.
+`a_running_pair_stops_at_a_kept_entry_that_its_log_lacks_or_has_otherwise` gives running servers such an entry. No test restores a real machine beside etcd.
+The rest of this page is about a shard with nobody outside.
 
 There no fix can be whole: [restored images](../restored-images.md#what-no-replica-can-tell) has the argument. Three attempts stay, and cover all but this:
 [fingerprints](restored-images-pass-within-their-span.md), [offers](a-third-follows-images-that-forgot-their-fork.md) and [doubts](restored-images-ignore-the-signs-of-a-restore.md).

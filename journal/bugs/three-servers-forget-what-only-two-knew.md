@@ -23,7 +23,7 @@ A start reads those keys before it takes etcd's map, which a recovery election a
 |---|---|
 | Store every shard's entry all the time. | Three servers of 120 replicas would add about a gigabyte a day to etcd's history (calculated). While all three save, each is the others' witness. |
 | Have a write wait for etcd while a replica is away. | It would close the last second, but one dead server and a dead etcd would stop a sound shard. |
-| Hold the entry against longer logs too. | A replaced pair that ran on may have stored it, and would stop the true shard at a later start. |
+| Hold the entry against longer logs too. | A replaced pair that ran on may have stored it, and would stop the true shard at a later start. It is [now done](restored-images-pass-once-their-fork-is-forgotten.md) for a running pair, since a server whose address has changed in the map stores nothing more. |
 
 **Tests.** `etcd_stops_two_bad_disks_of_three_and_no_sound_ones` runs real processes. `with_nobody_outside_two_old_disks_give_no_answer` is expected to fail.
 

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, REACH, RESERVE, SET_ASIDE, STATUS, call_error, decompress,
-    undecodable,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, SET_ASIDE, STATUS, call_error,
+    decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -295,6 +295,9 @@ pub(crate) struct Exchanged {
     /// For a roll call, the ids of the caller's shards whose records the answering server has lost.
     #[serde(default)]
     pub(crate) lost_records: Vec<u64>,
+    /// The ids of the caller's shards of which it may have missed or forgotten a new epoch.
+    #[serde(default)]
+    pub(crate) unsure_of: Vec<u64>,
 }
 
 /// [`compare`], with the entries that stewards record too.
@@ -319,6 +322,19 @@ pub async fn reach(
 ) -> Outcome<Vec<String>> {
     let request = encode(&((cluster, &server.name), (peers, time)));
     let outcome = call(client, server.address, REACH, &request).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Tells a server of `cluster` that no shard has ever had data, so its empty folder has lost no
+/// records. Returns whether it has that on its disk yet. Repeat the call until it has. An earlier
+/// release answers [`ErrorKind::UnknownMethod`].
+pub async fn note_new_cluster(
+    client: &Client,
+    cluster: &str,
+    server: &ServerEntry,
+) -> Outcome<bool> {
+    let request = encode(&((cluster, &server.name), ()));
+    let outcome = call(client, server.address, NOTE_NEW, &request).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

@@ -60,7 +60,7 @@ pub use map::{
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
     KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, REPLICAS_MAX, RETRY_TIME, Reply, Retry,
-    Roster, Table, Ttl, VALUE_BYTES_MAX, Value, Write, key_overhead_bytes, shard_of,
+    Roster, Table, Ttl, VALUE_BYTES_MAX, Value, WARRANT_WAIT, Write, key_overhead_bytes, shard_of,
 };
 pub use scan::Scan;
 pub use server::disk::{Export, import, read_set_aside};

@@ -26,6 +26,8 @@ pub(crate) const SCAN: RawMethod = Method::raw_read(STORE_SERVICE, "scan");
 pub(crate) const DISK_ROOM: RawMethod = Method::raw_read(STORE_SERVICE, "disk-room");
 /// Shards' ids; a `SetAside` for each that has a copy.
 pub(crate) const SET_ASIDE: RawMethod = Method::raw_read(STORE_SERVICE, "set-aside");
+/// Nothing but its addressee; whether that has saved the news.
+pub(crate) const NOTE_NEW: RawMethod = Method::raw_write(STORE_SERVICE, "note-new");
 pub(crate) const RESERVE: RawMethod = Method::raw_write(STORE_SERVICE, "reserve");
 pub(crate) const BEGIN_EPOCH: RawMethod = Method::raw_write(STORE_SERVICE, "begin-epoch");
 

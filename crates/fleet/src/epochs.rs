@@ -398,7 +398,23 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     let client = client.with_timeout(ORDER_TIME);
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
+    if map.etcd.is_some() {
+        fence(&map, &client, choices)?;
+    }
     tell_shards(&map, &client, choices)
+}
+
+/// Returns once no replica that is out of reach can still serve an earlier epoch.
+fn fence(map: &ShardMap, client: &Client, choices: &[Choice]) -> Result<(), Error> {
+    let mut shards = Vec::new();
+    for choice in choices.iter().filter(|it| it.is_lossy && !it.replica.is_volatile) {
+        let has_data = |it: &&ReplicaStatus| it.log_end.1 > 0;
+        for replica in choice.others.iter().chain([&choice.replica]).filter(has_data) {
+            block_on(choice.tell(replica, false, map, client))?;
+        }
+        shards.push((map.cache(&choice.replica.cache)?, choice.replica.shard));
+    }
+    if shards.is_empty() { Ok(()) } else { crate::fencing::outwait_warrants(client, map, &shards) }
 }
 
 /// One shard's failure does not keep the others from being told.

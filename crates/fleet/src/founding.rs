@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use oncue::Client;
-use oncue_cache::{CacheEntry, Disk, Epoch, ReplicaStatus, ShardMap};
+use futures_lite::future::block_on;
+use oncue::{Client, Outcome};
+use oncue_cache::{CacheEntry, Disk, Epoch, ReplicaStatus, ShardMap, admin};
 
 use crate::epochs::{self, AllReplicas, Choice};
 use crate::steward::{Survey, may_have_served};
@@ -19,6 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// What shards have to form once they have been told to, however short the wait for servers is.
 const FORMING_TIME: Duration = Duration::from_secs(30);
+const SERVERS_TOLD_AT_ONCE: usize = 64;
 /// An error names this many shards or servers at most.
 const NAMES_MAX: usize = 10;
 
@@ -80,6 +82,9 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             lossy.retain(|choice| !told.contains(&choice.replica.shard_id));
             let count = told.len();
             told.extend(lossy.iter().chain(&new).map(|choice| choice.replica.shard_id));
+            if count == 0 && new.len() == stages.len() {
+                declare_new(&map, client)?;
+            }
             if lossy.is_empty() {
                 failure = epochs::tell_shards(&map, client, &new).err().or(failure);
             } else {
@@ -125,6 +130,30 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
         (terms.on_wait)(&some_of(&[awaited, forming].concat()));
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// An empty folder counts as one that has lost its records. Were the servers not told otherwise, a
+/// power cut before their first round would stop the new shards.
+fn declare_new(map: &ShardMap, client: &Client) -> Result<(), Error> {
+    let (client, give_up_at) = (&client.with_timeout(ANSWER_TIME), Instant::now() + FORMING_TIME);
+    let mut untold = Vec::from_iter(map.servers.iter().filter(|it| it.state.takes_shards()));
+    while Instant::now() < give_up_at {
+        let calls = untold.into_iter().map(async |server| {
+            let outcome = admin::note_new_cluster(client, &map.cluster, server).await;
+            // An earlier release fails the call, and needs no telling.
+            (!matches!(outcome, Outcome::Response(Ok(true) | Err(_)))).then_some(server)
+        });
+        let answers = block_on(crate::call_all(calls.collect(), SERVERS_TOLD_AT_ONCE));
+        untold = answers.into_iter().flatten().collect();
+        if untold.is_empty() {
+            return Ok(());
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    let names = some_of(&Vec::from_iter(untold.iter().map(|it| it.name.clone())));
+    Err(invalid(format!(
+        "{names} did not save that the cluster is new; check their disks, and run this again"
+    )))
 }
 
 type Shard<'a> = (&'a CacheEntry, usize);

@@ -18,6 +18,7 @@
 
 pub mod edits;
 pub mod epochs;
+mod fencing;
 mod founding;
 mod hosts;
 pub mod set_aside;

@@ -41,7 +41,8 @@ pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{
     Disk, Envelope, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
-    Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WRITE_WEIGHT_BYTES,
+    Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WARRANT_WAIT,
+    WRITE_WEIGHT_BYTES, WarrantNeed,
 };
 pub use request::{Answer, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};

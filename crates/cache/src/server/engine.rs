@@ -244,19 +244,24 @@ impl Engine {
             Input::Recorded { slot, recorded, is_restored } => {
                 self.replicas.with_replica(slot, |it| it.hear_of_record(recorded, is_restored));
             }
+            Input::Warrant { slot, asked_at } => {
+                self.replicas.with_replica(slot, |replica| replica.take_warrant(asked_at));
+            }
             Input::Doubt { slot, span } => {
                 self.replicas.with_replica(slot, |replica| replica.doubt_span(span));
             }
-            Input::Clear(clearance) => {
-                for slot in self.shared.held_slots() {
-                    self.replicas.with_replica(slot.index, |it| clearance.inform(slot.id, it));
-                }
-                self.clearance = clearance;
-            }
+            Input::Clear(clearance) => self.take_clearance(clearance),
             Input::NewEpoch { slot, order, is_chosen, answer } => {
                 self.take_epoch(slot, (order, is_chosen), answer, now)
             }
         }
+    }
+
+    fn take_clearance(&mut self, clearance: Clearance) {
+        for slot in self.shared.held_slots() {
+            self.replicas.with_replica(slot.index, |it| clearance.inform(slot.id, it));
+        }
+        self.clearance = clearance;
     }
 
     fn awaits_founded_map(&self, slot: usize) -> bool {

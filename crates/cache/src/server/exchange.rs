@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering;
 
 use oncue::Failure;
-use oncue_store::{Checkpoint, Epoch};
+use oncue_store::Checkpoint;
 
 use super::inbox::Input;
 use super::shared::Shared;
@@ -28,11 +28,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let reached = check(shared, &shards, is_restored)?;
     let has_lost = roll_call.is_some() && shared.has_lost_records.load(Ordering::Acquire);
     let records = shared.records.load();
-    // By a map from before the founding, an empty folder passed for that of a new cluster.
-    let may_be_new = roll_call.is_some() && !shared.map.load().is_founded();
-    let is_in_doubt = |it: &ShardRecord| has_lost || may_be_new && it.latest.epoch > Epoch::FIRST;
-    let lost_records =
-        shards.iter().filter(|(id, it)| is_in_doubt(it) && !records.has(*id)).map(|it| it.0);
+    let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let slot = shared.slot(shared.find(shard_id)?);
         let own =
@@ -40,12 +36,17 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
     });
+    let may_be_old =
+        shared.is_map_in_doubt.load(Ordering::Acquire) && !shared.roll_call.has_complete_copy();
+    let is_unsure = |id: &u64| may_be_old || shared.find(*id).is_none();
+    let unsure_of = shards.iter().map(|it| it.0).filter(is_unsure).collect();
     let report = receipt.map(|last| (shared.receipts.lock().issue(last, &reached), reached));
     Ok(Exchanged {
         news: news.collect(),
         report,
         roll_call: roll_call.map(|answer| answer()),
         lost_records: lost_records.collect(),
+        unsure_of,
     })
 }
 

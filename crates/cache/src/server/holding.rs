@@ -1,6 +1,6 @@
 //! What a map says of one replica of this server.
 
-use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster};
+use oncue_store::{Epoch, Limits, Member, Move, Replica, Roster, WarrantNeed};
 
 use crate::{CacheEntry, ShardMap};
 
@@ -19,6 +19,7 @@ pub(super) struct Holding {
     pub(super) wish: Option<Move>,
     pub(super) epoch: Epoch,
     pub(super) quota_bytes: u64,
+    pub(super) warrant_need: WarrantNeed,
     /// The map lives in etcd, which has not confirmed it since the start.
     pub(super) is_from_a_copy: bool,
 }
@@ -29,6 +30,7 @@ impl Holding {
         replica.handle_epoch(self.epoch);
         replica.handle_map(self.roster, self.wish);
         replica.set_map_is_a_copy(self.is_from_a_copy);
+        replica.set_warrant_need(self.warrant_need);
         replica.set_quota(self.quota_bytes);
     }
 

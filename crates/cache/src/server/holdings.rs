@@ -33,6 +33,7 @@ pub(super) fn holdings<'a>(
     shared: &Shared,
 ) -> Vec<Holding> {
     let Ok(index) = map.server_index(&shared.name) else { return Vec::new() };
+    let warrant_need = super::lookout::warrant_need(map);
     let holding = |(cache, shard): (&CacheEntry, usize)| {
         let servers = &cache.shards[shard];
         let coming = cache.moves.get(&shard).filter(|entry| entry.to == index);
@@ -53,6 +54,7 @@ pub(super) fn holdings<'a>(
             wish,
             epoch: cache.epoch(shard),
             quota_bytes: cache.shard_quota_bytes(),
+            warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
             is_from_a_copy: map.etcd.is_some(),
         })
     };

@@ -57,6 +57,11 @@ pub(super) enum Input {
         recorded: Checkpoint,
         is_restored: bool,
     },
+    /// An outsider that was asked at this time has told all that it knew.
+    Warrant {
+        slot: usize,
+        asked_at: Time,
+    },
     /// A reader has seen an entry of this span that the replica lacks.
     Doubt {
         slot: usize,
@@ -81,6 +86,7 @@ impl Input {
             | Self::Barrier { slot, .. }
             | Self::Latest { slot, .. }
             | Self::Recorded { slot, .. }
+            | Self::Warrant { slot, .. }
             | Self::Doubt { slot, .. }
             | Self::NewEpoch { slot, .. } => Some(slot),
         }

@@ -1,38 +1,99 @@
-//! How a pair that runs without its third finds out that it has been replaced or overruled.
+//! How a pair that runs without its third finds out whether it has been replaced or overruled.
 //!
 //! The recorders call each server at its present address, and this may be a former one. So a server
-//! that leads a shard with a silent replica calls them.
+//! that leads a shard with a silent replica calls them. An answer is also a
+//! [warrant](oncue_store::WarrantNeed) to go on, and so is a map that was just read from etcd.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
-use oncue::Client;
+use oncue::{Client, Failure};
+use oncue_store::{Time, WarrantNeed};
 
 use super::exchange;
+use super::inbox::Input;
 use super::recorder::{CALL_TIME, ROUND, rest};
 use super::shared::Shared;
 use super::slot::Slot;
 use crate::admin::{self, Exchange};
+use crate::{REPLICAS_MAX, ServerEntry, ShardMap};
+
+/// A replica that wakes waits only 300 ms for an answer.
+const PAUSE: Duration = Duration::from_millis(80);
+
+/// What the map's durable shards need. `trust` can tell the recorders only through etcd. And with
+/// etcd alone, its outage beside one dead server would stop every shard.
+pub(super) fn warrant_need(map: &ShardMap) -> WarrantNeed {
+    let mut active = map.servers.iter().filter(|it| it.state.takes_shards());
+    match (map.etcd.is_some(), active.nth(REPLICAS_MAX).is_some()) {
+        (true, true) => WarrantNeed::Always,
+        (false, false) => WarrantNeed::Never,
+        _ => WarrantNeed::AfterPauses,
+    }
+}
 
 /// Blocks until the server stops.
 pub(super) fn keep_asking(shared: &Shared, client: &Client) {
-    let client = &client.with_timeout(CALL_TIME);
+    let (client, mut asked_at) = (&client.with_timeout(CALL_TIME), Time::ZERO);
     while !shared.is_stopping() {
-        let next_at = Instant::now() + ROUND;
-        let slots = shared.held_slots().filter(|slot| lacks_a_replica(slot));
-        let shards = Vec::from_iter(slots.map(|slot| (slot.id, slot.latest().into())));
-        if !shards.is_empty() {
-            let (map, request) = (shared.map.load_full(), &Exchange { shards, ..<_>::default() });
-            let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
-            let calls = recorders.filter(|it| it.name != shared.name).map(|server| async move {
-                let answer = admin::exchange(client, &shared.cluster, server, request).await;
-                exchange::take(shared, &answer.into_result().ok()?.news).ok()
-            });
-            block_on(join_all(calls));
+        rest(shared, Instant::now() + PAUSE);
+        let now = crate::now();
+        let is_due = |slot: &Arc<Slot>| {
+            wants_warrant(slot) && now >= asked_at + CALL_TIME
+                || lacks_a_replica(slot) && now >= asked_at + ROUND
+        };
+        if !shared.held_slots().any(|slot| is_due(&slot)) {
+            continue;
         }
-        rest(shared, next_at);
+        asked_at = now;
+        let slots = shared.held_slots().filter(|slot| wants_warrant(slot) || lacks_a_replica(slot));
+        let (map, slots) = (shared.map.load_full(), &Vec::from_iter(slots));
+        let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
+        let others = recorders.filter(|it| it.name != shared.name);
+        block_on(join_all(others.map(|server| ask(shared, client, server, slots))));
     }
+}
+
+async fn ask(
+    shared: &Shared,
+    client: &Client,
+    server: &ServerEntry,
+    slots: &[Arc<Slot>],
+) -> Option<()> {
+    let shards = slots.iter().map(|slot| (slot.id, slot.latest().into())).collect();
+    let (request, asked_at) = (Exchange { shards, ..Exchange::default() }, crate::now());
+    let answer = admin::exchange(client, &shared.cluster, server, &request).await;
+    let answer = answer.into_result().ok()?;
+    exchange::take(shared, &answer.news).ok()?;
+    let would_know = |slot: &&Arc<Slot>| {
+        server.state.takes_shards()
+            && slot.roster().members.iter().all(|it| it.server != server.id())
+            && !answer.unsure_of.contains(&slot.id)
+    };
+    let warrant = |slot: &Arc<Slot>| shared.submit(Input::Warrant { slot: slot.index, asked_at });
+    slots.iter().filter(would_know).try_for_each(warrant).ok()
+}
+
+/// See [`Server::renew_warrants`](super::Server::renew_warrants).
+pub(super) fn ask_home(
+    shared: &Shared,
+    read: impl FnOnce() -> Option<Arc<ShardMap>>,
+) -> Result<(), Failure> {
+    let (is_wanted, asked_at) = (shared.held_slots().any(|it| wants_warrant(&it)), crate::now());
+    let Some(map) = is_wanted.then(read).flatten() else { return Ok(()) };
+    for slot in shared.held_slots() {
+        let has_it = |it: &&crate::CacheEntry| map.shard_id(it, slot.shard) == slot.id;
+        let Some(cache) = map.cache(slot.cache).ok().filter(has_it) else { continue };
+        exchange::take(shared, &[(slot.id, map.latest(cache, slot.shard).into())])?;
+        shared.submit(Input::Warrant { slot: slot.index, asked_at })?;
+    }
+    Ok(())
+}
+
+fn wants_warrant(slot: &Slot) -> bool {
+    slot.status.load().as_ref().is_some_and(|status| status.wants_warrant)
 }
 
 fn lacks_a_replica(slot: &Slot) -> bool {

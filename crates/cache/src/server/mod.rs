@@ -32,7 +32,8 @@
 //! | `map_saver` | keeping the data folder's copy of the map |
 //! | `exchange`, `roll_call` | learning from others, and telling them, that a shard has moved on |
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
-//! | `unwitnessed` | the same for a small cluster, which keeps it in etcd |
+//! | `lookout` | asking outsiders whether a pair may go on without its third |
+//! | `unwitnessed` | the record of a small cluster, which keeps it in etcd |
 //! | `status`, `turned_away`, `inventory` | what an operator is told |
 
 mod allowances;
@@ -147,6 +148,7 @@ impl Server {
         let change = disk.plan(&config.name, &config.map, &held, None)?;
         shared.records.store(Arc::new(disk.load_records(&config.map)?));
         shared.has_lost_records.store(disk.has_lost_records(), Ordering::Release);
+        shared.is_loss_noted.store(disk.has_lost_records(), Ordering::Release);
         let had_kept_map = disk.has_last_map_from_etcd();
         let first = Unsaved { map: shared.map.load_full(), is_confirmed: had_kept_map, change };
         let saver = Arc::new(MapSaver::start_with(Arc::clone(&disk), first)?);
@@ -266,12 +268,7 @@ impl Server {
     /// process, as those of `oncue_fleet::MapSource::follow` are. Until the first, the server takes
     /// part in no recovery election.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
-        exit_on_panic("following the map", || self.keeper.lock().follow(map))?;
-        if map.etcd.is_some() && !map.is_founded() {
-            // Its folder was empty because the cluster is new.
-            self.shared.has_lost_records.store(false, Ordering::Release);
-        }
-        Ok(())
+        exit_on_panic("following the map", || self.keeper.lock().follow(map))
     }
 
     /// Where a server keeps the last map that it used.
@@ -378,6 +375,14 @@ impl Server {
         status::describe_all(&self.shared)
     }
 
+    /// If a replica needs word that it has not been overruled, calls `read` for the map as etcd has
+    /// it now. Call this a few times a second, as `oncue_fleet::MapSource::keep_warranting` does.
+    /// Otherwise only its third replica or a recorder can give that word.
+    pub fn renew_warrants(&self, read: impl FnOnce() -> Option<Arc<ShardMap>>) {
+        // If an engine is busy, its replicas still want one at the next call.
+        let _ = lookout::ask_home(&self.shared, read);
+    }
+
     /// By shard id, the last entry of each durable shard that it leads without one of the replicas,
     /// which is silent or does not save. It blocks for 200 ms to see that.
     pub fn unwitnessed_entries(&self) -> Vec<(u64, Checkpoint)> {
@@ -389,6 +394,12 @@ impl Server {
     /// [`Server::follow`], and again if it fails.
     pub fn hear_of_entries(&self, entries: &[(u64, Checkpoint)]) -> Result<(), Error> {
         unwitnessed::hear_of(&self.shared, &self.disk, entries)
+    }
+
+    /// The same for a server that runs, and may have been restored from an image of its memory. A
+    /// log that has another entry in that place stops too.
+    pub fn hold_against(&self, entries: &[(u64, Checkpoint)]) -> Result<(), Error> {
+        unwitnessed::hold_against(&self.shared, entries)
     }
 }
 

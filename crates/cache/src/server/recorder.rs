@@ -88,16 +88,16 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
 
 /// Blocks until the server stops. It has a thread of its own, so a slow disk delays no round.
 pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
-    let (mut saved, mut pause, mut has_failed) = (shared.records.load_full(), ROUND, false);
-    let mut is_loss_noted = disk.has_lost_records();
+    let (mut saved, mut pause, mut has_failed) = (shared.records.load_full(), ROUND / 4, false);
     while !shared.is_stopping() {
         rest(shared, Instant::now() + std::mem::replace(&mut pause, ROUND / 4));
         // In this order, since a loss ends only after the records that end it are there.
         let has_lost = shared.has_lost_records.load(Ordering::Acquire);
         let records = shared.records.load_full();
         if Arc::ptr_eq(&records, &saved) {
-            if !has_lost && std::mem::take(&mut is_loss_noted) {
+            if !has_lost && shared.is_loss_noted.load(Ordering::Acquire) {
                 disk.forget_loss_of_records();
+                shared.is_loss_noted.store(false, Ordering::Release);
             }
             continue;
         }
@@ -114,6 +114,16 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
             Err(_) => {}
         }
     }
+}
+
+/// Takes a founding's word that there were no records to lose. Returns whether the disk has that.
+pub(super) fn note_new_cluster(shared: &Shared) -> bool {
+    // It knows better, or the call was held up.
+    if shared.map.load().is_founded() {
+        return true;
+    }
+    shared.has_lost_records.store(false, Ordering::Release);
+    !shared.is_loss_noted.load(Ordering::Acquire)
 }
 
 pub(super) fn rest(shared: &Shared, until: Instant) {

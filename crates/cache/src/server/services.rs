@@ -23,11 +23,11 @@ use super::inventory::Inventory;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::{exchange, status};
+use super::{exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, REACH, REPLICATE, RESERVE, SCAN, SET_ASIDE, STATUS,
-    STORE_SERVICE, ScanRequest, compress, join,
+    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE, SCAN, SET_ASIDE,
+    STATUS, STORE_SERVICE, ScanRequest, compress, join,
 };
 
 /// More than the end of the largest request.
@@ -101,7 +101,7 @@ pub(super) fn store_service(
     let (for_room, inventory) = (Arc::clone(shared), Arc::clone(inventory));
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
-    let for_scans = Arc::clone(shared);
+    let (for_scans, for_founder) = (Arc::clone(shared), Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -121,6 +121,7 @@ pub(super) fn store_service(
             let theirs = addressed_here(&for_witness, &request)?;
             Ok(encode(&exchange::answer(&for_witness, theirs)?).into())
         })
+        .handle(NOTE_NEW, move |_, request| note_new_cluster(&for_founder, &request))
         .handle(RESERVE, move |_, request| {
             let mut reservation = for_stops.reservation.lock();
             Ok(match addressed_here(&for_stops, &request)? {
@@ -188,6 +189,10 @@ fn times_of(context: &Context) -> (Time, Time) {
 fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Result<T, Failure> {
     let (meant, body): ((&str, &str), T) = decode(request).map_err(malformed)?;
     if meant == (&shared.cluster, &shared.name) { Ok(body) } else { Err(exchange::stranger()) }
+}
+
+fn note_new_cluster(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    addressed_here(shared, request).map(|()| encode(&recorder::note_new_cluster(shared)).into())
 }
 
 /// The read path: no lock, no allocation, and no write to memory that another core reads.

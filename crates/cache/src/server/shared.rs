@@ -36,6 +36,8 @@ pub(super) struct Shared {
     pub(super) records: ArcSwap<Records>,
     /// Some were lost, so the lack of a record says nothing of its shard.
     pub(super) has_lost_records: AtomicBool,
+    /// The data folder still says so.
+    pub(super) is_loss_noted: AtomicBool,
     /// Of the reports that this process has made to recorders.
     pub(super) receipts: Mutex<Receipts>,
     /// Nobody waits for this lock, since a later call or turn will do.
@@ -76,6 +78,7 @@ impl Shared {
             map: latest_map,
             records: ArcSwap::default(),
             has_lost_records: AtomicBool::new(false),
+            is_loss_noted: AtomicBool::new(false),
             receipts: Receipts::new(crate::unique::unique()).into(),
             rebuffs: Mutex::default(),
             stopping: AtomicBool::new(false),

@@ -16,6 +16,9 @@ pub(crate) const STOPPED: &str = "the replica stopped on an internal error, and 
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
     file that `oncue cluster found` changed, or run that again if it failed";
 
+const LACKS_DATA: &str = "it has none of the shard's current data, and hears no replica that does; \
+    check that the servers' disks are mounted, or for a new cluster run \
+    `oncue cluster found --map FILE`";
 const CHOSEN: &str = "it was chosen to begin an epoch, and waits for the other replicas to follow; \
     start them, and see what they wait for. To choose again, restart this server";
 
@@ -229,12 +232,12 @@ fn explain(
              addresses, or accept the loss with {trust}",
             names(ranks)
         ),
-        Problem::WaitingForEpoch => {
-            "it has none of the shard's current data, and hears no replica \
-            that does; check that the servers' disks are mounted, or for a new cluster run \
-            `oncue cluster found --map FILE`"
-                .into()
-        }
+        Problem::Unwarranted(ranks) => format!(
+            "it hears neither {}, nor etcd or a recorder, which would know if the shard had gone \
+             on without it; bring one of those back",
+            names(ranks)
+        ),
+        Problem::WaitingForEpoch => LACKS_DATA.into(),
         Problem::MapLacksEpoch => "the shard has a later epoch, which this server's map does not \
             name; give this server the latest map"
             .into(),

@@ -3,15 +3,18 @@
 //! While a replica is away or cannot save, only the other two know how far the shard has come. If
 //! both then go back in time, nothing on any of the three shows it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use oncue_store::Checkpoint;
 
 use super::disk::Disk;
+use super::exchange;
 use super::inbox::Input;
 use super::shared::Shared;
 use super::slot::Slot;
 use crate::Error;
+use crate::admin::ShardRecord;
 
 /// How long the third replica has to save an entry. Under load it is always a little behind.
 const SAVE_TIME: Duration = Duration::from_millis(200);
@@ -36,13 +39,24 @@ pub(super) fn hear_of(
     entries: &[(u64, Checkpoint)],
 ) -> Result<(), Error> {
     for &(shard_id, recorded) in entries {
-        // A longer log is not judged, since a replaced pair that ran on may have left the
-        // entry.
+        // A longer log is [judged](hold_against) if it ever runs without a witness.
         let last_index = disk.log.promises(shard_id).unwrap_or_default().last_index();
         if let Some(slot) = shared.find(shard_id).filter(|_| last_index < recorded.index) {
             let input = Input::Recorded { slot, recorded, is_restored: false };
-            shared.submit(input).map_err(|_| Error::Invalid("the server is busy".into()))?;
+            shared.submit(input).map_err(busy)?;
         }
     }
     Ok(())
+}
+
+/// Does what a recorder's call does, with the latest of these entries of each shard.
+pub(super) fn hold_against(shared: &Shared, entries: &[(u64, Checkpoint)]) -> Result<(), Error> {
+    let mut latest = BTreeMap::new();
+    entries.iter().for_each(|&(id, entry)| latest.entry(id).or_insert(entry).advance(entry));
+    let record = |(id, entry)| (id, ShardRecord { latest: <_>::default(), committed: Some(entry) });
+    exchange::take(shared, &Vec::from_iter(latest.into_iter().map(record))).map_err(busy)
+}
+
+fn busy(_: oncue::Failure) -> Error {
+    Error::Invalid("the server is busy".into())
 }

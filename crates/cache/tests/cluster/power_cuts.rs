@@ -197,11 +197,62 @@ fn an_empty_recorder_with_a_map_from_before_the_founding_vouches_for_nothing() {
 }
 
 #[test]
-#[ignore = "known bug: an-empty-recorder-passes-for-a-new-one"]
 fn an_empty_recorder_that_is_given_the_founded_map_late_vouches_for_nothing() {
     let mut cluster = start_recorder_with_unfounded_map();
     cluster.publish();
     assert_stays_stopped(&cluster, [0, 1, 2], 0);
+}
+
+#[test]
+fn the_empty_recorder_of_an_imported_cluster_vouches_for_nothing() {
+    let mut cluster = Cluster::stopped(4, 1, |_| {});
+    cluster.import().unwrap();
+    cluster.start_all();
+    cluster.stop_all();
+    cluster.empty(3);
+    cluster.start_stopped();
+    assert_stays_stopped(&cluster, [0, 1, 2], 0);
+    cluster.await_problem(0, "is lost on s3");
+}
+
+#[test]
+fn only_the_founding_tells_an_empty_folder_that_it_has_lost_no_records() {
+    let mut cluster = Cluster::stopped(4, 1, |_| {});
+    cluster.start_stopped();
+    let marks = Vec::from_iter((0..4).map(|server| cluster.folder(server).join("records-lost")));
+    assert!(marks.iter().all(|it| it.exists()));
+    cluster.found().unwrap();
+    assert!(!marks.iter().any(|it| it.exists()));
+}
+
+#[test]
+fn three_processes_of_five_that_restart_do_not_wait_for_a_dead_recorder() {
+    let mut cluster = Cluster::new(5, 5);
+    await_complete_copies(&cluster);
+    [4, 0, 1, 2].into_iter().for_each(|server| cluster.stop_process(server));
+    start_all_but(&mut cluster, &[3, 4]);
+    await_whole_shards(&cluster, &[4]);
+}
+
+/// What restored images of their memory find in etcd: an entry that they never had.
+#[test]
+fn a_running_pair_stops_at_a_kept_entry_that_its_log_lacks_or_has_otherwise() {
+    for further in [1, 1_000] {
+        let mut cluster = Cluster::new(3, 1);
+        cluster.stop_process(2);
+        write(&cluster.session(), Write::set("key", "value"));
+        let (shard_id, mut kept) = (replica(&cluster, 0, 0).unwrap().shard_id, Vec::new());
+        wait_until("an entry is named", || {
+            let entries = (0..2).flat_map(|it| cluster.server(it).unwitnessed_entries());
+            kept.extend(entries.filter(|it| it.0 == shard_id));
+            !kept.is_empty()
+        });
+        (0..2).for_each(|server| cluster.server(server).hold_against(&kept).unwrap());
+        write(&cluster.session(), Write::set("key", "later"));
+        kept.iter_mut().for_each(|(_, entry)| entry.index += further);
+        (0..2).for_each(|server| cluster.server(server).hold_against(&kept).unwrap());
+        wait_until("both stop", || (0..2).all(|server| !is_ready(&cluster, server, 0)));
+    }
 }
 
 #[test]

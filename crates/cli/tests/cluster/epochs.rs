@@ -3,6 +3,7 @@
 //! A shard may refuse calls here, but a saved write must never read as wrong or missing.
 
 mod copies;
+mod overruled;
 mod recorded;
 
 use std::collections::BTreeMap;

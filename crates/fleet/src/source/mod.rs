@@ -9,6 +9,7 @@ mod moving;
 mod reached;
 #[cfg(test)]
 mod tests;
+mod warrants;
 
 use std::net::SocketAddr;
 use std::path::Path;

@@ -18,16 +18,23 @@ const PAUSES_TO_REPEAT: u64 = 8;
 impl MapSource {
     /// Keeps storing what `entries` gives, which is the [unwitnessed entries] of the server `name`,
     /// on a thread that lasts as long as the process. It does nothing unless the map lives in etcd.
+    /// Before each time it gives [`check`](oncue_cache::Server::hold_against) what etcd has of
+    /// those shards.
     ///
     /// [unwitnessed entries]: oncue_cache::Server::unwitnessed_entries
     pub fn keep_entries(
         &self,
         name: String,
         entries: impl Fn() -> Vec<(u64, Checkpoint)> + Send + 'static,
+        check: impl Fn(&[(u64, Checkpoint)]) -> Result<(), oncue_cache::Error> + Send + 'static,
     ) -> Result<(), Error> {
+        if self.0.etcd.is_none() {
+            return Ok(());
+        }
         let source = self.clone();
         crate::spawn("map-reached", move || {
             let (mut stored, mut has_failed) = (Vec::new(), false);
+            let is_in_place = source.place_of(name.clone());
             for pauses in 1.. {
                 if pauses % PAUSES_TO_REPEAT == 0 {
                     stored.clear();
@@ -35,10 +42,17 @@ impl MapSource {
                 sleep(PAUSE);
                 let Some(etcd) = source.recording_etcd() else { continue };
                 let entries = entries();
-                if entries.iter().all(|it| stored.contains(it)) {
+                // What a replaced server stored would stop the true shard.
+                if entries.is_empty() || !is_in_place(&source.latest()) {
                     continue;
                 }
-                match etcd.add_reached(&name, &entries) {
+                let result = etcd.all_reached().and_then(|mut kept| {
+                    kept.retain(|(shard_id, _)| entries.iter().any(|it| it.0 == *shard_id));
+                    check(&kept)?;
+                    let is_stored = entries.iter().all(|it| stored.contains(it));
+                    if is_stored { Ok(()) } else { etcd.add_reached(&name, &entries) }
+                });
+                match result {
                     Ok(()) => (stored, has_failed) = (entries, false),
                     Err(error) if !std::mem::replace(&mut has_failed, true) => tracing::warn!(
                         "cannot record how far its shards have come, and keeps trying: {error}"

@@ -68,6 +68,7 @@ impl Replica {
             return;
         }
         if let Some(addressee) = addressee.filter(|_| from != LEARNER) {
+            self.take_warrant_of(from, &sender, addressee.echo);
             self.take_confirmation(&sender, addressee);
             self.settle_stop(from, &sender, addressee);
         }
@@ -216,6 +217,7 @@ impl Replica {
             Kind::Vote if self.may_have_led(term) => false,
             // The library would take a newcomer for its leaver, and repeat a vote for that one.
             Kind::Vote => self.may_vote() && (!sender.stands_in || term > self.term()),
+            Kind::PreVoteResponse | Kind::VoteResponse if self.lacks_warrant() => false,
             Kind::PreVoteResponse => self.may_take_vote_of(from),
             Kind::VoteResponse => self.may_take_vote_of(from) && !self.may_have_led(term),
             Kind::TimeoutNow => self.may_campaign(),
@@ -316,7 +318,7 @@ impl Replica {
             let suspect =
                 self.peers[rank].present(self.now).is_some_and(|standing| !standing.trusted);
             let unheard = self.leads() && !self.counts(rank);
-            if self.awaits_word_of(rank) {
+            if self.awaits_word_of(rank) || self.wants_warrant_of(rank) {
                 // A greeting that names nobody is always answered.
                 self.post_to(self.roster().members[rank], None, Body::Hello);
             }

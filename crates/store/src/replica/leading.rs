@@ -181,7 +181,7 @@ impl Replica {
 
     /// A leader's work at each beat.
     pub(super) fn lead(&mut self) {
-        if !self.is_followed_within(ABDICATION) {
+        if !self.is_followed_within(ABDICATION) || self.lacks_warrant() {
             return self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
         for rank in self.followers() {

@@ -18,6 +18,7 @@
 //! | `offers` | the same, where no hash is left to tell by |
 //! | `record` | holding the log against what a steward remembers of it |
 //! | `rebuffs` | stopping a replica that was replaced, and that nobody sends to |
+//! | `warrant` | how long a pair may serve without word from anyone else |
 //! | `moving` | handing a rank to another server |
 //! | `learner` | filling the newcomer before that |
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
@@ -86,6 +87,7 @@ mod successors;
 mod tail;
 mod transfer;
 mod volatile;
+mod warrant;
 mod window;
 
 use std::collections::VecDeque;
@@ -101,6 +103,7 @@ pub use settings::{Limits, Room, Settings};
 pub use space::Intake;
 pub(crate) use spans::ENTRIES_APART;
 pub use status::{Problem, Status};
+pub use warrant::{WARRANT_WAIT, WarrantNeed};
 pub use window::WRITE_WEIGHT_BYTES;
 
 use self::admission::{Incarnation, Life};
@@ -159,6 +162,7 @@ pub struct Replica {
     send_times: echoes::SendTimes,
     life: Life,
     waking: rebuffs::Waking,
+    warrants: warrant::Warrants,
     confirmation: confirmation::Confirmation,
     /// Exact while it leads. Otherwise it is as of the last beat.
     logged_admissions: Admitted,
@@ -224,6 +228,7 @@ impl Replica {
             send_times: echoes::SendTimes::default(),
             life: Life::new(Incarnation { disk_id, start_id }, admitted),
             waking: rebuffs::Waking::default(),
+            warrants: warrant::Warrants::default(),
             confirmation,
             logged_admissions: Admitted::default(),
             recovery_election: RecoveryElection::default(),
@@ -271,6 +276,7 @@ impl Replica {
         }
         if now >= self.next_beat + rebuffs::SLEEP_MIN && self.confirmation.is_given {
             self.wake();
+            self.void_warrant_after_pause();
         }
         if now >= self.next_beat {
             self.next_beat = next_multiple(now, BEAT);

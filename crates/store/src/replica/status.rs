@@ -44,6 +44,8 @@ pub struct Status {
     pub roster: Roster,
     /// If it leads, the ranks that it does not hear.
     pub unheard: Vec<usize>,
+    /// Its host should ask outsiders, and then call [`Replica::take_warrant`].
+    pub wants_warrant: bool,
     /// If it leads, the last index that it knows every replica to have saved.
     pub saved_by_all: Option<u64>,
     /// It leads, and is filling the newcomer of a move.
@@ -86,6 +88,9 @@ pub enum Problem {
     /// It or a peer has just started, and the replicas of these ranks, which would know if
     /// the shard had gone on without them, have not answered.
     Unconfirmed(Vec<usize>),
+    /// It hears neither the replicas of these ranks, nor anyone else who would know if an operator
+    /// had trusted one of them.
+    Unwarranted(Vec<usize>),
     /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map
     /// is confirmed.
     WaitingForMap,
@@ -154,6 +159,7 @@ impl Replica {
             evictions: self.state.summary.evictions,
             roster: self.roster_to_tell(),
             unheard: self.peer_ranks().filter(is_unheard).collect(),
+            wants_warrant: self.wants_warrant(),
             saved_by_all: if self.leads() { saved.min() } else { None },
             is_filling: self.is_filling(),
             problem: match is_full && is_in_shard {
@@ -215,6 +221,8 @@ impl Replica {
             Some(Problem::BehindRecord)
         } else if !ready && self.is_peer_unconfirmed(&attendance) {
             Some(Problem::Unconfirmed(absent.collect()))
+        } else if !ready && attendance.len() < self.settings.replicas && self.lacks_warrant() {
+            Some(Problem::Unwarranted(absent.collect()))
         } else if self.are_snapshots_behind() {
             Some(Problem::SnapshotsBehind)
         } else if !ready && self.is_shard_too_large() {

@@ -10,7 +10,8 @@ use super::folder::snapshot_path;
 use super::identity::Identity;
 use super::log::Log;
 use super::stamp::{Stamp, Stamped};
-use super::{owner, snapshots};
+use super::{owner, records, snapshots};
+use crate::server::records::Records;
 use crate::{CacheEntry, Error, ShardMap};
 
 /// Founds every shard of `map` in new data folders, one for each of its servers, with the keys that
@@ -56,7 +57,8 @@ pub fn import(
         Stamp::open(path)?
             .0
             .save(Stamped { flushes: log.flushes(), is_open: false })
-            .and_then(|()| super::folder::flush(path))
+            .and_then(|()| records::save(path, &Records::default()))
+            .and_then(|_| super::folder::flush(path))
             .map_err(Error::at(path))
     })
 }

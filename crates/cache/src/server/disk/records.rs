@@ -4,6 +4,7 @@
 //! a record then says nothing of a shard.
 
 use std::io::Write;
+use std::path::Path;
 use std::{fs, io};
 
 use oncue_store::{decode_record, encode};
@@ -24,10 +25,12 @@ impl Disk {
         if let Some(records) = paths.iter().find_map(|path| parse(&fs::read(path).ok()?)) {
             return Ok(records);
         }
-        // A copy of a map that lives in etcd may be from before the founding.
-        let is_replacement =
-            self.log.identity().is_none() && (map.is_founded() || map.etcd.is_some());
-        if (is_replacement || paths.iter().any(|path| path.exists())) && !self.has_lost_records() {
+        // Any map may be from before the founding, so only that says that a folder is empty because
+        // the cluster is new. An earlier release left no records in the folders that it imported.
+        let snapshots = self.folder.join("snapshots").read_dir();
+        let is_imported = !map.is_founded() && snapshots.is_ok_and(|mut it| it.next().is_some());
+        let is_empty = self.log.identity().is_none() && !is_imported;
+        if (is_empty || paths.iter().any(|path| path.exists())) && !self.has_lost_records() {
             let path = self.folder.join(LOST_FILE);
             oncue_files::replace(&path, |_| Ok(())).map_err(Error::at(&path))?;
         }
@@ -36,12 +39,7 @@ impl Disk {
 
     /// Returns the bytes that it has written, once they are flushed.
     pub(in crate::server) fn save_records(&self, records: &Records) -> io::Result<usize> {
-        let mut bytes = encode(records);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        for name in COPIES {
-            oncue_files::replace(&self.folder.join(name), |file| file.write_all(&bytes))?;
-        }
-        Ok(bytes.len() * COPIES.len())
+        save(&self.folder, records)
     }
 
     pub(in crate::server) fn has_lost_records(&self) -> bool {
@@ -50,9 +48,18 @@ impl Disk {
 
     /// For when every lost record has been made anew, or there were none to lose.
     pub(in crate::server) fn forget_loss_of_records(&self) {
-        // If the file stays, the next start comes to the same conclusion.
-        let _ = fs::remove_file(self.folder.join(LOST_FILE));
+        // If the file stays, the next start vouches for less than it could.
+        let _ = fs::remove_file(self.folder.join(LOST_FILE)).and_then(|()| self.lock.sync_all());
     }
+}
+
+pub(super) fn save(folder: &Path, records: &Records) -> io::Result<usize> {
+    let mut bytes = encode(records);
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    for name in COPIES {
+        oncue_files::replace(&folder.join(name), |file| file.write_all(&bytes))?;
+    }
+    Ok(bytes.len() * COPIES.len())
 }
 
 fn parse(bytes: &[u8]) -> Option<Records> {

@@ -122,6 +122,7 @@ impl Caller<'_> {
         call.is_complete = saved.is_complete && call.is_saved;
         // Until it restarts, a server tells nothing of a cache for which it has no service.
         saved.is_complete = call.is_complete && self.shared.caches().len() >= call.map.caches.len();
+        call.roll.is_complete = saved.is_complete;
         let examined = Examined { map: Arc::clone(&call.map), digest: call.digest, saved };
         self.shared.roll_call.examined.store(Some(Arc::new(examined)));
     }

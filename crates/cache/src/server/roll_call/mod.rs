@@ -119,6 +119,11 @@ struct Examined {
 }
 
 impl RollCall {
+    /// Whether this server's copy of the map is known not to have gone back.
+    pub(super) fn has_complete_copy(&self) -> bool {
+        self.examined.load().as_ref().is_some_and(|it| it.saved.is_complete)
+    }
+
     /// The digest of the map that this server would come back with from a power cut.
     pub(super) fn saved_digest(&self) -> Option<u64> {
         self.examined.load().as_ref()?.saved.digest

@@ -42,6 +42,8 @@ struct Held {
 #[derive(Default)]
 pub(super) struct Roll {
     own_id: u32,
+    /// This server's own copy of the map is.
+    pub(super) is_complete: bool,
     others: BTreeMap<u32, Other>,
     stewards: Vec<ServerEntry>,
     recorders: Vec<u32>,
@@ -204,9 +206,14 @@ impl Roll {
             };
             // No map need have recorded a move that is under way.
             let newcomer = shard.newcomer.and_then(|id| self.others.get(&id));
+            // So many may have missed a move. But two members had a part in it, so if none of them
+            // has gone back, an outsider is needed only against images of their memory.
+            let is_sure =
+                |id: &u32| *id == self.own_id && self.is_complete || witnesses.contains(&id);
+            let ignorant_max =
+                if shard.members.iter().all(is_sure) { 0 } else { self.absences_max };
             outside(&lacking) <= self.absences_max
-                // So many may have missed a move.
-                && outside(&witnesses) > self.absences_max
+                && outside(&witnesses) > ignorant_max
                 && !newcomer.is_some_and(Other::is_silent)
         };
         Cleared::Only(self.held.iter().filter(is_clear).map(|shard| shard.id).collect())

@@ -64,6 +64,20 @@ fn a_start_does_without_a_tenth_of_the_servers_or_one_of_at_least_seven() {
 }
 
 #[test]
+fn one_outsider_is_enough_only_for_members_that_have_all_stayed_up() {
+    for (servers, rebooted) in [(4, 9), (5, 0), (5, 1), (5, 3), (5, 9)] {
+        let (mut start, last) = (Start::new(servers), usize::from(servers) - 1);
+        start.roll.is_complete = rebooted != 0;
+        (1..last).for_each(|server| start.call(server..server + 1, Some(server != rebooted)));
+        start.call(last..last + 1, None);
+        let shard_id = start.map.shard_id(&start.map.caches[0], 0);
+        let is_cleared = start.roll.cleared(LATER, WAIT).contains(shard_id);
+        assert_eq!(is_cleared, (servers, rebooted) == (5, 9), "{servers}, {rebooted}");
+        assert!(!start.clears(0), "a recovery election still waits");
+    }
+}
+
+#[test]
 fn a_server_is_passed_over_only_once_it_was_called_and_has_had_five_seconds() {
     let mut start = Start::new(7);
     start.call(1..6, Some(true));

@@ -127,9 +127,14 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
         }
         Ok(())
     })?;
-    let reporter = running.clone();
+    let [reporter, checker, holder] = [(); 3].map(|()| running.clone());
     let unwitnessed = move || reporter.wait().server.unwitnessed_entries();
-    started.source.keep_entries(started.name.clone(), unwitnessed)?;
+    started.source.keep_entries(started.name.clone(), unwitnessed, move |kept| {
+        checker.wait().server.hold_against(kept)
+    })?;
+    started.source.keep_warranting(started.name.clone(), move |read| {
+        holder.wait().server.renew_warrants(read)
+    })?;
     steward::start(started.source.clone(), started.host.client(), started.name.clone())?;
     let was_told = signals.forever().next().is_some();
     drain::drain(started);

@@ -1,0 +1,77 @@
+//! A pair that reaches nobody, in a cluster whose map is in etcd.
+
+use std::time::Instant;
+
+use nix::sys::signal::Signal::{self, SIGCONT, SIGKILL, SIGSTOP};
+use oncue_cache::WARRANT_WAIT;
+use oncue_rig::DiskState::Empty;
+use oncue_testing::{Need, require, wait_until};
+
+use super::Story;
+use crate::support::signal;
+
+const UNWARRANTED: &str = "it hears neither s2, nor etcd or a recorder";
+
+/// The only shard is on s0, s1 and s2.
+fn begin(servers: &str) -> Option<Story> {
+    let flags = ["--shards", "1", "--etcd", "--servers", servers];
+    require(Need::Etcd).then(|| Story::begin_with(&flags, "first"))
+}
+
+impl Story {
+    fn signal_etcd(&self, with: Signal) {
+        signal(self.cluster.nodes.etcd.as_ref().unwrap().pid, with);
+    }
+
+    fn signal_servers(&self, servers: &[usize], with: Signal) {
+        servers.iter().for_each(|&server| signal(self.pids[server].unwrap(), with));
+    }
+
+    fn outlast_warrants(&mut self) {
+        std::thread::sleep(WARRANT_WAIT);
+        self.save("k", "later");
+    }
+}
+
+#[test]
+fn a_pair_serves_on_the_word_of_etcd_or_of_a_recorder_and_not_without_both() {
+    let Some(mut story) = begin("4") else { return };
+    story.signal_etcd(SIGSTOP);
+    story.stop(2, SIGKILL);
+    story.outlast_warrants();
+    story.stop(3, SIGKILL);
+    std::thread::sleep(WARRANT_WAIT);
+    story.assert_stands_still_for(story.cluster.connect(0));
+    story.await_page(0, UNWARRANTED);
+    story.signal_etcd(SIGCONT);
+    story.outlast_warrants();
+    story.assert_all_are_read();
+}
+
+#[test]
+fn a_pair_of_three_servers_needs_etcd_only_after_a_pause() {
+    let Some(mut story) = begin("3") else { return };
+    story.signal_etcd(SIGSTOP);
+    story.stop(2, SIGKILL);
+    story.outlast_warrants();
+    story.signal_servers(&[0, 1], SIGSTOP);
+    std::thread::sleep(WARRANT_WAIT);
+    story.signal_servers(&[0, 1], SIGCONT);
+    story.assert_stands_still_for(story.cluster.connect(0));
+    story.signal_etcd(SIGCONT);
+    story.assert_all_are_read();
+}
+
+#[test]
+fn trust_outwaits_the_warrants_of_a_pair_that_may_be_cut_off() {
+    let Some(mut story) = begin("4") else { return };
+    story.stop(0, SIGKILL);
+    story.reboot(1, Empty);
+    let mut started = Instant::now();
+    wait_until("s2 is trusted", || {
+        started = Instant::now();
+        story.run("shard trust default/0 --server s2 --force --timeout-ms 500").status.success()
+    });
+    assert!(started.elapsed() >= WARRANT_WAIT);
+    story.assert_all_are_read();
+}
