@@ -18,5 +18,6 @@ As it is, nothing changes until an echo is about 400 ms old.
 
 **Cost.** An echo cannot tell which way was slow. So a follower that hears its leader but is not heard, or only after 0.9 s, refuses reads though it may be up to date.
 On real processes an idle follower refused for 20 to 43% of the time behind a queue of 0.4 s, and always behind one of 0.8 s, since a slow link is sent one frame at a time.
-If such a queue is towards the leader, all three refuse until it is replaced or the queue goes. On real processes it was replaced, since its own calls time out; the replica's logic alone does not see to that.
+If such a queue is towards the leader, all three refuse until it is replaced or the queue goes. On real processes it was replaced, since its own calls time out. In the simulation it never was.
+So a leader of 5 s now hands over if both followers' answers take over 0.8 s, and the lead does not return to a first replica whose own take over 0.4 s. `a_leader_behind_a_queue_hands_over_so_that_the_other_two_answer` shows it. If every link is that slow, the lead can move every 5 s.
 After a pause of about a second or more, a follower needs one more heartbeat, 40 ms, before it answers again.

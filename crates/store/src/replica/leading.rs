@@ -17,6 +17,10 @@ use crate::Time;
 const HANDOVER_TIME_MAX: Duration = Duration::from_millis(50);
 /// The least time from taking the lead, or from a failed handover, to a handover.
 const HANDOVER_INTERVAL: Duration = Duration::from_millis(500);
+/// Behind answers that take so long, no replica can tell that it is up to date.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(800);
+/// If every link is that slow, no leader does better, so each stays for at least this long.
+const SLOW_TENURE_MIN: Duration = Duration::from_secs(5);
 /// An election that is lost doubles the wait, this many times at most, so that one succeeds on slow
 /// disks too.
 const ELECTION_DOUBLINGS_MAX: u32 = 5;
@@ -209,11 +213,21 @@ impl Replica {
     /// that works.
     fn should_hand_over_to(&mut self, rank: usize) -> bool {
         let can_wait = self.are_snapshots_behind() || self.own_room().disk;
-        let must_go = !can_wait || self.stopping || self.is_due_to_leave(self.settings.rank);
+        let is_behind_a_queue = self.has_led_for(SLOW_TENURE_MIN)
+            && self.peer_ranks().all(|rank| {
+                let peer = &self.peers[rank];
+                peer.followed_within(PRESENCE, self.now) && peer.round_trip() > ROUND_TRIP_MAX
+            });
+        let must_go = !can_wait
+            || is_behind_a_queue
+            || self.stopping
+            || self.is_due_to_leave(self.settings.rank);
         // Another leader would not know how far to slow the writes for it.
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());
         let peer = &self.peers[rank];
-        let is_preferred = rank == 0 && peer.standing.is_some_and(|it| !it.is_better_led_elsewhere);
+        let is_preferred = rank == 0
+            && peer.round_trip() <= ROUND_TRIP_MAX / 2
+            && peer.standing.is_some_and(|it| !it.is_better_led_elsewhere);
         let had_better_go = (is_preferred || !self.own_room().disk) && !is_catching_up;
         let is_able = !peer.is_silent && !self.is_due_to_leave(rank);
         (must_go || had_better_go) && is_able && self.is_in_step(rank)

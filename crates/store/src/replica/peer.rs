@@ -7,7 +7,7 @@ use super::exchange::Letter;
 use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
 use super::outgoing::Outgoing;
-use super::settings::PRESENCE;
+use super::settings::{FRESHNESS, PRESENCE, STALENESS_MAX};
 use crate::Time;
 
 /// Everything here is about one incarnation of the peer, and is dropped when another appears.
@@ -65,6 +65,11 @@ impl Peer {
     /// Whether it is here, and has had an envelope that we sent after both of those.
     pub(super) fn has_answered(&self, now: Time) -> bool {
         self.present(now).is_some() && self.echo > self.sent_before
+    }
+
+    /// How long after the envelope that it echoed its last answer arrived, at most.
+    pub(super) fn round_trip(&self) -> Time {
+        (self.answer_arrived_at + STALENESS_MAX - FRESHNESS).saturating_sub(self.answers_hold_until)
     }
 
     pub(super) fn followed_within(&self, span: Time, now: Time) -> bool {

@@ -108,3 +108,19 @@ fn sound_replicas_answer_without_a_break_through_losses_pauses_queues_and_handov
         watch(&mut world, 2_000, "with short queues");
     }
 }
+
+#[test]
+fn a_leader_behind_a_queue_hands_over_so_that_the_other_two_answer() {
+    for (ms, is_written) in [(850, false), (1_100, false), (3_000, false), (1_100, true)] {
+        let mut world = idle_world(ms);
+        world.clients.writing = is_written;
+        congest(&mut world, &TO_LEADER, ms);
+        world.run_ms(5_000);
+        for _ in 0..3_000 {
+            world.run_ms(1);
+            let answers = |rank: usize| world.servers[rank].readable_view(world.now).is_some();
+            assert!(answers(1) && answers(2), "behind {ms} ms, with writes: {is_written}");
+        }
+        heal_and_check(world);
+    }
+}
