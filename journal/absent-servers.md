@@ -45,6 +45,8 @@ The third part is what makes an upgrade safe: `67ca83f` did not wait for saved m
 
 ## The model
 
+It refutes passing over any number of servers on the word of one. With more witnesses than may have missed a move, it found no need for the bound on absences among seven servers. The code keeps that bound.
+
 `lab/model/tests/power_cut_model` has one shard, two or three moves, and other servers in groups that act as one, with the real thresholds. Any server may take any map that ever existed, or lose its disk.
 In every state it tries every set of absent servers. It checks 4, 5, 6, 7, 20, 30 and 1,000 servers, some of them growing or upgraded, in searches of up to 404,000 states. Ten weaker rules each fail. It takes 11 s on a busy machine.
 A first version with one more group, and more kinds of old disk, had 4.8 million states and took over two minutes.
@@ -81,7 +83,7 @@ Another 30 were founded by `67ca83f`, which also drained one. Upgraded, with one
 
 ## What is left
 
-A shard with a replica on an absent server still waits for it, since its other two disks are unproved. With 1% absent that is 3% of the shards. They have no leader, so the server is not repaired by itself either.
+A shard with a replica on an absent server still waits for it, since its other two disks are unproved. With 1% absent that is 3% of the shards. They have no leader, so the server is not repaired by itself either. No rule can mend that: one of the two may be an old copy, and the absent server the only other to have had its last writes.
 `oncue shard trust` still needs an answer from every active server, so the absent must be drained first.
 
 ## In short

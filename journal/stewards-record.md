@@ -47,6 +47,8 @@ Keeping a hash for each quarter second of log time was weighed instead. It chang
 **The model** has a steward that may call any replica at any moment. With one bad disk it stops nobody who has what was committed: through a restart (0.6 million states), a move (4.1 million with an election) and a forced epoch (0.2 million).
 With two old disks and one entry, no replica that asked answers or elects a leader without the recorded entry (0.8 million). A forked pair stops when it is shown the record (35,000). Seven weaker rules each fail, in 3 to 12 steps.
 The promise first spoke only of answers, and a search of two minutes then found no fault in letting short logs lead: such a leader stops as soon as it has written over the entry. The harm is that it has forked the third's log by then, so the promise now covers the election.
+As in the code, only a move that a replica has applied voids a record. One search begins just after a move, with two old disks (4.0 million states), and refutes the rule that a map is enough in 7 steps. Begun before the move, it had not ended after 90 s.
+The recorders themselves, with their absences and lost disks, are in `power_cut_model`, which refutes six weaker rules for them.
 With two entries, the search of two old disks had found nothing when it was stopped after about seven minutes. The model has no receipts and no second shard of former servers. The simulation has both.
 
 **The simulation** runs its random faults, moves and forced epochs beside three stewards that call every 3, 800 and 4,900 ms.

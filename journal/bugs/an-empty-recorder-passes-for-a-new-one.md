@@ -11,7 +11,9 @@ To note the loss for good at the first such question would have stopped a new cl
 
 **Fix.** Every empty folder is a loss, whatever its map says. A `found` that finds every shard of the map new first tells each active server so, and waits until that is on its disk. An import writes an empty file of records. Both rules that guessed from the map are gone.
 
-**Tests.** `an_empty_recorder_that_is_given_the_founded_map_late_vouches_for_nothing`, `the_empty_recorder_of_an_imported_cluster_vouches_for_nothing` and `only_the_founding_tells_an_empty_folder_that_it_has_lost_no_records`. The model is `recorders_stop_old_disks_whatever_they_lose_and_each_weaker_rule_fails`.
+The rule for etcd had a fault of its own, which a model met in the mixed fault test. The folders of a new cluster could still note a loss after `found`, so a power cut just after `cache add` stopped that cache for good.
+
+**Tests.** `a_power_cut_just_after_a_cache_is_added_to_a_new_cluster_stops_no_shard`, `an_empty_recorder_that_is_given_the_founded_map_late_vouches_for_nothing`, `the_empty_recorder_of_an_imported_cluster_vouches_for_nothing` and `only_the_founding_tells_an_empty_folder_that_it_has_lost_no_records`. The model is `recorders_stop_old_disks_whatever_they_lose_and_each_weaker_rule_fails`.
 
 **Cost.** The first `found` takes up to a quarter of a second more. If the command is of an earlier release, the recorders vouch only after their first round, so a power cut within that second needs an operator. So does a shard whose only recorders hold no replica, if an earlier release imported them and they have never started.
 

@@ -9,6 +9,7 @@ use stateright::{Model, Property};
 pub(crate) const SAFETY: &str = "the former servers stay stopped while any server knows better";
 pub(crate) const MOVES: &str = "the shard makes all its moves";
 pub(crate) const GAIN: &str = "a shard that has not moved starts without some servers";
+pub(crate) const RESTART_GAIN: &str = "so does one whose machines have all stayed up";
 
 /// The three former servers act as one.
 const FORMER: usize = 0;
@@ -36,6 +37,8 @@ pub(crate) enum Rule {
     TrustsUpgradedFolders,
     /// The shard's own servers suffice, if few enough are absent.
     NeedsNoOutsider,
+    /// Any number may be absent, so long as one server speaks for them.
+    PassesOverAnyNumber,
     /// One server speaks for the absent, although it may be the one that missed the move.
     NeedsOneOutsider,
     /// A copy stays complete across a reboot.
@@ -149,8 +152,11 @@ impl Fleet {
     }
 
     /// Whether the former servers go on, with the map of `step`, when `absent` has a bit for each
-    /// group that does not answer.
-    fn goes_on(&self, state: &State, step: u8, absent: u8) -> bool {
+    /// group that does not answer. If they `have_stayed_up`, they remember any move.
+    fn goes_on(&self, state: &State, step: u8, absent: u8, have_stayed_up: bool) -> bool {
+        if have_stayed_up && state.committed_moves > 0 {
+            return false;
+        }
         let is_absent = |group: usize| absent >> group & 1 == 1;
         let outsiders =
             |test: &dyn Fn(usize) -> bool| self.count(step, |it| it != FORMER && test(it));
@@ -164,12 +170,13 @@ impl Fleet {
         let are_few = outsiders(&|group| !speaks(group)) <= self.absences_max(step);
         let witnesses_min = match self.rule {
             Rule::NeedsNoOutsider => 0,
-            Rule::NeedsOneOutsider => 1,
+            Rule::NeedsOneOutsider | Rule::PassesOverAnyNumber => 1,
+            _ if have_stayed_up => 1,
             _ => self.absences_max(step) + 1,
         };
         outsiders(&is_absent) == 0
             || self.rule == Rule::BelievesEtcd
-            || are_few
+            || (are_few || self.rule == Rule::PassesOverAnyNumber)
                 && outsiders(&speaks) >= witnesses_min
                 && (step == 0 || !is_absent(1) || self.rule == Rule::PassesOverNewcomer)
     }
@@ -186,7 +193,9 @@ impl Fleet {
     fn is_safe(&self, state: &State) -> bool {
         let is_safe_with = |step: u8| {
             let must_stop = state.committed_moves >= 2 || step == 1 && state.disks[1].has_replica;
-            !must_stop || self.absences().all(|absent| !self.goes_on(state, step, absent))
+            let goes_on =
+                |absent| [false, true].iter().any(|&up| self.goes_on(state, step, absent, up));
+            !must_stop || !self.absences().any(goes_on)
         };
         state.is_old_release || state.was_forgotten || (0..=1).all(is_safe_with)
     }
@@ -287,7 +296,10 @@ impl Model for Fleet {
                 state.committed_moves == fleet.bounds.moves
             }),
             Property::sometimes(GAIN, |fleet: &Self, state: &State| {
-                state.step == 0 && fleet.goes_on(state, 0, 0b10)
+                state.step == 0 && fleet.goes_on(state, 0, 0b10, false)
+            }),
+            Property::sometimes(RESTART_GAIN, |fleet: &Self, state: &State| {
+                state.step == 0 && fleet.goes_on(state, 0, 0b10, true)
             }),
         ]
     }

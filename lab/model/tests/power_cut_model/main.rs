@@ -6,8 +6,9 @@
 //! `restart_model`'s subject.
 
 mod fleet;
+mod recorders;
 
-use fleet::{Bounds, Fleet, GAIN, MOVES, Rule, SAFETY};
+use fleet::{Bounds, Fleet, GAIN, MOVES, RESTART_GAIN, Rule, SAFETY};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const FIVE: Bounds = Bounds { moves: 2, others: &[], added: 0, old_disks: 0, is_upgraded: false };
@@ -71,6 +72,12 @@ fn four_or_five_servers_wait_for_all() {
     }
 }
 
+#[test]
+fn five_servers_do_without_one_if_a_shards_machines_have_stayed_up() {
+    search(Rule::Shipped, FIVE).assert_any_discovery(RESTART_GAIN);
+    search(Rule::Shipped, FOUR_THAT_GROW).assert_no_discovery(RESTART_GAIN);
+}
+
 /// Each fails within bounds in which the shipped rule is checked.
 #[test]
 fn each_weaker_rule_lets_former_servers_answer() {
@@ -85,6 +92,7 @@ fn each_weaker_rule_lets_former_servers_answer() {
     assert_fails(Rule::TrustsUpgradedFolders, UPGRADED);
     assert_fails(Rule::NeedsNoOutsider, FOUR_THAT_GROW);
     assert_fails(Rule::NeedsOneOutsider, FIVE_THAT_GROW);
+    assert_fails(Rule::PassesOverAnyNumber, SIX);
     assert_fails(Rule::PassesOverNewcomer, SIX);
 }
 
@@ -97,4 +105,21 @@ fn any_number_of_disks_may_be_old_only_if_rebooted_servers_speak_for_nobody() {
         search(Rule::Shipped, bounds).assert_properties();
         assert_fails(Rule::TrustsRebootedDisks, bounds);
     }
+}
+
+#[test]
+fn recorders_stop_old_disks_whatever_they_lose_and_each_weaker_rule_fails() {
+    use recorders::Rule::*;
+    let search = |rule, count| recorders::Recorders { rule, count }.checker().spawn_bfs().join();
+    (1..=3).for_each(|count| search(Shipped, count).assert_properties());
+    for rule in [
+        PassesOverRecorders,
+        EmptyFoldersVouch,
+        OnlyTheMapShowsALoss,
+        LossIsNotSaved,
+        MapVoidsRecords,
+    ] {
+        search(rule, 2).assert_any_discovery(recorders::SAFETY);
+    }
+    search(FoundingTellsNobody, 2).assert_any_discovery(recorders::LIVENESS);
 }

@@ -237,6 +237,18 @@ fn no_number_of_old_disks_answers_without_a_recorded_entry() {
 }
 
 #[test]
+fn a_move_that_old_disks_know_only_from_the_map_voids_no_record() {
+    let any_disks = Bounds { steward: Steward::WatchesAnyDisks, restarts: 2, ..MARKS };
+    let bounds = with_elections(
+        Bounds { leaver: Some(1), start: Start::Moved, entries: 1, ..any_disks },
+        0,
+        1,
+    );
+    assert_breaks(&[Rule::MapVoidsRecords], &[Promise::RecordIsHeeded], bounds);
+    assert_keeps(Rule::Shipped, &[Promise::RecordIsHeeded], &[bounds]);
+}
+
+#[test]
 fn a_running_pair_stops_once_it_is_shown_a_record_of_another_log() {
     let bounds = with_elections(Bounds { steward: Steward::Watches, ..PAIR_FORKS_UNKNOWN }, 1, 0);
     assert_safe(Rule::Shipped, &[bounds]);

@@ -186,7 +186,9 @@ pub(crate) fn of(shard: &Shard) -> Vec<Property<Shard>> {
             is_plain && restarted.term == 2 && restarted.commit > 0 && dead.term == 1
         },
     );
-    possible(bounds.recoveries > 0, "a recovery election brings all three back", |_, state| {
+    // Its logs have no room for an admission after the recorded write.
+    let may_recover = bounds.recoveries > 0 && bounds.start != Start::Moved;
+    possible(may_recover, "a recovery election brings all three back", |_, state| {
         let admits_all = |it: &Entry| (0..3).all(|rank| it.admits(rank).is_some());
         let is_recovered = |it: &&Replica| it.trusted && it.log.iter().any(admits_all);
         state.replicas().filter(is_recovered).count() == 3

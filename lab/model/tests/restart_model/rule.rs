@@ -125,6 +125,8 @@ pub(crate) enum Rule {
     StewardsRecordLogEnds,
     /// A record is held against the logs of other epochs.
     RecordsCrossEpochs,
+    /// A later roster voids a record, even if it is known only from a map.
+    MapVoidsRecords,
 
     // The shipped rule, beyond what it promises.
     /// Two ranks have bad disks at once.

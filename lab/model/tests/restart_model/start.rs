@@ -18,6 +18,9 @@ pub(crate) enum Start {
     Elected,
     /// It has also committed a write, which all three hold.
     Written,
+    /// A steward has recorded that write. The leaver has then been put out, and all have read
+    /// the map that says so.
+    Moved,
     /// Ranks 0 and 1 have migrated, and a recovery election has admitted their twins. Other
     /// searches get here by themselves, but cannot afford to go much further.
     PairReplaced,
@@ -29,7 +32,7 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
     let Bounds { leaver, start, .. } = bounds;
     let starts_empty = start == Start::EmptyDisks;
     let write = Entry { term: 1, command: Command::Write };
-    let mut log = prefix(&[write], (start == Start::Written).into());
+    let mut log = prefix(&[write], matches!(start, Start::Written | Start::Moved).into());
     let invited = leaver.filter(|_| bounds.invitation == Invitation::Made);
     log.extend(invited.map(|rank| Entry { term: 1, command: Command::Invite(rank) }));
     let replica = |rank, machine| {
@@ -68,7 +71,28 @@ pub(crate) fn state(&Shard { rule, bounds, .. }: &Shard) -> State {
         state.recoveries = Allowance(bounds.recoveries);
         state.bad_disks.are_twins_stopped = start == Start::PairWrote;
     }
+    if start == Start::Moved {
+        put_out(&mut state, leaver.expect("it moves"), rule).expect("no disk is bad yet");
+    }
     state
+}
+
+fn put_out(state: &mut State, leaver: u8, rule: Rule) -> Option<()> {
+    let stayer = DiskName::first_of(3 - usize::from(leaver));
+    let append = |state: &mut State| {
+        let message = state.replica(0).message(stayer, Body::Append(state.replica(0).log.clone()));
+        state.act(stayer.machine(), Action::Receive(message, Fate::Answered), rule)
+    };
+    append(state)?;
+    state.take_stewards_call(0, rule);
+    assert_ne!(state.recorded, Some(Default::default()));
+    state.act(0, Action::Propose(Command::Replace(leaver, None)), rule)?;
+    append(state)?;
+    assert_eq!(state.replica(0).roster, Roster::replacing(leaver));
+    state.epochs[0].map.roster = Roster::replacing(leaver);
+    let map = state.epochs[0].map;
+    let mut others = [leaver.into(), stayer.machine(), NEWCOMER].into_iter();
+    others.try_for_each(|machine| state.act(machine, Action::ReadMap(map), rule))
 }
 
 fn replace_pair(state: &mut State, start: Start, rule: Rule) -> Option<()> {

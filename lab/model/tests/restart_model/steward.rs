@@ -2,7 +2,7 @@
 //!
 //! The model's replicas have all their hashes, so it leaves out the receipts.
 
-use crate::log::Epoch;
+use crate::log::{Command, Epoch};
 use crate::marks::Applied;
 use crate::replica::{Replica, Role};
 use crate::rule::Rule;
@@ -33,7 +33,11 @@ impl Checkpoint {
 
 impl Replica {
     fn is_judged_by(&self, recorded: Checkpoint, rule: Rule) -> bool {
-        recorded.epoch == self.epoch && recorded.roster_version >= self.roster.version
+        // An old disk is given the latest map too, so only a move that it has applied counts.
+        let has_moved = rule == Rule::MapVoidsRecords
+            || self.applied_entries().iter().any(|it| matches!(it.command, Command::Replace(..)));
+        recorded.epoch == self.epoch
+            && !(has_moved && recorded.roster_version < self.roster.version)
             || rule == Rule::RecordsCrossEpochs
     }
 
@@ -50,8 +54,7 @@ impl Replica {
     }
 
     pub(crate) fn heed_record(&mut self, rule: Rule) {
-        let is_void = self.lacked.epoch != self.epoch && rule != Rule::RecordsCrossEpochs;
-        if is_void || self.has_applied(self.lacked) {
+        if !self.is_judged_by(self.lacked, rule) || self.has_applied(self.lacked) {
             self.lacked = Checkpoint::default();
         } else if self.lacked.tip.differs_from(self.applied_entries()) {
             self.has_forked |= rule != Rule::RecordsHaveNoHash;

@@ -14,7 +14,7 @@ use oncue_rig::DiskState::{self, Empty, Kept, Old};
 use oncue_testing::{Need, require, wait_until};
 
 use super::Story;
-use crate::support::{is_frozen, oncue, signal};
+use crate::support::{Cluster, is_frozen, oncue, signal};
 
 const ONE_SHARD: [&str; 4] = ["--shards", "1", "--servers", "4"];
 const BEHIND: &str = "the stewards recorded saved writes that none of its running replicas has";
@@ -125,6 +125,23 @@ fn etcd_stops_two_bad_disks_of_three_and_no_sound_ones() {
             story.assert_all_are_read();
         }
     }
+}
+
+#[test]
+fn a_power_cut_just_after_a_cache_is_added_to_a_new_cluster_stops_no_shard() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let folder = oncue_rig::Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "5", "--etcd"]);
+    assert!(cluster.nodes.servers.iter().all(|it| !it.data_dir.join("records-lost").exists()));
+    let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
+    let mut story = Story { restarted: Vec::new(), pids, saved: <_>::default(), cluster, folder };
+    crate::support::printed(story.run("cache add more --shards 3"));
+    (0..5).for_each(|server| story.stop(server, SIGKILL));
+    (0..5).for_each(|server| story.reboot(server, Kept));
+    (0..5).for_each(|server| story.await_ready(server));
+    wait_until("every shard serves", || story.run("shard status").status.success());
 }
 
 #[test]
