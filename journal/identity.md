@@ -43,7 +43,7 @@ The price is 72 random bits in place of 96. With the salt, 2³² sessions of one
 - **A request to a cache names its shard by an id,** which a server looked up among all its caches. Rights to one would have been rights to all.
 - **The store's `stage` is declared a read,** but is half of a write. So a method can ask for more than its kind.
 
-Access is checked where a handler is called, which is the same code for linked and attached services, and knows how the method is declared. So a caller with any access can fill a queue with calls that will be denied.
+Access is checked where a handler is called, which is the same code for linked and attached services, and knows how the method is declared. A caller with any access could so [fill a queue](bugs/denied-calls-fill-a-queue.md), and it is now also checked at the announcement.
 
 ## The review
 

@@ -21,7 +21,7 @@ Only the chosen one was built. **So 32 bytes cannot be had with these promises:*
 - **The number does not wrap.** QUIC's truncation would let a recording from 2³² datagrams earlier pass as new, because our nonce is made from the header alone. A session that gets that far goes back to the long header.
 - **A short ping was smaller than the `Reset` that it can draw,** which would have made a server an amplifier. Callers pad to 61 bytes.
 - **A caller's nonces now rest on its server's draw.** A later search found a forged server that named one incarnation to two sessions in turn, so that only the 64 bits of salt differed. That takes the key, and the salt is there for the same case after a restored image.
-  So the fuzzer now checks a forged server's sessions one by one, and all others together as before. The input is `server_repeats_an_incarnation`.
+  A lane now [remembers the incarnations that it has used](bugs/a-repeated-incarnation-repeats-a-callers-nonces.md). The input is `server_repeats_an_incarnation`.
 - **Finding the session without a hash** would take 16 bits of the incarnation, or two more bytes. A lane has a few hundred sessions, and their table stays in the cache, so it was not built.
 
 ## The frames

@@ -1,15 +1,19 @@
-# A short stall begins an overload in a deep closed loop
+# A short stall began an overload in a deep closed loop
 
-This is open.
-
-**How it showed.** In simulation, 120 callers each keep one call open to a core, so each waits for 12 ms of its 20. After one stall of 7 ms, 39,153 calls failed in the first 100 ms, and 1,137,352 in the next second. The test allows 120, and then none.
-The counts are so high because a caller that is refused calls again at once. Seven seconds later nothing fails.
+**How it showed.** In simulation, 120 callers each keep one call open to a core, so each waits for 12 ms of its 20. After one stall of 7 ms, 39,153 calls failed in the first 100 ms, and 1,137,352 in the next second.
+The counts are so high because a caller that is refused calls again at once.
 
 **Who found it.** A model that [put back a test](../restored-tests.md) which `1c07818a` had removed.
 
-**Cause.** By reading, and not traced: once a call is lost, `is_starving` lets new calls pass those that wait, so more are lost, and an overload begins. Callers that retry at once keep it up until its retest.
-That is also the guess for [the holes on real CPUs](a-deep-closed-loop-has-holes.md), which this may show without any noise.
+**Cause.** Once one call was lost, new calls passed those that waited, so the whole line was lost and an overload began. A stall of 12 ms also loses enough by itself to begin one, although it leaves a line that can be served.
 
-**What was tried.** Until `1c07818a`, the line kept its order unless losses had lasted for a whole timeout. That commit gave it up, since both ways of keeping the order cost a mild open overload. Nothing has been tried since.
+**Fix.** A stall's losses end within a timeout. So the line keeps its order until losses have gone on for longer than that. Lost work begins an overload only then, or if the wait is over three quarters of the timeout, as it is in any flood.
+The stall of 7 ms now fails 12 calls, and those of up to 15 ms fail at most the 120 that were open.
 
-**Test.** `a_stall_that_costs_such_callers_a_few_calls_begins_no_overload`, which is expected to fail.
+**What failed.** At first a row of losses ended after one timeout without any. But a load of 105% loses calls for 10 ms in every 56, so it never counted as an overload, and 95% of its answers were late. A row now ends after 250 ms.
+
+**What is left.** A stall of 25 ms, which is beyond the timeout, still begins an overload that such callers keep up until its test, 2 s later. So can two shorter stalls within 250 ms.
+
+**Test.** `a_stall_that_costs_such_callers_a_few_calls_begins_no_overload`, `stalls_that_come_again_and_again_begin_no_overload`, and for what failed `a_mild_overload_is_not_taken_for_a_row_of_stalls`.
+
+**Cost.** More answers take over 2 ms in an overload's first second, of about 9,500: 2,396 against 1,799 at 105%, 380 against 248 at 200%, and 549 against 415 at 500%.

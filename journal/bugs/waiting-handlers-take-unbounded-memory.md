@@ -14,4 +14,7 @@ never lost. A new version of an attached service starts with none of the last on
 `a_handler_is_charged_until_it_ends_although_its_caller_has_gone`.
 
 **Cost.** A linked handler that never ends keeps its charge until its host restarts, so a machine that has left 32 MiB with such handlers is
-refused by that service.
+refused by that method. The memory is really held, and to drop the handler would cut a write in half.
+
+It used to be refused by the whole service, as a model that read this page pointed out. Such handlers now use up the share of only their own method, and the others have half of what is still free.
+`handlers_that_never_end_leave_room_for_the_other_methods_of_their_service` shows that.

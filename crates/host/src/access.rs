@@ -70,6 +70,15 @@ impl<T: Eq + Hash> Kept<T> {
 }
 
 impl Principal {
+    /// Why it may not call a method that needs this access, if it may not.
+    #[inline]
+    pub fn denial(&self, [service, method]: [&str; 2], needed: Access) -> Option<String> {
+        (self.access < Some(needed)).then(|| {
+            let advice = format!("add it to that service's `{}` in the policy", needed.name());
+            format!("{} may not call {service}/{method}; {advice}", self.name)
+        })
+    }
+
     /// What it may do with what the policy lists under another name. An attached service is not
     /// told.
     pub fn access_to(&self, name: &str) -> Option<Access> {

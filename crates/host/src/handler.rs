@@ -4,10 +4,10 @@ use std::any::Any;
 use std::pin::Pin;
 use std::sync::Arc;
 
-use oncue_proto::{Answer, Buffer, Status, Time};
+use oncue_proto::{Answer, Buffer, FindDenial, Status, Time};
 use oncue_sched::ServiceSpec;
 
-use crate::{Cancellation, Guest, Principal};
+use crate::{Access, Cancellation, Guest, Principal, Secret};
 
 const PANIC_TEXT_BYTES_MAX: usize = 4096;
 
@@ -47,8 +47,24 @@ pub struct Hosted {
     pub spec: ServiceSpec,
     /// One for each method, in the same order.
     pub handlers: Vec<Handler>,
+    /// What a caller of each needs, unless only its handler can tell.
+    pub needs: Vec<Option<Access>>,
     /// What runs its requests, if it has no methods of its own.
     pub guest: Option<Arc<dyn Guest>>,
+}
+
+/// What a host can tell of access to `services` before it has queued a request. A policy may change
+/// while one waits, and only an attached service knows its methods, so handlers check again.
+pub(crate) fn find_denial(secret: &Secret, services: &[Hosted]) -> Option<FindDenial> {
+    let principal = secret.find_principal()?;
+    let names = Vec::from_iter(services.iter().map(|it| it.spec.name));
+    let linked = services.iter().flat_map(|it| it.spec.methods.iter().zip(&it.needs));
+    let methods = Vec::from_iter(linked.map(|(method, &needed)| (method.name, needed)));
+    Some(Arc::new(move |caller, target| {
+        let (method, needed) = *methods.get(target.method).unwrap_or(&("*", Some(Access::Read)));
+        let service = names[target.service];
+        needed.and_then(|it| principal(caller, service)?.denial([service, method], it))
+    }))
 }
 
 /// Work that keeps time itself and runs on the host's cores, such as a load generator.

@@ -96,9 +96,11 @@ impl Runtime {
         let scheduler = Arc::new(scheduler);
         let has_handlers = services.iter().any(|hosted| !hosted.handlers.is_empty());
         let reactor = has_handlers.then(Reactor::find_or_start).transpose()?;
+        let denials = crate::handler::find_denial(&config.secret, &services);
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));
-            let server = Server::new(config.settings(), lane, workers, link, fresh_seed());
+            let server = Server::new(config.settings(), lane, workers, link, fresh_seed())
+                .with_denials(denials.clone());
             Lane::new(socket, server.with_brief_reads(), specs.len(), config.core_wait_max)
         });
         let (lanes, dialer) = (lanes.collect(), Arc::clone(&self.dialer));

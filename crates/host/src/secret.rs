@@ -143,6 +143,14 @@ impl Secret {
         Some(Arc::new(move |service| Some(keys.load().credential()?.callees(service))))
     }
 
+    /// Gives who a caller of some service is, by the latest credential. `None` without one.
+    pub(crate) fn find_principal(
+        &self,
+    ) -> Option<impl Fn(oncue_proto::Mark, &str) -> Option<&'static crate::Principal> + use<>> {
+        let keys = self.marks().map(|_| Arc::clone(&self.keys))?;
+        Some(move |caller, service: &str| keys.load().principal(caller, service))
+    }
+
     pub(crate) fn is_of_this_process(&self) -> bool {
         Arc::ptr_eq(&self.keys, &Self::of_this_process().keys)
     }

@@ -304,9 +304,7 @@ impl Service {
             )));
         }
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
-        let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
-            let (client, addressee) = (client.clone(), Arc::clone(&addressee));
-            let name = [self.spec.name, method.name];
+        let need_of = |method: &MethodSpec| {
             let needed = match self.required.get(method.name) {
                 Some(&access) => access,
                 None if self.spec.name == crate::STORE_SERVICE => Access::Admin,
@@ -314,13 +312,22 @@ impl Service {
                 None => Access::Read,
             };
             let is_checked = !self.checks_own_access || self.required.contains_key(method.name);
+            is_checked.then_some(needed)
+        };
+        let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
+            let (client, addressee) = (client.clone(), Arc::clone(&addressee));
+            let name = [self.spec.name, method.name];
+            let needed = need_of(method);
             Box::new(move |request: RawRequest| {
                 let RawRequest {
                     mut payload, arrived_at, deadline, priority, cancellation, ..
                 } = request;
                 let caller = request.caller;
-                if let Some(caller) = caller.filter(|it| is_checked && it.access < Some(needed)) {
-                    return denied(caller.name, name, needed);
+                if let Some(why) = caller.and_then(|it| it.denial(name, needed?)) {
+                    return Started::Done(Answer::Response(
+                        Status::Denied,
+                        why.into_bytes().into(),
+                    ));
                 }
                 let trailer = request.is_traced.then(|| trailer::split(&mut payload));
                 let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
@@ -347,17 +354,9 @@ impl Service {
             })
         };
         let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
-        Ok(Hosted { spec: self.spec, handlers, guest: None })
+        let needs = self.spec.methods.iter().map(need_of).collect();
+        Ok(Hosted { spec: self.spec, handlers, needs, guest: None })
     }
-}
-
-#[cold]
-fn denied(caller: &str, [service, method]: [&str; 2], needed: Access) -> Started {
-    let list = needed.name();
-    let text = format!(
-        "{caller} may not call {service}/{method}; add it to that service's `{list}` in the policy"
-    );
-    Started::Done(Answer::Response(Status::Denied, text.into_bytes().into()))
 }
 
 fn undecodable(text: String) -> Started {

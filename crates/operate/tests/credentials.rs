@@ -241,3 +241,22 @@ fn a_service_that_checks_its_own_access_still_has_what_it_requires() {
     assert_eq!(names_seen(&authority.start("ads"), back.address()), ["ads", "ads", "-"]);
     assert_eq!(names_seen(&authority.start("boss"), back.address()), ["boss"; 3]);
 }
+
+/// A request of this size needs a grant, which it gets only once it has stood in line.
+#[test]
+fn a_call_that_is_denied_takes_no_place_in_its_services_line() {
+    let authority = Authority::new();
+    let socket = authority.folder.path().join("socket");
+    let back = Host::bind(authority.config("back")).unwrap().service(shop());
+    let back = back.attachments(AttachConfig::new(&socket, [Attachable::new("till")]));
+    authority.issue(&format!("{POLICY}back.till = {{}}")).unwrap();
+    let (back, ads) = (back.start().unwrap(), authority.start("ads"));
+    let client = ads.client().with_timeout(PATIENCE);
+    let shard = client.shard(&[back.address()]).unwrap();
+    for (service, method) in [("shop", "put"), ("till", "open")] {
+        let call = client.call(&shard, Method::raw_write(service, method), vec![0; 100_000].into());
+        let outcome = block_on(call);
+        assert!(matches!(outcome, Outcome::Response(Err(it)) if it.kind == ErrorKind::Denied));
+        assert!(back.stats().services.iter().all(|it| it.grants == 0));
+    }
+}

@@ -29,8 +29,8 @@ pub use counters::Counters;
 pub use credit::{Downlink, Grants, Prefix, prefix_budget};
 pub use method::MethodId;
 pub use server::{
-    Answer, Claim, Commitment, Drain, ErrorCode, Histogram, Job, NOTE_BYTES_MAX, Note, Ready,
-    RequestHandle, Server, Tally, Target, Workers,
+    Answer, Claim, Commitment, Drain, ErrorCode, FindDenial, Histogram, Job, NOTE_BYTES_MAX, Note,
+    Ready, RequestHandle, Server, Tally, Target, Workers,
 };
 pub use settings::{
     MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX, TRAILER_ROOM_BYTES, packet_header_bytes,

@@ -78,6 +78,10 @@ pub(crate) const UNIT_PAGES: f32 = 8.0;
 pub(crate) const RETEST_CUTOFF: u8 = 220;
 pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 
+/// Callers that pause first keep a lower one up, so any cutoff is lifted this often. In a true
+/// overload each test makes the calls of about 100 ms late.
+pub(crate) const RETEST_EVERY: Duration = Duration::from_secs(10);
+
 /// How long a caller believes a server's load or cutoff. It is a few times the gap between two
 /// calls from one caller to one server of a large fleet.
 pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use oncue_proto::*;
 
-use super::forgery::{CALLER, Header, nonce};
+use super::forgery::{Header, nonce};
 use super::workers::{READ, Service, WRITE};
 
 const SOUND: usize = 0;
@@ -44,8 +44,6 @@ pub(super) struct World {
     /// The last on the broken caller's wire: toward it, and toward the server.
     headers: [Header; 2],
     nonces: HashSet<Vec<u8>>,
-    /// The broken caller's own incarnation, in its last long header.
-    broken_session: Vec<u8>,
     transmit: Option<Transmit>,
 }
 
@@ -79,7 +77,6 @@ impl World {
             records: Vec::new(),
             wire: VecDeque::new(),
             nonces: HashSet::new(),
-            broken_session: Vec::new(),
             transmit: None,
             settings,
             link,
@@ -256,15 +253,7 @@ impl World {
 
     fn send(&mut self, caller: usize, datagram: &[u8]) {
         assert!(datagram.len() + 28 <= self.settings.mtu);
-        let mut nonce = nonce(datagram);
-        if caller == BROKEN && datagram[1] == 1 {
-            // A forger can give two sessions one incarnation, and only the salt keeps those apart.
-            match header_bytes(datagram) > CALLER.end {
-                true => self.broken_session = datagram[CALLER].to_vec(),
-                false => nonce.extend(&self.broken_session),
-            }
-        }
-        assert!(self.nonces.insert(nonce), "a nonce was used twice");
+        assert!(self.nonces.insert(nonce(datagram)), "a nonce was used twice");
         if caller == BROKEN {
             *self.header_of_broken(datagram[1] == 1) = datagram[..header_bytes(datagram)].to_vec();
         }

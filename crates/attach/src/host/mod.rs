@@ -112,7 +112,12 @@ impl Door {
         self.lodgings.iter().map(|lodging| {
             let Lodging { name, guaranteed_cores, .. } = **lodging;
             let spec = ServiceSpec { name, guaranteed_cores, methods: Vec::new() };
-            Hosted { spec, handlers: Vec::new(), guest: Some(Arc::clone(lodging) as _) }
+            Hosted {
+                spec,
+                handlers: Vec::new(),
+                needs: Vec::new(),
+                guest: Some(Arc::clone(lodging) as _),
+            }
         })
     }
 }

@@ -29,6 +29,9 @@ const IDLE_MAX: Duration = Duration::from_secs(30);
 /// A server keeps no more records than this for one caller.
 const CANCELS_MAX: usize = 1 << 15;
 
+/// The servers' incarnations that a lane remembers after their sessions: 64 KiB of them.
+const SPENT_MAX: usize = 1 << 12;
+
 /// Gives the [`Callees`] of a service, by its hash. Equal sets must be at one address.
 pub type FindCallees = Arc<dyn Fn(u32) -> Option<&'static Callees> + Send + Sync>;
 
@@ -175,6 +178,8 @@ pub(super) struct Sessions {
     pub(super) find_callees: Option<FindCallees>,
     /// By its own, and by its server's too once its headers are short.
     key_of_incarnation: FxHashMap<Incarnation, usize>,
+    /// Those under which closed sessions sent short headers, the latest last.
+    spent: VecDeque<Incarnation>,
     expiries: Timers,
     /// The mean over all sessions, which stands in for those that have not been measured.
     round_trip: Option<Duration>,
@@ -188,11 +193,12 @@ impl Sessions {
     }
 
     /// Ties a session to an incarnation of its server. A broken server could name two alike, and
-    /// the second then keeps the long header.
+    /// the second then keeps the long header, whose nonces rest on our own incarnation.
     pub(super) fn bind(&mut self, key: usize, server: Incarnation) {
         let header = &mut self.slab[key].header;
         header.server = server;
-        header.is_short = !self.key_of_incarnation.contains_key(&server);
+        header.is_short =
+            !self.key_of_incarnation.contains_key(&server) && !self.spent.contains(&server);
         self.key_of_incarnation.entry(server).or_insert(key);
     }
 
@@ -298,6 +304,10 @@ impl Sessions {
         self.key_of_incarnation.remove(&session.header.caller);
         if session.header.is_short {
             self.key_of_incarnation.remove(&session.header.server);
+            if self.spent.len() == SPENT_MAX {
+                self.spent.pop_front();
+            }
+            self.spent.push_back(session.header.server);
         }
         self.expiries.cancel(key);
         self.ready.leave(key);

@@ -37,6 +37,11 @@ impl Server {
     ) {
         let announce = &self.believed(now, session, announce);
         let target = self.workers.find(announce.method, announce.kind == Kind::Write);
+        if let Some(target) = target
+            && let Some(why) = self.denial(session, target)
+        {
+            return self.deny(at, session, (announce, target), why);
+        }
         if target.is_some_and(|target| self.ignores((now, at), target, announce)) {
             return;
         }
@@ -61,15 +66,13 @@ impl Server {
             self.counters.oversized += 1;
             return self.turn_down(key, Reason::Busy);
         }
-        // A sender that has only stalled soon clears its probation, so it tries again.
-        if needs_grant && !self.may_claim(now, session) {
-            return self.turn_down(key, Reason::Declined);
-        }
         self.book_unasked(now, if was_granted { 0 } else { prefix });
         let window_bytes = self.link.window_bytes_at(announce.round_trip());
         let inbound = Inbound::new(announce.size, (prefix, announce.prefix), window_bytes);
         self.requests[key].stage = Stage::Arriving(Arriving::new(inbound));
-        if !self.take_room(key) {
+        if needs_grant && !self.may_claim(now, key) {
+            self.wait_out_probation(now, key);
+        } else if !self.take_room(key) {
             self.wait_for_room(now, key);
         } else if needs_grant {
             self.await_grant(now, key, target);
@@ -255,7 +258,7 @@ impl Server {
     }
 
     /// Makes the attempt's record, or turns it away if it may not have one.
-    fn record(
+    pub(super) fn record(
         &mut self,
         at: Time,
         session_key: usize,

@@ -30,7 +30,7 @@ impl ErrorCode {
     pub const COUNT: usize = 16;
 
     const UNKNOWN: Self = Self(2);
-    const PERMISSION_DENIED: Self = Self(7);
+    pub(super) const PERMISSION_DENIED: Self = Self(7);
     const RESOURCE_EXHAUSTED: Self = Self(8);
     const UNIMPLEMENTED: Self = Self(12);
     const INTERNAL: Self = Self(13);

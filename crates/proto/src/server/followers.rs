@@ -165,7 +165,8 @@ impl Server {
         if waiting == 0 {
             return false;
         }
-        if !self.may_claim(now, session) {
+        if self.sessions.peer(session).probation.is_on(now) {
+            self.counters.refused_on_probation += 1;
             self.turn_down(key, Reason::Declined);
             return true;
         }

@@ -7,6 +7,7 @@
 //! | `request` | a request's stages, and what each holds |
 //! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
 //! | `reads`, `replies` | reads that need no record, and their answers |
+//! | `access` | answering at once those who may not call a method |
 //! | `admit` | whether a request may go on now |
 //! | `defer`, `followers` | what becomes of one that may not, and of the rest of its batch |
 //! | `watch` | what each service's controller of overload is told, and whom it excludes |
@@ -19,6 +20,7 @@
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
 //! | `drain`, `tally`, `error_code` | stopping; counting |
 
+mod access;
 mod admit;
 mod defer;
 mod drain;
@@ -51,6 +53,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use slab::Slab;
 
+pub use self::access::FindDenial;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
 use self::followers::Lease;
@@ -80,6 +83,7 @@ pub struct Server {
     lane: usize,
     workers: Arc<dyn Workers>,
     link: Arc<Downlink>,
+    find_denial: Option<FindDenial>,
     random: StdRng,
     sessions: Sessions,
     requests: Slab<Request>,
@@ -121,6 +125,7 @@ impl Server {
             lane,
             workers,
             link,
+            find_denial: None,
             random: StdRng::from_seed(seed),
             sessions: Sessions::new(settings.marks),
             requests: Slab::new(),

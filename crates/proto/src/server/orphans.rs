@@ -1,5 +1,7 @@
 //! Handlers whose callers have gone. Each still has its request, so it is charged until it ends.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 
 use super::peers::{Account, Table};
@@ -16,13 +18,15 @@ const ABANDONED_MAX: usize = 1 << 16;
 
 struct Orphan {
     account: Account,
-    service: usize,
+    target: Target,
     bytes: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Orphans {
     charged: FxHashMap<RequestHandle, Orphan>,
+    /// The sums of those charges, by account and method.
+    bytes: BTreeMap<(Account, usize), usize>,
     /// Those that the host has yet to hear of.
     abandoned: Vec<RequestHandle>,
     /// The records that were made for brief reads while they ran, by those reads' handles.
@@ -40,6 +44,26 @@ impl Orphans {
 
     pub(super) fn has_abandoned(&self) -> bool {
         !self.abandoned.is_empty()
+    }
+
+    /// What an account is charged for those of its service's other methods.
+    pub(super) fn bytes_beside(&self, account: Account, method: usize) -> usize {
+        let all = self.bytes.range((account, 0)..=(account, usize::MAX));
+        all.filter(|(key, _)| key.1 != method).map(|(_, bytes)| bytes).sum()
+    }
+
+    fn insert(&mut self, handle: RequestHandle, orphan: Orphan) {
+        *self.bytes.entry((orphan.account, orphan.target.method)).or_default() += orphan.bytes;
+        self.charged.insert(handle, orphan);
+    }
+
+    fn remove(&mut self, handle: RequestHandle) -> Option<Orphan> {
+        let orphan = self.charged.remove(&handle)?;
+        let key = (orphan.account, orphan.target.method);
+        if let Some(sum) = self.bytes.remove(&key).filter(|&sum| sum > orphan.bytes) {
+            self.bytes.insert(key, sum - orphan.bytes);
+        }
+        Some(orphan)
     }
 
     /// The handle by which the server knows a job that has just ended.
@@ -88,7 +112,7 @@ impl Server {
         {
             *has_handler = false;
         }
-        if let Some(Orphan { account, bytes, .. }) = self.orphans.charged.remove(&handle) {
+        if let Some(Orphan { account, bytes, .. }) = self.orphans.remove(handle) {
             self.sessions.peers.charge(account, Table::Bytes, bytes, 0);
             self.aside.note_freed();
         }
@@ -97,14 +121,13 @@ impl Server {
     /// Says that a running request's caller has given up.
     pub(super) fn abandon(&mut self, key: usize) {
         let (request, orphans) = (&self.requests[key], &mut self.orphans);
-        let (handle, service) =
-            (RequestHandle { key, serial: request.serial }, request.target().service);
+        let (handle, target) = (RequestHandle { key, serial: request.serial }, request.target());
         orphans.report(handle);
-        if orphans.versions.get(service).is_none_or(|&(_, serial)| serial < handle.serial) {
+        if orphans.versions.get(target.service).is_none_or(|&(_, serial)| serial < handle.serial) {
             let (account, bytes) =
                 (request.account, request.announce.size as usize + HANDLER_BYTES);
             self.sessions.peers.charge(account, Table::Bytes, 0, bytes);
-            orphans.charged.insert(handle, Orphan { account, service, bytes });
+            orphans.insert(handle, Orphan { account, target, bytes });
         }
     }
 
@@ -117,7 +140,8 @@ impl Server {
         }
         versions.resize(versions.len().max(target.service + 1), (0, 0));
         versions[target.service] = (version, self.next_serial);
-        let former = self.orphans.charged.iter().filter(|(_, it)| it.service == target.service);
+        let former =
+            self.orphans.charged.iter().filter(|(_, it)| it.target.service == target.service);
         for handle in former.map(|(&handle, _)| handle).collect::<Vec<_>>() {
             self.let_go(handle);
         }

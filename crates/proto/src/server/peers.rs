@@ -74,11 +74,6 @@ impl Peer {
         let blend = |mean| (mean * (ROUND_TRIP_SAMPLES - 1) + sample) / ROUND_TRIP_SAMPLES;
         self.round_trip = Some(self.round_trip.map_or(sample, blend));
     }
-
-    /// On probation it gets one grant at a time, which is all that it needs to clear its name.
-    pub(super) fn may_claim(&self, now: Time) -> bool {
-        self.claims == 0 || !self.probation.is_on(now)
-    }
 }
 
 /// A peer lasts as long as it has a session, or anything is charged to it.
@@ -152,8 +147,13 @@ impl Peers {
 
     /// Whether the account's share has room for `more`. So large messages leave room for small.
     pub(super) fn has_room(&self, account: Account, table: Table, more: usize) -> bool {
+        self.shortfall(account, table, more) == 0
+    }
+
+    /// How much less the account would have to hold for that, if no more were free.
+    pub(super) fn shortfall(&self, account: Account, table: Table, more: usize) -> usize {
         let (held, free) = self.held_and_free(account, table);
-        held + 2 * more <= free
+        (held + 2 * more).saturating_sub(free)
     }
 
     pub(super) fn has_spilled(&self, account: Account) -> bool {

@@ -200,6 +200,7 @@ impl Server {
         let (was_granted, wait, bar) = (age.is_some(), at - announced_at, Bar::default());
         if new.kind != Kind::Write
             && let Some(target) = self.workers.find(new.method, false)
+            && self.denial(session, target).is_none()
         {
             let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
             if self.follow(now, &read) || self.open_read((now, at), read, bytes) {

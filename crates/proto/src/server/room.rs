@@ -43,13 +43,21 @@ impl Aside {
 }
 
 impl Server {
+    /// Handlers that have outlived their callers may never end. They leave less free for all, but
+    /// use up the share of only their own method.
+    fn has_room_for(&self, key: usize, more: usize) -> bool {
+        let request = &self.requests[key];
+        let shortfall = self.sessions.peers.shortfall(request.account, Table::Bytes, more);
+        shortfall == 0
+            || shortfall <= self.orphans.bytes_beside(request.account, request.target().method)
+    }
+
     /// Charges the request for the room that it needs, if its account has that.
     pub(super) fn take_room(&mut self, key: usize) -> bool {
         let Request { account, room_bytes, held_bytes, .. } = self.requests[key];
         // Even an empty request may become a handler that outlives its caller.
         let (more, peers) = (room_bytes.max(1).saturating_sub(held_bytes), &self.sessions.peers);
-        let has_room =
-            more == 0 || peers.has_room(account, Table::Bytes, more) && !peers.has_spilled(account);
+        let has_room = more == 0 || self.has_room_for(key, more) && !peers.has_spilled(account);
         if has_room {
             self.hold_bytes(key, room_bytes);
         }
@@ -69,7 +77,7 @@ impl Server {
         let (more, peers) = (body.len().saturating_sub(held_bytes), &self.sessions.peers);
         if more == 0
             || !(SMALL_RESPONSE_BYTES..=MESSAGE_BYTES_MAX).contains(&body.len())
-            || peers.has_room(account, Table::Bytes, more)
+            || self.has_room_for(key, more)
         {
             self.store_response(key, status, code, body);
         } else if !self.requests[key].target().is_write {
@@ -92,8 +100,18 @@ impl Server {
     /// What becomes of a request that there is no room for.
     pub(super) fn wait_for_room(&mut self, now: Time, key: usize) {
         self.counters.turned_away += 1;
+        self.wait_aside(now, key, Reason::Full);
+    }
+
+    /// The same for one whose sender has had its one grant. It may only have a bad path.
+    pub(super) fn wait_out_probation(&mut self, now: Time, key: usize) {
+        self.counters.refused_on_probation += 1;
+        self.wait_aside(now, key, Reason::Declined);
+    }
+
+    fn wait_aside(&mut self, now: Time, key: usize, or_else: Reason) {
         if !self.settings.grants.waits_for_cores() {
-            return self.turn_down(key, Reason::Full);
+            return self.turn_down(key, or_else);
         }
         self.set_aside(key);
         self.give_notice(now, key, now + self.settings.core_wait_max);
@@ -136,7 +154,10 @@ impl Server {
         while self.aside.may_have_room
             && let Some(&(account, _, key)) = self.aside.waiting.range((from, Unbounded)).next()
         {
-            if self.take_room(key) {
+            if self.may_claim(now, key) && self.take_room(key) {
+                // Its sender may have gone on probation since.
+                let Request { session, announce, .. } = self.requests[key];
+                self.requests[key].announce = self.believed(now, session, &announce);
                 self.start_afresh(key);
                 self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
             } else {

@@ -66,6 +66,19 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
     }
 }
 
+/// It loses a few calls at a time, and each such run could pass for that of a stall.
+#[test]
+fn a_mild_overload_is_not_taken_for_a_row_of_stalls() {
+    for percent in [103, 105, 110] {
+        let mut world = world();
+        offer(&mut world, percent, 2000);
+        let calls = offer(&mut world, percent, 1000);
+        world.run_for(micros(100_000));
+        let late = calls.iter().filter(|it| world.latency(it.0) >= micros(2000)).count();
+        assert!(late < 100, "{late} at {percent}%");
+    }
+}
+
 /// Offers `percent` of what the core can do for 2 s, in even pages. Returns each page's calls.
 fn offer_pages(world: &mut World, calls: u64, percent: u64) -> Vec<Vec<usize>> {
     let gap_us = calls * COST_US * 100 / percent;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oncue_proto::{Call, Settings, Time, header_bytes};
+use oncue_proto::{Call, DIRECTION_OFFSET, Direction, Settings, Time, header_bytes};
 use rand::Rng;
 
 use crate::workers::{READ, WRITE};
@@ -122,4 +122,24 @@ fn an_answer_from_an_earlier_life_does_not_end_a_write() {
     world.inject(0, lost_answer);
     world.run_for(TIMEOUT);
     assert!(world.is_answered(write));
+}
+
+/// Each life of the server draws what the last one did, as two copies of one image would.
+#[test]
+fn a_caller_repeats_no_nonce_although_its_server_repeats_an_incarnation() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.recording = Some(Vec::new());
+    for _ in 0..3 {
+        world.random = rand::SeedableRng::seed_from_u64(7);
+        world.restart_server();
+        let call = world.call(0, WRITE, (50, 8));
+        // By then the caller has closed its idle session.
+        world.run_for(micros(100_000_000));
+        assert!(world.is_answered(call));
+    }
+    let mut headers = BTreeSet::new();
+    for datagram in world.recording.iter().flatten() {
+        let is_callers = datagram[DIRECTION_OFFSET] == Direction::ToServer as u8;
+        assert!(!is_callers || headers.insert(&datagram[..header_bytes(datagram)]));
+    }
 }

@@ -204,3 +204,19 @@ fn a_cancellation_that_was_lost_is_asked_for_again() {
         assert_eq!(held_bytes(&world), 0, "{sizes:?}");
     }
 }
+
+#[test]
+fn handlers_that_never_end_leave_room_for_the_other_methods_of_their_service() {
+    let mut world = world();
+    world.handler_time = 3600 * SECOND;
+    for bytes in [[MIB; 40], [60_000; 40], [1000; 40], [8; 40]].concat() {
+        world.call(0, WRITE, (bytes, 8));
+        world.run_for(micros(100_000));
+    }
+    let held = held_bytes(&world);
+    assert!((31 * MIB..33 * MIB).contains(&held), "{held} bytes");
+    page(&mut world, WRITE, (8, 8), 1);
+    page(&mut world, READ, (MIB, 8), 1);
+    world.run_for(SECOND);
+    assert_eq!(held_bytes(&world), held + MIB, "the read alone should have been let in");
+}

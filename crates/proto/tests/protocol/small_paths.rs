@@ -213,3 +213,21 @@ fn a_large_call_is_answered_in_time_on_a_path_that_has_just_shrunk_whatever_came
         assert_eq!(failures, [], "{path:?}");
     }
 }
+
+#[test]
+fn a_caller_is_not_declined_for_the_grants_that_a_small_path_has_wasted() {
+    let failed = Vec::from_iter((0..40).map(|seed| {
+        let mut world = world(seed, 1500);
+        world.warm_up();
+        world.weather = Weather { loss: 0.2, delay: 0.1, ..Weather::default() };
+        world.path_mtus = [1280, ANY];
+        let call = |_| {
+            world.run_for(micros(500));
+            world.call_with(0, WRITE, LARGE, patient)
+        };
+        let calls = Vec::from_iter((0..100).map(call));
+        world.run_for(TIMEOUT_MAX);
+        calls.iter().filter(|&&call| !world.is_answered(call)).count()
+    }));
+    assert!(failed.iter().all(|&it| it == 0), "{failed:?}");
+}

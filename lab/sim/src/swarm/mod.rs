@@ -99,7 +99,7 @@ pub fn run_seed(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage>
 
 /// Runs only the lasting part of a seed.
 pub fn run_lasting(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
-    catch_unwind(|| lasting::run(seed, narrate))
+    catch_unwind(|| lasting::quiet::run(seed, narrate).and_then(|()| lasting::run(seed, narrate)))
         .unwrap_or_else(|_| Err(anyhow!("it panicked; see above")))
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use oncue_proto::{
     Answer, Buffer, CallKey, Caller, Claim, Downlink, Ending, Job, Machine, MethodId, Origin,
-    Replicas, RequestHandle, Route, Server, Settings, Status, Time, Workers,
+    REPLICAS_MAX, Replicas, RequestHandle, Route, Server, Settings, Status, Time, Workers,
 };
 use oncue_sched::{Lending, MethodSpec, Scheduler, ServiceSpec};
 use rand::Rng;
@@ -72,6 +72,8 @@ pub(super) struct Host {
     pub(super) server: Server,
     /// One for each host.
     pub(super) shards: Vec<Arc<Replicas>>,
+    origin: Arc<Origin>,
+    routes: Vec<Arc<Route>>,
     /// What each handler takes of the core, besides the usual.
     pub(super) slowdown: Duration,
     link: Arc<Downlink>,
@@ -93,12 +95,14 @@ impl Host {
             Arc::new(Scheduler::new(&SERVICES.map(spec), 1, Lending::Lent, settings.core_wait_max));
         let link = Arc::new(Downlink::new(&settings, 1));
         let origin = Arc::new(Origin::new(&settings, None, Arc::clone(&link)));
-        let route = |host| Arc::new(Route::new(address(host), 0, 0));
-        let shard = |host| Arc::new(Replicas::new(Arc::clone(&origin), [route(host)]));
+        let routes = Vec::from_iter((0..hosts).map(|it| Arc::new(Route::new(address(it), 0, 0))));
+        let shard = |route| Arc::new(Replicas::new(Arc::clone(&origin), [route]));
         Self {
             caller: Caller::new(settings, 0, random.random()),
             server: Server::new(settings, 0, scheduler.clone(), link.clone(), random.random()),
-            shards: (0..hosts).map(shard).collect(),
+            shards: routes.iter().cloned().map(shard).collect(),
+            origin,
+            routes,
             slowdown: Duration::ZERO,
             link,
             scheduler,
@@ -106,6 +110,12 @@ impl Host {
             turn: None,
             handlers: BTreeMap::new(),
         }
+    }
+
+    /// A call knows only so many of a shard's replicas.
+    pub(super) fn shard_of(&self, hosts: &[usize]) -> Arc<Replicas> {
+        let routes = hosts.iter().take(REPLICAS_MAX).map(|&it| Arc::clone(&self.routes[it]));
+        Arc::new(Replicas::new(Arc::clone(&self.origin), routes))
     }
 
     pub(super) fn due_at(&self) -> Time {

@@ -6,6 +6,7 @@
 
 mod host;
 mod network;
+pub(super) mod quiet;
 
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ const fn millis(count: u64) -> Duration {
 }
 
 pub(super) fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverage> {
-    let mut network = Network::new(seed);
+    let mut network = Network::new(seed, 4);
     let (mut coverage, mut paths) = (Coverage::default(), SmallPaths::new(seed));
     for _ in 0..network.random.random_range(2..10) {
         let ends = [network.pick_living(), network.pick_any()];

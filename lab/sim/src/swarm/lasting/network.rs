@@ -2,10 +2,13 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use oncue_proto::{Arrival, Call, Direction, Ending, Machine, Time, Transmit, address_of};
+use oncue_proto::{
+    Arrival, Call, Direction, Ending, Machine, Replicas, Time, Transmit, address_of,
+};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -30,9 +33,9 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64, hosts_max: usize) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let count = random.random_range(2..=4);
+        let count = random.random_range(2..=hosts_max);
         Self {
             now: Time::from_nanos(1_000_000_000),
             hosts: (0..count).map(|_| Some(Host::new(count, &mut random))).collect(),
@@ -77,9 +80,19 @@ impl Network {
     }
 
     pub(super) fn call(&mut self, from: usize, to: usize, order: Order) -> usize {
+        let replicas = self.host(from).shards[to].clone();
+        self.call_shard(from, replicas, order)
+    }
+
+    pub(super) fn call_shard(
+        &mut self,
+        from: usize,
+        replicas: Arc<Replicas>,
+        order: Order,
+    ) -> usize {
         let (number, now) = (self.records.len(), self.now);
         let call = Call {
-            replicas: self.host(from).shards[to].clone(),
+            replicas,
             first_replica: 0,
             stripe: 0,
             siblings: 0,
