@@ -88,6 +88,7 @@ To see that the reading can fail, we flushed a cache during a run that only wrot
 | second, two racks in turn; the first was also cut off | 21.5 million | 0 | 71 to 90% | 0.5 to 3.8 s |
 
 The slowest outcomes took 72 and 110 ms, which is past the deadline of 45. In the second run almost no page was whole once the second rack was off, nor in the seconds after its return. We did not trace that.
+It does not show on eight simulated servers at a light load, where 99% of pages stay whole (`pages_are_whole_again_after_two_racks_have_lost_their_power_in_turn`).
 `oncue verify` ran beside it, and found every list whole. But it failed, since one of the 640 shards had saved none of its few writes. Two of that shard's servers were among the most starved, and it had reached term 145.
 
 ## What would help

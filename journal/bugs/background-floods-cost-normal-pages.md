@@ -13,3 +13,11 @@ All of the last two would fit. But from 0.2 to 8% of the normal pages have a ref
 In simulation 2.4% of normal pages still fail, and no critical one.
 
 **Test.** `a_flood_of_background_pages_costs_hardly_any_normal_ones`.
+
+**Tried since.** A trace shows that the normal pages which fail are refused as they come, in groups, when the wait passes half of their timeout. They and the critical ones use 70% of the core, so by chance alone it often does.
+
+| normal pages may wait for three quarters of their timeout | normal pages whole | critical |
+|---|---|---|
+| never, as it ships | 98.3% | 100% |
+| unless their level is over its slack | 97.6% | 100% |
+| unless the cutoff sheds some of them | 98.1% | 99.5% |

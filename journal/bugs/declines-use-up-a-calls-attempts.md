@@ -19,3 +19,5 @@ The five cases that showed it, on real processes, now fail none of 24,265 reads.
 A method that no replica has gives `Busy`, and not `UnknownMethod`, for as long as one of them is silent.
 
 **What is left.** A call knows eight replicas. Of a shard that has more, all the eight that it drew may decline, or lack the method.
+
+`Busy` beside a silent replica was looked at again, and is right: that replica may have the method, and `UnknownMethod` would then be a wrong answer that no client retries.

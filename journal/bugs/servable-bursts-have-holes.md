@@ -40,3 +40,6 @@ Changes that should not matter move the count by as much, so neither is shipped.
 Two callers on one machine each sent 10,000 calls to one lane, which needed 2 s of their 15, and 3,556 were not answered. On different lanes all were. A caller would have to hold back what its server has no record for, which has not been tried.
 
 **Test.** `every_burst_that_could_be_served_is_whole` and `the_patient_bursts_of_two_callers_on_one_machine_are_served`.
+
+**Tried since, for the full table.** The server treated a call that had no record, and over 2 s left, as lost, so that its caller would send it again. That left 397 unanswered in place of 3,585.
+It also failed `endless_attempts` and `an_attempt_that_was_refused_a_record_does_not_run_once_there_is_room`, which want a refusal, and is not shipped.

@@ -409,3 +409,20 @@ fn a_flood_of_brief_reads_leaves_its_neighbours_their_shares() {
     assert!(within_slo("flood") < 0.5, "{report}");
     assert!(within_slo("heavy") > 0.99 && within_slo("light") > 0.99, "{report}");
 }
+
+/// Every call that arrives in such a stall could still be answered, or refused, in time.
+#[test]
+#[ignore = "known bug: long-stalls-end-in-timeouts"]
+fn a_stall_of_over_half_of_the_timeout_makes_no_call_time_out() {
+    let stops = "[[event]]\nkind = 'busy_cores'\nat = 0.1\nfor_ms = 12\nevery_ms = 150\ncores = 4";
+    let report = run_on_a_slow_slice(workload_with("steady", stops, 1.0, 0.6), 4, 1.0);
+    assert_eq!(report.calls.timeouts, 0, "{report}");
+}
+
+#[test]
+fn pages_are_whole_again_after_two_racks_have_lost_their_power_in_turn() {
+    let kill = |at| format!("[[event]]\nkind = 'kill'\nat = {at}\nfor_ms = 400\nservers = 250\n");
+    let report = run(&workload_with("peak", &(kill(0.1) + &kill(0.45)), 0.03, 3.0), &on(8));
+    assert_eq!(report.setting.faults.len(), 4);
+    assert!(report.calls.pages_whole_5ms > 0.97, "{report}");
+}

@@ -76,7 +76,8 @@ pub(super) struct Attempt {
     pub(super) replied_at: Time,
     /// Pieces of it that have overtaken its `Reply`, with their offsets.
     pub(super) early_pieces: Vec<(u32, Buffer)>,
-    /// When the response's credit goes back, unless more of it comes.
+    /// When the response's credit goes back, unless more of it comes. Before there is a response,
+    /// when to ask whether a request that needs grants has got through.
     pub(super) lease_ends_at: Time,
 
     pub(super) owes_announce: bool,
@@ -148,6 +149,9 @@ impl<T> Caller<T> {
             let key = self.record_attempt(now, call_key, terms);
             self.send_or_throttle(now, key);
             self.set_timer(call_key);
+            if self.calls[call_key].call.payload.len() > terms.prefix_bytes as usize {
+                self.expect_word_of_request(now, key);
+            }
         }
     }
 

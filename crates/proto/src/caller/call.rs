@@ -203,7 +203,7 @@ impl<T> Caller<T> {
         }
         for attempt in open.attempts.clone() {
             if self.attempts[attempt].lease_ends_at <= now {
-                self.end_lease(now, attempt);
+                self.on_lease_timer(now, attempt);
             }
             if self.attempts[attempt].probe_at <= now {
                 if self.is_lost_to_an_overload(now, key, attempt) {

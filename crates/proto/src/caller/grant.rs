@@ -57,6 +57,26 @@ impl<T> Caller<T> {
         }
     }
 
+    /// Nor does a slow method explain a silence while its request is being granted.
+    pub(super) fn expect_word_of_request(&mut self, now: Time, key: usize) {
+        let attempt = &mut self.attempts[key];
+        let time = attempt.terms.path + RESPONSE_LEASE;
+        if attempt.response.is_none() && time < attempt.terms.timeout {
+            attempt.lease_ends_at = now + time;
+            self.set_timer(self.attempts[key].call);
+        }
+    }
+
+    /// A request may well be whole and running, so it is only asked about, and is not overdue.
+    pub(super) fn on_lease_timer(&mut self, now: Time, key: usize) {
+        self.end_lease(now, key);
+        let attempt = &self.attempts[key];
+        let is_waiting = attempt.request.ready_bytes() > 0 || attempt.bar.is_down();
+        if attempt.response.is_none() && attempt.was_announced && !is_waiting {
+            self.probe(now, key);
+        }
+    }
+
     /// Takes back the credit of a response. Bytes that were granted are still taken if they come.
     pub(super) fn end_lease(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];

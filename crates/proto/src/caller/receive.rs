@@ -10,6 +10,7 @@ use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
+use crate::tuning::RESPONSE_LEASE;
 use crate::tuning::TEND_EVERY;
 use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, Time};
@@ -193,6 +194,7 @@ impl<T> Caller<T> {
                     self.note_progress(now, key);
                     self.send(key);
                 }
+                self.expect_word_of_request(now, key);
             }
             // The request was there before the probe was.
             Frame::Running { .. } => (attempt.may_be_repaired, attempt.is_running) = (false, true),
@@ -294,6 +296,8 @@ impl<T> Caller<T> {
         let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));
         let window = link.window_bytes_at(round_trip);
         attempt.replied_at = now;
+        // The handler has ended, so its time explains no further silence.
+        attempt.terms.timeout = terms.timeout.min(terms.path + RESPONSE_LEASE);
         let mut inbound = Inbound::new(size, (first, first), window);
         for (offset, piece) in std::mem::take(&mut attempt.early_pieces) {
             inbound.insert(offset, &piece, link);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use oncue_proto::{Call, MESSAGE_BYTES_MAX, Settings, TIMEOUT_MAX};
+use rand::Rng;
 
 use crate::faults::seeds;
 use crate::workers::{READ, WRITE};
@@ -230,4 +231,39 @@ fn a_caller_is_not_declined_for_the_grants_that_a_small_path_has_wasted() {
         calls.iter().filter(|&&call| !world.is_answered(call)).count()
     }));
     assert!(failed.iter().all(|&it| it == 0), "{failed:?}");
+}
+
+/// What a session has been through must not slow a later search.
+#[test]
+fn calls_are_answered_in_time_on_a_small_path_that_was_lossy_a_while_ago() {
+    let mut failed = Vec::new();
+    for seed in 0..200 {
+        let mut world = world(seed, 1500);
+        let call = |world: &mut World| {
+            let [request, response] = [(); 2].map(|()| {
+                [8, 8, 8, 600, 1300, 3000, 30_000, 100_000][world.random.random_range(0..8)]
+            });
+            let method = [READ, WRITE][world.random.random_range(0..2)];
+            let call = world.call(0, method, (request, response));
+            let gap_us = [100, 1000, 10_000][world.random.random_range(0..3)];
+            world.run_for(micros(gap_us));
+            (call, request, response)
+        };
+        for _ in 0..world.random.random_range(1..5) {
+            world.weather.loss = [0.0, 0.01, 0.2, 1.0][world.random.random_range(0..4)];
+            (0..world.random.random_range(0..10)).for_each(|_| _ = call(&mut world));
+            world.path_mtus[world.random.random_range(0..2)] =
+                [552, 1280, 1450][world.random.random_range(0..3)];
+            (0..world.random.random_range(0..3)).for_each(|_| _ = call(&mut world));
+        }
+        world.weather.loss = 0.0;
+        world.run_for(Duration::from_millis(1500));
+        let calls = [(); 20].map(|()| call(&mut world));
+        world.assert_drains();
+        let ending = |it: &(usize, usize, usize)| {
+            format!("seed {seed}: {it:?} {:?}", world.records[it.0].ending)
+        };
+        failed.extend(calls.iter().find(|it| !world.is_answered(it.0)).map(ending));
+    }
+    assert!(failed.is_empty(), "{} {failed:#?}", failed.len());
 }
