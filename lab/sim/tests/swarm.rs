@@ -21,6 +21,12 @@ fn a_small_path_is_found_within_its_first_large_call() {
     oncue_sim::swarm::run_lasting(4626, |_| {}).unwrap();
 }
 
+/// A request that had begun again had only eight of its gaps repaired in each second.
+#[test]
+fn a_quiet_callers_large_request_ends_soon_after_its_faults() {
+    oncue_sim::swarm::run_lasting(3011, |_| {}).unwrap();
+}
+
 #[test]
 #[ignore = "known bug, at times: single-calls-fail-after-faults"]
 fn no_call_fails_after_faults_that_leave_a_small_path() {

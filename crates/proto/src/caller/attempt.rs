@@ -103,7 +103,7 @@ pub(super) struct Attempt {
     pub(super) is_running: bool,
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
-    first_gap: Option<u32>,
+    pub(super) first_gap: Option<u32>,
 }
 
 impl Deref for Attempt {

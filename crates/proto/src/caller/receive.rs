@@ -207,7 +207,11 @@ impl<T> Caller<T> {
                 // The server may die, so it is looked at again while there is time to go elsewhere.
                 self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
             }
-            Frame::Barred { round, .. } => self.on_barred(key, round),
+            Frame::Barred { round, .. } => {
+                // Its bytes have been dropped, so its gaps begin at the start again.
+                attempt.first_gap = None;
+                self.on_barred(key, round);
+            }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
                 self.note_gap(now, key, start);
