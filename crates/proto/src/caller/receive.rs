@@ -10,6 +10,7 @@ use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
+use crate::tuning::RESPONSE_LEASE;
 use crate::tuning::TEND_EVERY;
 use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, Time};
@@ -193,6 +194,7 @@ impl<T> Caller<T> {
                     self.note_progress(now, key);
                     self.send(key);
                 }
+                self.expect_word_of_request(now, key);
             }
             // The request was there before the probe was.
             Frame::Running { .. } => (attempt.may_be_repaired, attempt.is_running) = (false, true),
@@ -205,7 +207,11 @@ impl<T> Caller<T> {
                 // The server may die, so it is looked at again while there is time to go elsewhere.
                 self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
             }
-            Frame::Barred { round, .. } => self.on_barred(key, round),
+            Frame::Barred { round, .. } => {
+                // Its bytes have been dropped, so its gaps begin at the start again.
+                attempt.first_gap = None;
+                self.on_barred(key, round);
+            }
             Frame::Resend { start, end, .. } => {
                 attempt.request.resend(start..end);
                 self.note_gap(now, key, start);
@@ -294,6 +300,8 @@ impl<T> Caller<T> {
         let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));
         let window = link.window_bytes_at(round_trip);
         attempt.replied_at = now;
+        // The handler has ended, so its time explains no further silence.
+        attempt.terms.timeout = terms.timeout.min(terms.path + RESPONSE_LEASE);
         let mut inbound = Inbound::new(size, (first, first), window);
         for (offset, piece) in std::mem::take(&mut attempt.early_pieces) {
             inbound.insert(offset, &piece, link);

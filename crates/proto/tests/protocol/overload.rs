@@ -66,6 +66,19 @@ fn a_lasting_overload_is_refused_at_once_and_a_burst_after_it_is_served() {
     }
 }
 
+/// It loses a few calls at a time, and each such run could pass for that of a stall.
+#[test]
+fn a_mild_overload_is_not_taken_for_a_row_of_stalls() {
+    for percent in [103, 105, 110] {
+        let mut world = world();
+        offer(&mut world, percent, 2000);
+        let calls = offer(&mut world, percent, 1000);
+        world.run_for(micros(100_000));
+        let late = calls.iter().filter(|it| world.latency(it.0) >= micros(2000)).count();
+        assert!(late < 100, "{late} at {percent}%");
+    }
+}
+
 /// Offers `percent` of what the core can do for 2 s, in even pages. Returns each page's calls.
 fn offer_pages(world: &mut World, calls: u64, percent: u64) -> Vec<Vec<usize>> {
     let gap_us = calls * COST_US * 100 / percent;
@@ -687,4 +700,24 @@ fn one_slow_call_does_not_fill_its_sessions_table_with_those_that_have_finished(
         world.run_for(micros(100));
         assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
     }
+}
+
+/// Neither path is full: each loses datagrams at any load, and its round trip varies.
+#[test]
+#[ignore = "known bug: lossy-paths-pass-for-a-full-network"]
+fn loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
+    let mut world = World::new(1, Settings::default(), 1);
+    let shards = [9999, 9997].map(|port| {
+        let route = Arc::new(Route::new(address(port), 0, 0));
+        Arc::new(Replicas::new(world.clients[0].origin.clone(), [route]))
+    });
+    world.weather.loss = 0.03;
+    for number in 0..10_000 {
+        world.one_way = micros(25 + (number % 100).min(100 - number % 100) * 8);
+        let (replicas, priority) =
+            (shards[number as usize % 2].clone(), world.random.random_range(..u8::MAX));
+        world.call_with(0, READ, (50, 8), |call| Call { replicas, priority, ..call });
+        world.run_for(micros(100));
+    }
+    assert_eq!(world.counters().shed, 0);
 }
