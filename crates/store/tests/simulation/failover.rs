@@ -15,7 +15,7 @@ fn settled(seed: u64) -> World {
     world
 }
 
-fn report_silence(world: &mut World, to: usize, server: u32) {
+pub(crate) fn report_silence(world: &mut World, to: usize, server: u32) {
     let now = world.clock(to);
     if let Some(process) = &mut world.servers[to].process {
         process.replica.handle_silence(server, now);

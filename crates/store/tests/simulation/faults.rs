@@ -20,8 +20,7 @@ impl Faults {
     pub(crate) fn strike(&mut self, world: &mut World) {
         self.bad_disk.take_if(|rank| world.status(*rank).is_some_and(|status| status.ready));
         let (count, now) = (world.servers.len(), world.now);
-        let mut problems = (0..count).filter_map(|rank| world.status(rank)?.problem);
-        assert!(problems.all(|it| it != Problem::Diverged), "a sound shard is taken for a fork");
+        expect_no_fork(world);
         let leader = (0..count).find(|&rank| world.status(rank).is_some_and(|status| status.leads));
         let random = &mut world.random;
         let rank =
@@ -72,6 +71,11 @@ impl Faults {
         // At once, so that the messages of its last life are still in flight.
         world.start(rank);
     }
+}
+
+pub(crate) fn expect_no_fork(world: &World) {
+    let mut problems = (0..world.servers.len()).filter_map(|rank| world.status(rank)?.problem);
+    assert!(problems.all(|it| it != Problem::Diverged), "a sound shard is taken for a fork");
 }
 
 pub(crate) fn heal(world: &mut World) {

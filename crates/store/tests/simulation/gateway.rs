@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use oncue_store::*;
 
-use crate::network::Packet;
+use crate::network::{CLIENTS, Packet};
 use crate::world::World;
 
 const WRITERS: usize = 4;
@@ -35,13 +35,21 @@ pub(crate) struct Gateway {
     attempts: [Option<(u64, Time)>; WRITERS],
     is_paused: [bool; WRITERS],
     last_ticket: u64,
+    /// If set, its attempts say what it has seen, and replicas that lack that turn them away.
+    pub(crate) seen: Option<Seen>,
+    /// Its attempts cross the network, and not its own link.
+    pub(crate) is_remote: bool,
 }
 
 impl Gateway {
     pub(crate) fn new(number: u64, timeout: Duration) -> Self {
+        Self::to_shard_of(3, number, timeout)
+    }
+
+    pub(crate) fn to_shard_of(replicas: usize, number: u64, timeout: Duration) -> Self {
         let name = (number + 1) << 40;
         let (mute_until, deaf_until, lost, sent, attempts, is_paused) = Default::default();
-        let writers = WriterSet::new(Writer::new(name.into(), 3).shared(true));
+        let writers = WriterSet::new(Writer::new(name.into(), replicas).shared(true));
         Self {
             writers,
             timeout,
@@ -53,6 +61,8 @@ impl Gateway {
             is_paused,
             last_ticket: name,
             last_writer: 0,
+            seen: None,
+            is_remote: false,
         }
     }
 
@@ -63,6 +73,11 @@ impl Gateway {
         let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         self.sent.push(Sent { write, retry, is_dated, at: now, end: None });
+    }
+
+    pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
+        let heard = if world.now < self.deaf_until { &[] } else { answers };
+        (0..=self.last_writer).for_each(|number| self.drive(number, world, heard));
     }
 
     fn drive(&mut self, number: usize, world: &mut World, answers: &[(u64, Answer)]) {
@@ -82,16 +97,22 @@ impl Gateway {
                 self.last_ticket += 1;
                 self.attempts[number] = Some((self.last_ticket, deadline));
                 let (attempt, time) = ((request.clone(), overdue), deadline - spare - now);
-                let packet = Packet::Attempt { ticket: self.last_ticket, attempt, time };
+                let header = self.seen.map(|seen| (world.known(), seen));
+                let packet = Packet::Attempt { ticket: self.last_ticket, attempt, header, time };
+                let holder = world.roster.members[replica].server as usize;
                 match now < self.mute_until {
                     true => self.lost.push((replica, packet)),
-                    false => world.servers[replica].deliver(packet, now),
+                    false if self.is_remote => {
+                        world.network.send(CLIENTS, replica, packet, now, &mut world.random)
+                    }
+                    false => world.servers[holder].deliver(packet, now),
                 }
             }
             Step::Pause => self.is_paused[number] = true,
             Step::Wait => {}
         }
         let seen = writer.progress().seen();
+        self.seen = self.seen.map(|it| it.max(seen));
         for (tag, ending) in self.writers.take_ended(number, now).0 {
             assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
         }
@@ -103,9 +124,6 @@ pub(crate) fn run_ms(world: &mut World, gateways: &mut [Gateway], milliseconds: 
         world.answers = Some(Vec::new());
         world.run_ms(1);
         let answers = world.answers.take().unwrap();
-        for gateway in &mut *gateways {
-            let heard = if world.now < gateway.deaf_until { &[] } else { &answers[..] };
-            (0..=gateway.last_writer).for_each(|number| gateway.drive(number, world, heard));
-        }
+        gateways.iter_mut().for_each(|gateway| gateway.step(world, &answers));
     }
 }

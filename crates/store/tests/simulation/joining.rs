@@ -10,12 +10,16 @@ use crate::scenarios::{leader, problem};
 use crate::steward::Steward;
 use crate::world::World;
 
-/// Stops the present epoch, and begins another from the most advanced log that runs.
-fn trust_the_best(world: &mut World) {
+pub(crate) fn stop_epoch(world: &mut World) {
     for server in &mut world.servers {
         server.epoch = server.epoch.next(0).unwrap();
         server.take_map(server.map);
     }
+}
+
+/// Stops the present epoch, and begins another from the most advanced log that runs.
+fn trust_the_best(world: &mut World) {
+    stop_epoch(world);
     let end = |&rank: &usize| world.status(rank).map(|it| (it.last_term, it.last_index));
     world.force((0..3).max_by_key(end).unwrap());
 }

@@ -15,7 +15,7 @@ use crate::world::World;
 
 /// A flush is judged once it is 100 ms overdue, and comes up to 40 ms late.
 const LATENESS_MAX: Duration = Duration::from_millis(140);
-const TIMEOUT: Duration = Duration::from_millis(40);
+pub(crate) const TIMEOUT: Duration = Duration::from_millis(40);
 
 fn flush(delay_ms: u64) -> Write {
     Write::new("*", Change::FlushAll(Duration::from_millis(delay_ms)))
@@ -32,7 +32,7 @@ pub(crate) fn run(seed: u64) -> [u64; 4] {
     for step in 0..1_200 {
         if step < 700 {
             strike(&mut world, &mut faults, &mut gateways);
-            write(&mut world, &mut gateways);
+            write(&mut world, &mut gateways, 0.02);
         } else {
             faults::heal(&mut world);
         }
@@ -41,13 +41,22 @@ pub(crate) fn run(seed: u64) -> [u64; 4] {
             check(&world, &gateways, &mut erased);
         }
     }
-    let mut totals = [0, erased.len() as u64, 0, 0];
+    let [late, flushed, given_up] = check_endings(&gateways, |_| false);
+    [late, erased.len() as u64, flushed, given_up]
+}
+
+/// Returns how many writes were saved late, and how many flushes were saved and given up.
+pub(crate) fn check_endings(gateways: &[Gateway], is_excused: impl Fn(Ending) -> bool) -> [u64; 3] {
+    let mut totals = [0; 3];
     for sent in gateways.iter().flat_map(|it| &it.sent) {
         match sent.end.expect("each write ends once the faults have") {
-            (Ending::Saved(Reply::Flushed), ..) => totals[2] += 1,
+            (Ending::Saved(Reply::Flushed), ..) => totals[1] += 1,
             (Ending::Saved(_), at, _) => totals[0] += u64::from(at > sent.at + LATENESS_MAX),
-            (Ending::Overtaken, ..) if sent.write.key == b"*" => totals[3] += 1,
-            (ending, ..) => assert!(sent.retry == Retry::Briefly, "a patient write is {ending:?}"),
+            (Ending::Overtaken, ..) if sent.write.key == b"*" => totals[2] += 1,
+            (ending, ..) => assert!(
+                sent.retry == Retry::Briefly || is_excused(ending),
+                "a patient write is {ending:?}"
+            ),
         }
     }
     totals
@@ -60,6 +69,10 @@ fn strike(world: &mut World, faults: &mut Faults, gateways: &mut [Gateway]) {
     if world.random.random_bool(0.02) {
         faults::heal(world);
     }
+    cut_links(world, gateways);
+}
+
+pub(crate) fn cut_links(world: &mut World, gateways: &mut [Gateway]) {
     for until in gateways.iter_mut().flat_map(|it| [&mut it.mute_until, &mut it.deaf_until]) {
         if world.random.random_bool(0.004) {
             *until = world.now + Duration::from_millis(world.random.random_range(0..1_500));
@@ -67,12 +80,16 @@ fn strike(world: &mut World, faults: &mut Faults, gateways: &mut [Gateway]) {
     }
 }
 
-fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
+pub(crate) fn write(
+    World { random, now, .. }: &mut World,
+    gateways: &mut [Gateway],
+    flush_odds: f64,
+) {
     for (index, gateway) in gateways.iter_mut().enumerate() {
         while random.random_bool(0.4) {
             let count =
                 Edit::Count { step: 1, is_down: false, touch: None, initial: Some((1, None)) };
-            let write = match random.random_bool(0.02) {
+            let write = match random.random_bool(flush_odds) {
                 true => flush(*[0, 0, 50, 500].choose(random).unwrap()),
                 false => {
                     Write::new(format!("{index}-{}", gateway.sent.len()), Change::edit(None, count))
@@ -85,7 +102,7 @@ fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
 }
 
 /// Holds the latest view against each write that has ended.
-fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<Vec<u8>>) {
+pub(crate) fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<Vec<u8>>) {
     let views = world.servers.iter().filter_map(|server| server.readable_view(world.now));
     let Some(view) = views.max_by_key(View::position) else { return };
     let (flushes, counts): (Vec<_>, Vec<_>) =
@@ -94,7 +111,9 @@ fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<Vec<u8>>) {
         Some((Ending::Saved(_), _, seen)) => seen.position <= view.position(),
         _ => false,
     };
-    let may_run = |sent: &Sent| !matches!(sent.end, Some((Ending::Busy | Ending::Overtaken, ..)));
+    let may_run = |sent: &Sent| {
+        !matches!(sent.end, Some((Ending::Busy | Ending::Overtaken | Ending::Superseded, ..)))
+    };
     let due_at = |sent: &&Sent| match sent.write.change {
         Change::FlushAll(delay) => sent.at + delay,
         _ => unreachable!("it is a flush"),
@@ -108,13 +127,14 @@ fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<Vec<u8>>) {
     let last_due_at = due.map(|it| due_at(it) + leeway(it)).max();
     let emptied_at =
         flushes.iter().filter(|it| it.write == flush(0) && is_in_view(it)).map(due_at).max();
+    let is_durable = world.servers[0].quota_bytes.is_none();
     for sent in counts {
         let (key, name) = (&sent.write.key, sent.write.key.escape_ascii());
         if let Some(item) = view.get(key) {
             assert!(item.value == b"1" && may_run(sent), "{name} has run too often");
             let is_older = sent.end.is_some_and(|(_, at, _)| Some(at) < emptied_at);
             assert!(!(is_older && is_in_view(sent)), "{name} has outlived a flush");
-        } else if is_in_view(sent) && !erased.contains(key) {
+        } else if is_durable && is_in_view(sent) && !erased.contains(key) {
             let is_older = last_due_at.is_some_and(|at| sent.at <= at + LATENESS_MAX);
             assert!(is_older, "{name} of {:?} is erased by a flush of {last_due_at:?}", sent.at);
             erased.insert(key.clone());

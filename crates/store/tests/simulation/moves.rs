@@ -18,12 +18,53 @@ use crate::world::World;
 /// Beyond this many, a replaced server is gone for good.
 const RUNNING_MAX: usize = 6;
 
+/// What may happen next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Event {
+    CrashAll,
+    Crash,
+    HarmDisk,
+    Pause,
+    HangDisk,
+    Sever,
+    Isolate,
+    HarmPackets,
+    Reconnect,
+    CallOff,
+    TellOne,
+    TellAll,
+    /// Begins a move, or records how the last has ended.
+    Move,
+    StartAll,
+}
+
+impl Event {
+    fn draw(random: &mut StdRng) -> Self {
+        match random.random_range(0..40) {
+            0 => Self::CrashAll,
+            1 | 2 => Self::Crash,
+            3..=5 => Self::HarmDisk,
+            6 => Self::Pause,
+            7 => Self::HangDisk,
+            8..=10 => Self::Sever,
+            11 => Self::Isolate,
+            12 => Self::HarmPackets,
+            13..=16 => Self::Reconnect,
+            17 => Self::CallOff,
+            18..=20 => Self::TellOne,
+            21..=24 => Self::TellAll,
+            25..=33 => Self::Move,
+            _ => Self::StartAll,
+        }
+    }
+}
+
 pub(crate) struct Mover {
     /// Every version of the map.
     maps: Vec<Map>,
     /// The server whose disk was harmed, until it has caught up or is ruled out. A newcomer's is
     /// not one.
-    bad_disk: Option<usize>,
+    pub(crate) bad_disk: Option<usize>,
     backups: BTreeMap<usize, Vec<Disk>>,
     pub(crate) made: u64,
     pub(crate) called_off: u64,
@@ -84,6 +125,10 @@ impl Mover {
     }
 
     pub(crate) fn strike(&mut self, world: &mut World) {
+        self.strike_with(world, Event::draw);
+    }
+
+    pub(crate) fn strike_with(&mut self, world: &mut World, draw: impl Fn(&mut StdRng) -> Event) {
         let (roster, wish) = self.map();
         self.bad_disk.take_if(|&mut index| {
             world.status(index).is_some_and(|status| status.ready)
@@ -94,24 +139,30 @@ impl Mover {
         let [index, other] = [(); 2].map(|()| *running.choose(random).unwrap());
         let span = Duration::from_millis(*[20, 100, 400, 1_500].choose(random).unwrap());
         self.backups.entry(index).or_default().push(world.servers[index].disk.clone());
-        match random.random_range(0..40) {
-            0 => running.iter().for_each(|&index| world.crash(index)),
-            1 | 2 => world.crash(index),
-            3..=5 if self.bad_disk.is_none_or(|bad| bad == index) => self.harm_disk(world, index),
-            6 => world.servers[index].paused_until = now + span,
-            7 => world.servers[index].disk_hangs_until = now + span,
-            8..=10 => drop(world.network.severed.insert((index, other))),
-            11 => running.iter().for_each(|&other| {
+        match draw(random) {
+            Event::CrashAll => running.iter().for_each(|&index| world.crash(index)),
+            Event::Crash => world.crash(index),
+            Event::HarmDisk if self.bad_disk.is_none_or(|bad| bad == index) => {
+                self.harm_disk(world, index)
+            }
+            Event::Pause => world.servers[index].paused_until = now + span,
+            Event::HangDisk => world.servers[index].disk_hangs_until = now + span,
+            Event::Sever => drop(world.network.severed.insert((index, other))),
+            Event::Isolate => running.iter().for_each(|&other| {
                 world.network.severed.extend([(index, other), (other, index)]);
             }),
-            12 => world.network.harm = *[0.0, 0.001, 0.02, 0.15].choose(random).unwrap(),
-            13..=16 => world.network.severed.clear(),
-            17 => self.call_off(),
-            18..=20 => world.servers[index].take_map(self.map()),
-            21..=24 => self.tell_all(world),
-            25..=33 if wish.is_some() => self.record(world, index),
-            25..=33 => drop(self.begin(world, index % 3)),
-            _ => running.iter().for_each(|&index| world.start(index)),
+            Event::HarmPackets => {
+                world.network.harm = *[0.0, 0.001, 0.02, 0.15].choose(random).unwrap()
+            }
+            Event::Reconnect => world.network.severed.clear(),
+            Event::CallOff => self.call_off(),
+            Event::TellOne => world.servers[index].take_map(self.map()),
+            Event::TellAll => self.tell_all(world),
+            Event::Move if wish.is_some() => self.record(world, index),
+            Event::Move => drop(self.begin(world, index % 3)),
+            Event::StartAll | Event::HarmDisk => {
+                running.iter().for_each(|&index| world.start(index))
+            }
         }
     }
 
@@ -129,11 +180,15 @@ impl Mover {
         world.start(index);
     }
 
-    /// Ends the faults, and demands that the last move is settled.
-    pub(crate) fn finish(&mut self, world: &mut World) {
+    pub(crate) fn heal(&self, world: &mut World) {
         (world.network.severed, world.network.harm) = Default::default();
         self.running(world).into_iter().for_each(|index| world.start(index));
         self.tell_all(world);
+    }
+
+    /// Ends the faults, and demands that the last move is settled.
+    pub(crate) fn finish(&mut self, world: &mut World) {
+        self.heal(world);
         world.run_ms(3_000);
         if let Some(index) = best_if_stopped(world) {
             self.force(world, index);

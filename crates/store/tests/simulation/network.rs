@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use oncue_store::{Answer, Envelope, Time, Urgency, WriteRequest};
+use oncue_store::wire::Known;
+use oncue_store::{Answer, Envelope, Seen, Time, Urgency, WriteRequest};
 use rand::prelude::*;
 
 #[derive(Clone)]
@@ -24,6 +25,8 @@ pub(crate) enum Packet {
     Attempt {
         ticket: u64,
         attempt: (WriteRequest, Option<Duration>),
+        /// What its caller knows of the shard, and has seen of it.
+        header: Option<(Known, Seen)>,
         time: Time,
     },
     Barrier {

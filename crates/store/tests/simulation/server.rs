@@ -155,6 +155,12 @@ impl Server {
         }
     }
 
+    /// Whether it has changed a promise besides the end of its log, and has yet to flush that.
+    pub(crate) fn is_promising(&self) -> bool {
+        let mut unflushed = self.process.iter().flat_map(|it| &it.unflushed);
+        unflushed.any(|it| it.entries.is_empty() && Some(it.promises) != self.disk.promises)
+    }
+
     /// The file is in place, and the replica has yet to hear of that. A crash must follow.
     pub(crate) fn finish_snapshot_unnoticed(&mut self) {
         if let Some(snapshot) = self.process.as_mut().and_then(|it| it.unsaved_snapshot.take()) {
@@ -204,8 +210,14 @@ impl Server {
                 Packet::Write { ticket, request, time } => {
                     replica.handle_write(ticket, request, arrived_at + time, clock)
                 }
-                Packet::Attempt { ticket, attempt, time } => {
-                    replica.handle_attempt(ticket, attempt, arrived_at + time, clock)
+                Packet::Attempt { ticket, attempt, header, time } => {
+                    let is_turned_away = header.is_some_and(|(known, seen)| {
+                        replica.hear_writer(known);
+                        replica.turns_away(ticket, known, [seen; 2])
+                    });
+                    if !is_turned_away {
+                        replica.handle_attempt(ticket, attempt, arrived_at + time, clock)
+                    }
                 }
                 Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
                 Packet::Answer { .. } => unreachable!("answers go to clients"),

@@ -1,5 +1,6 @@
 //! A volatile shard under any faults at all: it may forget, but never brings a value back.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use oncue_history::{self as history, Event, Record, check_volatile};
@@ -16,7 +17,7 @@ use crate::world::World;
 
 const KEYS: u64 = 40;
 /// About half of what those take.
-const QUOTA_BYTES: u64 = 1_000;
+pub(crate) const QUOTA_BYTES: u64 = 1_000;
 /// Longer than a renewal, so that retries reach the next epoch.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -29,25 +30,41 @@ struct Client {
     seen: Seen,
 }
 
-struct Trial {
-    world: World,
+/// A world with four clients that set, delete and read, and whose history is recorded.
+pub(crate) struct Trial {
+    pub(crate) world: World,
     clients: Vec<Client>,
     records: Vec<Record>,
     last_ticket: u64,
     saved: u64,
     hits: u64,
+    keys: Range<u64>,
 }
 
 impl Trial {
     fn new(seed: u64, replicas: usize, quota_bytes: u64) -> Self {
-        let mut world = World::volatile(seed, replicas, quota_bytes);
+        Self::of(World::volatile(seed, replicas, quota_bytes))
+    }
+
+    pub(crate) fn of(mut world: World) -> Self {
+        let replicas = world.servers[0].replicas;
         let client = |_| {
             let writer = Writer::new(world.random.random(), replicas);
             Client { writer, attempt: None, is_paused: false, open: 0, seen: Seen::default() }
         };
         let clients = (0..4).map(client).collect();
-        let mut trial =
-            Self { world, clients, records: Vec::new(), last_ticket: 1 << 40, saved: 0, hits: 0 };
+        // The first keys of a durable world are those of its own clients.
+        let first = world.servers[0].quota_bytes.map_or(crate::clients::KEYS as u64, |_| 0);
+        let keys = first..KEYS;
+        let mut trial = Self {
+            world,
+            clients,
+            records: Vec::new(),
+            last_ticket: 1 << 40,
+            saved: 0,
+            hits: 0,
+            keys,
+        };
         trial.record(0, 0, Event::Read { saw: 0, version: 0 });
         trial
     }
@@ -66,18 +83,22 @@ impl Trial {
         for _ in 0..milliseconds {
             self.world.run_ms(1);
             let answers = self.world.answers.replace(Vec::new()).unwrap_or_default();
-            for client in 0..self.clients.len() {
-                self.write(client);
-                self.drive(client, &answers);
-                self.read(client);
-            }
+            self.step(&answers);
+        }
+    }
+
+    pub(crate) fn step(&mut self, answers: &[(u64, Answer)]) {
+        for client in 0..self.clients.len() {
+            self.write(client);
+            self.drive(client, answers);
+            self.read(client);
         }
     }
 
     fn write(&mut self, client: usize) {
         let (random, id) = (&mut self.world.random, self.records.len() as u32);
         if self.clients[client].open < 4 && random.random_bool(0.1) {
-            let key = random.random_range(0..KEYS);
+            let key = random.random_range(self.keys.clone());
             let write = match random.random_bool(0.3) {
                 true => Write::delete([key as u8]),
                 false => Write::set([key as u8], id.to_le_bytes()),
@@ -131,7 +152,7 @@ impl Trial {
 
     fn read(&mut self, client: usize) {
         let World { servers, random, now, .. } = &mut self.world;
-        let (key, seen) = (random.random_range(0..KEYS), &mut self.clients[client].seen);
+        let (key, seen) = (random.random_range(self.keys.clone()), &mut self.clients[client].seen);
         let Some(view) = servers.choose(random).unwrap().readable_view(*now) else { return };
         assert_ne!(view.holds(*seen), Holds::Never, "a sound client would be refused");
         if view.holds(*seen) == Holds::Yes {
@@ -181,13 +202,14 @@ impl Trial {
     }
 
     /// Demands progress, and checks the record.
-    fn finish(mut self) -> [u64; 2] {
+    pub(crate) fn finish(mut self) -> [u64; 2] {
         let (saved, hits) = (self.saved, self.hits);
         self.run_ms(1_000);
         assert!(self.saved > saved && self.hits > hits, "the shard does not serve");
         let findings = check_volatile(self.records);
         assert!(findings.is_clean(), "{findings}");
-        let mut disks = self.world.servers.iter().map(|server| &server.disk);
+        let volatile = self.world.servers.iter().filter(|it| it.quota_bytes.is_some());
+        let mut disks = volatile.map(|server| &server.disk);
         assert!(
             disks.all(|it| it.entries.is_empty() && it.snapshot.is_none() && it.set_aside == 0)
         );

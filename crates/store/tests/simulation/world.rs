@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use oncue_store::wire::Known;
 use oncue_store::{Answer, Ending, NewEpoch, Replica, Roster, Status, Time};
 use rand::prelude::*;
 
@@ -138,6 +139,11 @@ impl World {
 
     pub(crate) fn replica(&mut self, rank: usize) -> &mut Replica {
         &mut self.servers[rank].process.as_mut().expect("it runs").replica
+    }
+
+    /// What a client with the latest map knows.
+    pub(crate) fn known(&self) -> Known {
+        Known::new(self.servers[0].epoch, self.roster.version)
     }
 
     pub(crate) fn clock(&self, rank: usize) -> Time {

@@ -1,0 +1,101 @@
+//! Every kind of client, side by side.
+
+use std::collections::BTreeSet;
+
+use oncue_store::{Ending, RETRY_TIME, Seen};
+use rand::prelude::*;
+
+use super::hot::HotSession;
+use super::plan::{Cache, Plan};
+use super::strikes::Strike;
+use crate::expiry::Watch;
+use crate::gateway::Gateway;
+use crate::late_flushes;
+use crate::volatile::Trial;
+use crate::world::World;
+
+pub(super) struct Callers {
+    gateways: Vec<Gateway>,
+    erased: BTreeSet<Vec<u8>>,
+    watch: Watch,
+    hot: HotSession,
+    are_writing: bool,
+}
+
+impl Callers {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let gateway = |number| {
+            let mut gateway = Gateway::to_shard_of(plan.replicas, number, plan.gateway_timeout);
+            gateway.seen = Some(Seen::default());
+            // The known bug a-late-flush-can-pass-for-a-prompt-one keeps flushes off the network.
+            gateway.is_remote = plan.cache != Cache::Flushed;
+            gateway
+        };
+        Self {
+            // Number 0 would have the tickets of the trial's clients.
+            gateways: (2..2 + plan.gateways).map(gateway).collect(),
+            hot: HotSession::new(gateway(1), plan.cache != Cache::Durable),
+            erased: BTreeSet::new(),
+            watch: Watch::default(),
+            are_writing: true,
+        }
+    }
+
+    pub(super) fn run_1_ms(&mut self, trial: &mut Trial, plan: &Plan) {
+        trial.world.run_ms(1);
+        let answers = trial.world.answers.replace(Vec::new()).unwrap_or_default();
+        if plan.has_sets {
+            trial.step(&answers);
+        }
+        let world = &mut trial.world;
+        if world.now.as_millis().is_multiple_of(10) {
+            self.write(world, plan);
+            self.watch.check(world);
+        }
+        self.gateways.iter_mut().for_each(|gateway| gateway.step(world, &answers));
+        if plan.has_hot_key {
+            self.hot.step(world, &answers);
+        }
+        if world.now.as_millis().is_multiple_of(100) {
+            late_flushes::check(world, &self.gateways, &mut self.erased);
+        }
+    }
+
+    fn write(&mut self, world: &mut World, plan: &Plan) {
+        if !self.are_writing {
+            return;
+        }
+        let flush_odds = if plan.cache == Cache::Flushed { 0.02 } else { 0.0 };
+        late_flushes::cut_links(world, &mut self.gateways);
+        late_flushes::write(world, &mut self.gateways, flush_odds);
+        if plan.has_expiry && world.random.random_bool(0.05) {
+            let leads = |&index: &usize| world.status(index).is_some_and(|it| it.leads);
+            if let Some(leader) = (0..world.servers.len()).find(leads) {
+                self.watch.add(world, leader, format!("k{:?}", world.now));
+            }
+        }
+    }
+
+    /// Returns the writes saved late, the flushes, the values that expired and the shared reads.
+    pub(super) fn finish(&mut self, trial: &mut Trial, plan: &Plan) -> [u64; 4] {
+        self.are_writing = false;
+        let give_up_at = trial.world.now + RETRY_TIME;
+        while self.gateways.iter().flat_map(|it| &it.sent).any(|sent| sent.end.is_none()) {
+            assert!(trial.world.now < give_up_at, "a write never ends");
+            (0..100).for_each(|_| self.run_1_ms(trial, plan));
+        }
+        late_flushes::check(&trial.world, &self.gateways, &mut self.erased);
+        // A write that is in doubt cannot be tried again once its shard has forgotten its client.
+        let may_forget =
+            plan.has(Strike::JumpClock) || matches!(plan.cache, Cache::Volatile { .. });
+        // A write that a full shard refuses ends with the flush that would erase it.
+        let fillers = [Strike::FillDisk, Strike::FillMemory, Strike::SetQuota];
+        let may_erase = plan.cache == Cache::Flushed && fillers.iter().any(|&it| plan.has(it));
+        let [late, flushes, _] =
+            late_flushes::check_endings(&self.gateways, |ending| match ending {
+                Ending::Timeout => may_forget,
+                _ => may_erase,
+            });
+        [late, flushes, self.watch.gone, self.hot.shared_reads]
+    }
+}

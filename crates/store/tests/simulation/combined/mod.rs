@@ -1,0 +1,78 @@
+//! One search that mixes all that the others try apart.
+//!
+//! Each seed draws a [`Plan`], which leaves out many of the faults and some of the clients. With
+//! all faults at once a shard would hardly ever serve, and so would have little to lose.
+
+mod callers;
+mod hot;
+mod plan;
+mod strikes;
+
+use rand::prelude::*;
+
+use self::callers::Callers;
+use self::plan::{Cache, Plan};
+use self::strikes::Striker;
+use crate::network::Speeds;
+use crate::steward::Steward;
+use crate::volatile::Trial;
+use crate::world::World;
+
+pub(crate) const COUNTED: &str =
+    "appends, sets, hits, saved late, flushes, expired, shared reads, moves and epochs";
+
+struct Run {
+    plan: Plan,
+    trial: Trial,
+    striker: Striker,
+    callers: Callers,
+}
+
+pub(crate) fn run(seed: u64) -> [u64; 8] {
+    let mut run = Run::new(Plan::draw(seed));
+    while run.trial.world.now.as_secs() < run.plan.seconds {
+        run.striker.strike(&mut run.trial.world, &run.plan);
+        let gap_ms = run.trial.world.random.random_range(0..run.plan.gap_ms_max);
+        for _ in 0..gap_ms {
+            run.callers.run_1_ms(&mut run.trial, &run.plan);
+            run.striker.aim(&mut run.trial.world, &run.plan);
+        }
+    }
+    run.finish()
+}
+
+impl Run {
+    fn new(plan: Plan) -> Self {
+        let mut world = match plan.cache {
+            Cache::Volatile { quota_bytes } => {
+                World::volatile(plan.seed, plan.replicas, quota_bytes)
+            }
+            Cache::Durable | Cache::Flushed => World::unformed(plan.seed, plan.replicas),
+        };
+        (world.clients.writing, world.clients.reading) = (plan.has_appends, plan.has_appends);
+        world.settle();
+        world.proof_odds = plan.proof_odds;
+        world.stewards = if plan.has_stewards { Steward::of_all_ages() } else { Vec::new() };
+        let speeds = Speeds { entries_bytes_per_ms: 5_000, snapshot_bytes_per_ms: 500 };
+        world.network.speeds = plan.has_slow_links.then_some(speeds);
+        let (striker, callers) = (Striker::new(&world), Callers::new(&plan));
+        let mut run = Self { plan, trial: Trial::of(world), striker, callers };
+        (0..300).for_each(|_| run.callers.run_1_ms(&mut run.trial, &run.plan));
+        run
+    }
+
+    /// Ends the faults, demands progress, and has each kind of client check its record.
+    fn finish(self) -> [u64; 8] {
+        let Self { plan, mut trial, mut striker, mut callers } = self;
+        striker.heal(&mut trial.world);
+        (0..1_000).for_each(|_| callers.run_1_ms(&mut trial, &plan));
+        let commands = striker.finish(&mut trial.world);
+        let [late, flushes, expired, shared] = callers.finish(&mut trial, &plan);
+        if plan.has_appends {
+            trial.world.check();
+        }
+        let appends = trial.world.saved_since(0) as u64;
+        let [sets, hits] = trial.finish();
+        [appends, sets, hits, late, flushes, expired, shared, commands]
+    }
+}

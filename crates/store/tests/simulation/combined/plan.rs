@@ -1,0 +1,117 @@
+//! What one seed tries.
+
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use super::strikes::Strike;
+use crate::late_flushes::TIMEOUT;
+use crate::moves::Event;
+use crate::volatile::QUOTA_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Cache {
+    Durable,
+    /// A durable one that its gateways keep flushing.
+    Flushed,
+    Volatile {
+        quota_bytes: u64,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub(super) seed: u64,
+    pub(super) cache: Cache,
+    pub(super) replicas: usize,
+    pub(super) has_stewards: bool,
+    pub(super) has_slow_links: bool,
+    /// Each with its weight.
+    pub(super) strikes: Vec<(Strike, u32)>,
+    pub(super) seconds: u64,
+    pub(super) gap_ms_max: u64,
+    pub(super) proof_odds: f64,
+    /// The chance that a server crashes in a millisecond in which it flushes a new promise.
+    pub(super) aim_odds: f64,
+    pub(super) has_appends: bool,
+    pub(super) has_sets: bool,
+    pub(super) has_expiry: bool,
+    pub(super) has_hot_key: bool,
+    pub(super) gateways: u64,
+    pub(super) gateway_timeout: Duration,
+}
+
+impl Plan {
+    pub(super) fn draw(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(!seed);
+        let cache = match random.random_range(0..8) {
+            0..=3 => Cache::Durable,
+            4 | 5 => Cache::Flushed,
+            6 => Cache::Volatile { quota_bytes: QUOTA_BYTES },
+            _ => Cache::Volatile { quota_bytes: u64::MAX },
+        };
+        let replicas = *[3, 3, 3, 3, 3, 3, 3, 3, 2, 1].choose(random).unwrap();
+        let is_volatile = matches!(cache, Cache::Volatile { .. });
+        let strikes = draw_strikes(random, |strike| match strike {
+            Strike::Common(Event::Move) => replicas == 3,
+            // A lone replica has nobody to be repaired by.
+            Strike::Common(Event::HarmDisk) | Strike::RestoreImage => replicas > 1,
+            // A volatile shard must come back without an operator.
+            Strike::Trust => !is_volatile,
+            // It would bring a delayed flush forward.
+            Strike::JumpClock => cache != Cache::Flushed,
+            _ => true,
+        });
+        let is_jump = |it: &(_, _)| matches!(it.0, Strike::JumpClock | Strike::JumpWallClock);
+        let keeps_time = !strikes.iter().any(is_jump);
+        // A volatile shard takes seconds to begin again.
+        let slowness = if is_volatile { 2 } else { 1 };
+        Self {
+            seed,
+            cache,
+            replicas,
+            has_stewards: random.random(),
+            has_slow_links: random.random_bool(0.2),
+            strikes,
+            seconds: 10 * slowness,
+            gap_ms_max: [20, 60, 150, 400].choose(random).unwrap() * slowness,
+            proof_odds: *[0.0, 0.7, 1.0].choose(random).unwrap(),
+            aim_odds: *[0.0, 0.0, 0.02, 0.1].choose(random).unwrap(),
+            // These two expect nothing else to take a key.
+            has_appends: cache == Cache::Durable && random.random_bool(0.8),
+            has_expiry: cache == Cache::Durable && keeps_time && random.random_bool(0.7),
+            has_sets: is_volatile || random.random(),
+            has_hot_key: random.random(),
+            gateways: random.random_range(u64::from(cache == Cache::Flushed)..=2),
+            gateway_timeout: *[TIMEOUT, Duration::from_secs(2)].choose(random).unwrap(),
+        }
+    }
+
+    pub(super) fn has(&self, strike: Strike) -> bool {
+        self.strikes.iter().any(|it| it.0 == strike)
+    }
+}
+
+fn draw_strikes(random: &mut StdRng, is_fair: impl Fn(Strike) -> bool) -> Vec<(Strike, u32)> {
+    let (mut strikes, odds) = (Vec::new(), *[0.2, 0.4, 0.8].choose(random).unwrap());
+    for &strike in Strike::OPTIONAL {
+        if is_fair(strike) && random.random_bool(odds) {
+            strikes.push((strike, random.random_range(1..=3)));
+        }
+    }
+    let weight = 1 + strikes.iter().map(|it| it.1).sum::<u32>() / 3;
+    strikes.extend(Strike::REMEDIES.map(|it| (it, weight)));
+    if is_fair(Strike::Common(Event::Move)) && random.random() {
+        let steps = [(Event::Move, 2 * weight), (Event::TellOne, weight), (Event::CallOff, 1)];
+        strikes.extend(steps.map(|(event, weight)| (Strike::Common(event), weight)));
+    }
+    strikes
+}
+
+impl Drop for Plan {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            println!("that was {self:?}");
+        }
+    }
+}
