@@ -101,7 +101,11 @@ impl Replica {
 
     fn stand_for_recovery(&mut self, attendance: &Attendance) {
         let terms = attendance.iter().map(|(_, standing)| standing.term);
-        let term = terms.fold(self.promises.epoch.first_term(), u64::max) + 1;
+        // A peer with as good a log may stand beside the chosen replica, and then again after the
+        // same wait. In one term they would refuse each other for ever.
+        let outbids = self.recovery_election.forced_quorum.is_some()
+            && self.node.raft.state == StateRole::Candidate;
+        let term = terms.fold(self.promises.epoch.first_term(), u64::max) + 1 + u64::from(outbids);
         let formers = self.formers_of(attendance, term);
         self.prepare_recovery_vote(term, self.log_end(), formers);
         self.node.raft.become_candidate();

@@ -1,6 +1,6 @@
 //! No copy is given up before its replacement is whole, whenever an operator begins an epoch.
 
-use oncue_store::{Epoch, Headroom, NewEpoch, Problem};
+use oncue_store::{Epoch, Headroom, NewEpoch, Problem, Time};
 use rand::Rng;
 
 use crate::disk::Disk;
@@ -103,6 +103,21 @@ fn a_log_says_in_which_epoch_it_was_last_written_even_if_damage_cuts_it_back() {
     world.start(1);
     let status = world.status(1).unwrap();
     assert_eq!((status.epoch.number, status.written_in), (2, (1, 1)));
+}
+
+/// The other has as good a log and the lower rank, so it stands too. Their requests cross.
+#[test]
+fn the_chosen_one_of_two_replicas_wins_although_the_other_keeps_standing_with_it() {
+    for (seed, delay_ms) in (0..).zip((0..100).step_by(5)) {
+        let mut world = World::new(seed, 2);
+        world.clients.writing = false;
+        world.run_ms(500);
+        let delay = Time::from_millis(delay_ms);
+        (world.network.queues[0][1], world.network.queues[1][0]) = (delay, delay);
+        stop_epoch(&mut world);
+        world.force(1);
+        world.settle();
+    }
 }
 
 /// The leader saves writes with the leaver and the newcomer, and then both it and the newcomer lose
