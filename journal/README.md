@@ -115,6 +115,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [strict-tests](strict-tests.md): 21 tests that had been loosened, and what each is now.
 - [restored-tests](restored-tests.md): 23 more, and which of them are still open.
 - [rules-at-every-step](rules-at-every-step.md): what the store's simulation asserts, and flushing before every vote.
+- [each-file-call](each-file-call.md): an error, a kill and a power cut at each call of the disk layer.
 - [one-search](one-search.md): every fault, command, cache and client in one search of that simulation.
 - [newcomer](newcomer.md): a model's trial of the manual, without the code, and where it stuck.
 

@@ -20,6 +20,7 @@ pub(super) fn file_number(path: &Path) -> u64 {
 }
 
 /// The two parts of a batch that passes its checksums.
+#[derive(Clone, Copy)]
 pub(super) struct Batch<'a> {
     pub(super) entries: &'a [u8],
     pub(super) index: &'a [u8],
@@ -84,11 +85,17 @@ pub(super) fn walk_from<'a>(
 
 /// Where the entries and the index are, by the header at `at`, if they fit in `bytes`.
 pub(super) fn frame(bytes: &[u8], at: usize) -> Option<Frame> {
+    claimed_frame(bytes, at).filter(|(_, index)| index.end <= bytes.len())
+}
+
+/// The same, whether they fit or not.
+pub(super) fn claimed_frame(bytes: &[u8], at: usize) -> Option<Frame> {
     let rest = bytes.get(at..)?;
     // The low byte says how the batch is compressed, and ours are not.
     let length = (word(rest).filter(|word| word & 0xff == 0)? >> 8) as usize;
     let index_at = word(rest.get(8..)?)? as usize;
-    ((BATCH_HEADER_BYTES..length).contains(&index_at) && length <= rest.len())
+    (BATCH_HEADER_BYTES..length)
+        .contains(&index_at)
         .then(|| (at + BATCH_HEADER_BYTES..at + index_at, at + index_at..at + length))
 }
 

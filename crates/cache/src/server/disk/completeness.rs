@@ -23,7 +23,7 @@ impl Disk {
         let forgets = kept.as_ref().is_none_or(|kept| map.is_behind(kept));
         // With no digest, nothing is marked meanwhile.
         self.saved_map.lock().digest = None;
-        let was_complete = path.exists();
+        let was_complete = path.try_exists().map_err(Error::at(&path))?;
         self.saved_map.lock().is_complete = was_complete && !forgets;
         if was_complete && forgets {
             fs::remove_file(&path).and_then(|()| self.lock.sync_all()).map_err(Error::at(&path))?;

@@ -22,7 +22,9 @@ impl Disk {
     /// log may differ from the shard's, and only an operator decides about that.
     pub(in crate::server) fn copies_of_leavers(&self) -> Vec<(PathBuf, u64)> {
         let entries = fs::read_dir(self.folder.join(FOLDER)).into_iter().flatten().flatten();
-        let paths = entries.map(|entry| entry.path()).filter(|path| !path.join(KEEP).exists());
+        let paths = entries
+            .map(|entry| entry.path())
+            .filter(|path| matches!(path.join(KEEP).try_exists(), Ok(false)));
         paths.filter_map(|path| shard_of(&path).map(|shard_id| (path, shard_id))).collect()
     }
 
@@ -35,14 +37,14 @@ impl Disk {
         let (parent, name) = (self.folder.join(FOLDER), format!("{shard_id:016x}"));
         let (draft, snapshot) = (parent.join(DRAFT), self.snapshot_path(shard_id));
         let _guard = self.setting_aside.lock();
-        if draft.exists() {
+        if draft.try_exists()? {
             fs::remove_dir_all(&draft)?;
         }
         fs::create_dir_all(draft.join("snapshots"))?;
         if !has_left {
             File::create_new(draft.join(KEEP))?;
         }
-        if snapshot.exists() {
+        if snapshot.try_exists()? {
             fs::hard_link(snapshot, draft.join("snapshots").join(&name))?;
         }
         let copy = Log::open(&draft.join("log"))?;

@@ -13,7 +13,7 @@ pub(super) const ALIGNMENT: Range<usize> = 61..69;
 pub(super) const HEADER_BYTES: usize = ALIGNMENT.end;
 
 pub(super) fn prepare(folder: &Path) -> io::Result<()> {
-    if !folder.exists() {
+    if !folder.try_exists()? {
         return Ok(());
     }
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use raft_engine::Engine;
 use raft_engine::internals::LogQueue;
 
-use super::log_files::LogFiles;
+use super::log_files::{LogFiles, overlooked};
 
 /// The least length of each file.
 pub(super) struct Ledger {
@@ -27,6 +27,19 @@ pub(super) fn find_copies_end(folder: &Path, engine: &Engine<LogFiles>) -> Copie
     let (_, open) = engine.file_span(LogQueue::Rewrite);
     let bytes = std::fs::read(path(folder, open, "rewrite")).unwrap_or_default();
     (open, super::batches::sound_bytes(&bytes, open))
+}
+
+/// Fails if the library has left out a file that is next to those which it has opened.
+pub(super) fn check_span(folder: &Path, engine: &Engine<LogFiles>) -> std::io::Result<()> {
+    for (kind, queue) in [("raftlog", LogQueue::Append), ("rewrite", LogQueue::Rewrite)] {
+        let (first, last) = engine.file_span(queue);
+        for path in [first.wrapping_sub(1), last + 1].map(|number| path(folder, number, kind)) {
+            if path.try_exists()? {
+                return Err(overlooked(&path));
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Ledger {

@@ -119,6 +119,7 @@ impl Log {
                     _ => error,
                 },
             )?;
+        super::ledger::check_span(folder, &engine)?;
         // The library does this for every file but the first.
         folder::flush(folder)?;
         let saved = engine.get(SERVER_GROUP, FLUSHES).and_then(|saved| decode(&saved).ok());

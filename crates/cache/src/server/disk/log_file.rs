@@ -2,9 +2,10 @@
 //! a broken disk is told from a full one.
 
 use std::fs::{File, OpenOptions};
-use std::io::Result;
+use std::io::{Error, Result};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::OnceLock;
 
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
@@ -20,19 +21,31 @@ pub(super) struct LogFile {
     pub(super) number: u64,
     /// Only a purge writes to such a file.
     pub(super) has_copies: bool,
+    /// The number of the first error that a reader was given.
+    read_error: OnceLock<i32>,
 }
 
 impl LogFile {
     pub(super) fn open(path: &Path, options: &mut OpenOptions) -> Result<Self> {
         let file = options.read(true).mode(0o600).open(path)?;
         let has_copies = path.extension() != Some("raftlog".as_ref());
-        Ok(Self { file, number: file_number(path), has_copies })
+        Ok(Self { file, number: file_number(path), has_copies, read_error: OnceLock::new() })
     }
 
     /// Reads less than it is asked for only at the file's end, which the library relies on.
     pub(super) fn read_at(&self, bytes: &mut [u8], position: usize) -> Result<usize> {
         let length = bytes.len().min(self.file_size()?.saturating_sub(position));
-        self.file.read_exact_at(&mut bytes[..length], position as u64).map(|()| length)
+        self.noting(self.file.read_exact_at(&mut bytes[..length], position as u64)).map(|()| length)
+    }
+
+    fn noting<T>(&self, read: Result<T>) -> Result<T> {
+        read.inspect_err(|it| {
+            _ = self.read_error.set(it.raw_os_error().unwrap_or(Errno::EIO as i32))
+        })
+    }
+
+    pub(super) fn set_len(&self, length: usize) -> Result<()> {
+        self.file.set_len(length as u64)
     }
 
     pub(super) fn write_all_at(&self, bytes: &[u8], position: usize) -> Result<()> {
@@ -48,12 +61,16 @@ impl LogFile {
 }
 
 impl Handle for LogFile {
+    /// The library opens a log by cutting off all that it has failed to read, for whatever reason.
     fn truncate(&self, offset: usize) -> Result<()> {
-        self.file.set_len(offset as u64)
+        match self.read_error.get() {
+            Some(&number) => Err(Error::from_raw_os_error(number)),
+            None => self.set_len(offset),
+        }
     }
 
     fn file_size(&self) -> Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
+        Ok(self.noting(self.file.metadata())?.len() as usize)
     }
 
     fn sync(&self) -> Result<()> {

@@ -1,12 +1,14 @@
 //! The file system as the library sees it. Batches are appended through the log's [`Tail`].
 
 use std::fs::File;
-use std::io::{ErrorKind, Read, Result, Seek, SeekFrom, Write};
+use std::io::{Error, ErrorKind, Read, Result, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+use raft_engine::env::{DefaultFileSystem, FileSystem, Permission, WriteExt};
 
+use super::batches::BATCH_HEADER_BYTES;
+use super::headers::HEADER_BYTES;
 use super::log_file::LogFile;
 use super::tail::Tail;
 
@@ -18,13 +20,29 @@ pub(super) struct Cursor {
     position: usize,
 }
 
+/// The library passes over a file whose status it fails to get, as if that were not there.
+pub(super) fn overlooked(path: &Path) -> Error {
+    Error::other(format!(
+        "cannot get the status of {}; check the disk, and try again",
+        path.display()
+    ))
+}
+
 impl FileSystem for LogFiles {
     type Handle = LogFile;
     type Reader = Cursor;
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> Result<LogFile> {
-        LogFile::open(path.as_ref(), File::options().write(true).create(true))
+        let file = LogFile::open(path.as_ref(), File::options().write(true).create(true))?;
+        // A full disk may have left a blank one.
+        let mut first_batch = [0; BATCH_HEADER_BYTES];
+        file.read_at(&mut first_batch, HEADER_BYTES)?;
+        if first_batch == [0; BATCH_HEADER_BYTES] {
+            Ok(file)
+        } else {
+            Err(overlooked(path.as_ref()))
+        }
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> Result<LogFile> {
@@ -85,7 +103,7 @@ impl Seek for Cursor {
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> Result<()> {
         self.tail.iter().try_for_each(|tail| tail.let_go_of(&self.file))?;
-        self.file.truncate(offset).map(|()| self.position = offset)
+        self.file.set_len(offset).map(|()| self.position = offset)
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> Result<()> {

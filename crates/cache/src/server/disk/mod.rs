@@ -42,6 +42,7 @@ mod purge;
 mod records;
 mod rescue;
 mod room;
+mod runs;
 mod salvage;
 mod scrub;
 mod search;

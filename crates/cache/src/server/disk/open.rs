@@ -101,6 +101,8 @@ impl Disk {
         let (has_lost, is_proved) =
             compare_with_records(&log, &findings, config).map_err(Error::at(&log_folder))?;
         let log_was_damaged = has_lost || was_set_aside;
+        // Or a power cut could leave a stamp that counts the flushes of a log which has no name.
+        lock.sync_all().map_err(Error::at(&folder))?;
         // What a killed process wrote may not be on the disk yet, so only a flush makes it count.
         let flushed = log.sync();
         log.tail.stamper.keep_in(stamp);
@@ -112,7 +114,6 @@ impl Disk {
         // snapshot that a killed process had only renamed, since the log may now be cut back to it.
         folder::flush(&folder.join("snapshots")).map_err(Error::at(&folder))?;
         let parent = folder.join("..");
-        lock.sync_all().map_err(Error::at(&folder))?;
         File::open(&parent)
             .map_or(Ok(()), |parent| parent.sync_all())
             .map_err(Error::at(&parent))?;
@@ -167,7 +168,7 @@ impl Disk {
         let is_blank = |shard_id| {
             self.log.promises(shard_id).is_none_or(|promises| promises.epoch().number == 0)
                 && self.log.first_index(shard_id).is_none()
-                && !self.snapshot_path(shard_id).exists()
+                && matches!(self.snapshot_path(shard_id).try_exists(), Ok(false))
         };
         let saved = unsaved.map(|it| it.identity.to_bytes()).or_else(|| self.log.identity());
         let departures = identity.check(saved.as_deref(), map, &self.folder, is_blank)?;
@@ -197,7 +198,7 @@ impl Disk {
         let mark = self.folder.join(CONFIRMED_FILE);
         let is_from_etcd = is_confirmed && map.etcd.is_some();
         // The mark needs no flush, since it counts for nothing after a reboot.
-        if !is_from_etcd && mark.exists() {
+        if !is_from_etcd && mark.try_exists().map_err(Error::at(&mark))? {
             fs::remove_file(&mark).map_err(Error::at(&mark))?;
         }
         self.replace_map(map)?;
@@ -243,12 +244,13 @@ impl Disk {
     pub(in crate::server) fn carry_out(&self, change: &Change) -> Result<(), Error> {
         for &shard_id in &change.departures {
             let path = self.snapshot_path(shard_id);
-            if path.exists() || self.log.first_index(shard_id).is_some() {
+            let has_snapshot = path.try_exists().map_err(Error::at(&path))?;
+            if has_snapshot || self.log.first_index(shard_id).is_some() {
                 self.set_replica_aside(shard_id, true).map_err(Error::at(&self.folder))?;
             }
             self.with_snapshots.lock().remove(&shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
-            if path.exists() {
+            if has_snapshot {
                 // Or a power cut could bring it back, once the identity no longer names it.
                 let flush = |()| folder::flush(&self.folder.join("snapshots"));
                 fs::remove_file(&path).and_then(flush).map_err(Error::at(&path))?;

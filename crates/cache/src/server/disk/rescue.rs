@@ -102,7 +102,7 @@ fn examine(
         stamp.map(|it| if it.is_open { by_end(it) } else { it.flushes })
     };
     let mut findings = Findings { stamped: stamped(None), ..Findings::default() };
-    if !log.exists() {
+    if !log.try_exists()? {
         return Ok(findings);
     }
     // The entries that a purge has rewritten are the oldest.

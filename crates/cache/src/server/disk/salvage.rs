@@ -66,7 +66,7 @@ pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 /// format and owner, so it seldom takes more than one file.
 pub(super) fn find_identity(folder: &Path) -> io::Result<Option<Vec<u8>>> {
     let mut salvage = Salvage { wants_only_identity: true, ..Salvage::default() };
-    for path in if folder.exists() { log_files(folder)? } else { Vec::new() } {
+    for path in if folder.try_exists()? { log_files(folder)? } else { Vec::new() } {
         salvage.read_file(&path, false)?;
         salvage.shards.clear();
         if salvage.identity.is_some() {
@@ -93,7 +93,7 @@ impl ShardLog {
 impl Salvage {
     /// All of the log in `folder`, which may be missing.
     pub(super) fn of_log(folder: &Path) -> io::Result<Self> {
-        Self::read(&if folder.exists() { log_files(folder)? } else { Vec::new() })
+        Self::read(&if folder.try_exists()? { log_files(folder)? } else { Vec::new() })
     }
 
     pub(super) fn read(paths: &[PathBuf]) -> io::Result<Self> {
@@ -131,7 +131,7 @@ impl Salvage {
         if self.wants_only_identity && (identity.is_some() || log_id.is_none()) {
             return Ok(());
         }
-        for (batch, _) in search::batches_from(&bytes, at, number, log_id) {
+        for batch in search::true_batches_from(&bytes, at, number, log_id) {
             self.take(&batch, !has_tallies);
         }
         if log_id.is_none() {

@@ -10,6 +10,8 @@ use std::sync::LazyLock;
 use crc32fast::Hasher;
 
 use super::batches::{self, Batch};
+use super::filler::{self, Filler};
+use super::runs;
 use super::tally::Tally;
 
 const STRIDE_BYTES: usize = 64;
@@ -57,6 +59,28 @@ pub(super) fn batches_from(
         })?;
         Some((batch, from + next))
     })
+}
+
+/// Those of [`batches_from`] that are no client's value. The framing breaks at `from`.
+pub(super) fn true_batches_from(
+    file: &[u8],
+    from: usize,
+    file_number: u64,
+    log_id: Option<u64>,
+) -> Vec<Batch<'_>> {
+    let found = batches_from(file, from, file_number, log_id);
+    if log_id.is_some() {
+        return found.map(|(batch, _)| batch).collect();
+    }
+    // A file that is cut short ends inside a value.
+    let values_end = batches::claimed_frame(file, from).map_or(from, |(entries, _)| entries.end);
+    let found = found.filter(|&(_, end)| end > values_end);
+    let finds = Vec::from_iter(found.map(|(batch, end)| (batch, end - batch.len()..end)));
+    let believed = runs::believed(&finds, |(batch, place)| {
+        let tally = Tally::find_all(batch.index).last();
+        filler::is_room(file, place.end, tally.map(|it| Filler::new(it.log_id, file_number)))
+    });
+    believed.into_iter().map(|(batch, _)| batch).collect()
 }
 
 struct Prefixes<'a> {

@@ -15,7 +15,7 @@ use oncue_store::{Snapshot, SnapshotReader};
 
 use super::format::{self, FORMAT};
 use super::headers::drop_from_page_cache;
-use super::unreadable;
+use super::{runs, unreadable};
 
 /// Flushing this often keeps the log's flushes from waiting behind a long one of ours.
 const UNFLUSHED_BYTES_MAX: usize = 256 << 10;
@@ -135,15 +135,31 @@ pub(super) fn salvage(path: &Path) -> io::Result<Snapshot> {
     };
     let sound_chunk_after = |at| {
         let (before, _, next) = chunk_at(at)?;
-        let (checksum, chunk, _) = chunk_at(next).filter(|(_, chunk, _)| !chunk.is_empty())?;
-        (extend(before, chunk) == checksum).then_some((chunk, next))
+        let (checksum, chunk, end) = chunk_at(next)?;
+        let is_sound =
+            (!chunk.is_empty() || end == bytes.len()) && extend(before, chunk) == checksum;
+        is_sound.then_some((chunk, next..end))
     };
+    // No value can be where the framing leads from the file's start.
+    let (mut framed, mut finds) = (Vec::new(), Vec::new());
+    while let Some(find) = sound_chunk_after(at) {
+        at = find.1.start;
+        framed.push(find);
+    }
+    at = framed.last().map_or(0, |(_, place)| place.end);
     while at < bytes.len() {
         let found = sound_chunk_after(at);
-        if found.is_none_or(|(chunk, _)| reader.push(chunk).is_err()) {
-            reader.skip();
+        at = found.as_ref().map_or(at + 1, |(_, place)| place.start);
+        finds.extend(found);
+    }
+    let believed = runs::believed(&finds, |(_, place)| place.end == bytes.len());
+    for chunks in [framed, believed] {
+        for (chunk, _) in chunks {
+            if reader.push(chunk).is_err() {
+                reader.skip();
+            }
         }
-        at = found.map_or(at + 1, |(_, next)| next);
+        reader.skip();
     }
     Ok(reader.into_remains())
 }

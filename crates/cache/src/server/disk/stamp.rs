@@ -16,7 +16,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
+use super::folder::is_corruption;
 use super::format::{self, FORMAT};
+use super::unreadable::as_corruption;
 use crate::Error;
 
 /// Added to the count of an open stamp, whose first digit is then 1.
@@ -108,8 +110,15 @@ impl Stamper {
 /// What a folder's stamp says, if it has a sound one.
 pub(super) fn read(folder: &Path) -> Result<Option<Stamped>, Error> {
     let mut line = line(FORMAT, 0).into_bytes();
-    let read = File::open(folder.join("stamp")).and_then(|file| file.read_exact_at(&mut line, 0));
-    let Some((format, count)) = read.ok().and_then(|()| parse(&line)) else { return Ok(None) };
+    let path = folder.join("stamp");
+    let read = |file: File| file.read_exact_at(&mut line, 0).map_err(as_corruption);
+    match File::open(&path).and_then(read) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_corruption(&error) => {
+            return Ok(None);
+        }
+        result => result.map_err(Error::at(&path))?,
+    }
+    let Some((format, count)) = parse(&line) else { return Ok(None) };
     let stamped = Stamped { flushes: count % OPEN, is_open: count >= OPEN };
     format::check(folder, format).map(|()| Some(stamped))
 }

@@ -1,6 +1,8 @@
 //! What a start makes of a folder, after each way for its log to end.
 
 pub(super) mod devices;
+#[cfg(target_arch = "x86_64")]
+mod each_call;
 mod exports;
 mod one_flush;
 mod owners;
