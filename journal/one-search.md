@@ -11,7 +11,6 @@ A seed takes 0.23 s of CPU. The first 1,000 saved 3.2 million appends, sets and 
 | never together | why |
 |---|---|
 | two bad disks, or a bad disk and one replica | Nothing is promised. |
-| flushes and a network that delays them | That is [a known bug](bugs/a-late-flush-can-pass-for-a-prompt-one.md). |
 | a jump of a clock and the check of expiry | The promise has exceptions, so those have searches of their own. |
 | a jump of the monotonic clock and flushes | It brings a delayed flush forward. |
 | `trust` and a volatile cache | It must come back by itself. |

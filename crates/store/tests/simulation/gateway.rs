@@ -69,7 +69,7 @@ impl Gateway {
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
-        let timed = (write.clone(), is_dated.then_some(now));
+        let timed = (write.clone(), is_dated.then_some(Timing { from: now, is_date: true }));
         let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         self.sent.push(Sent { write, retry, is_dated, at: now, end: None });
@@ -93,10 +93,10 @@ impl Gateway {
             writer.resume();
         }
         match writer.poll(now) {
-            Step::Send(Attempt { replica, request, overdue, deadline, spare, .. }) => {
+            Step::Send(Attempt { replica, request, flush_wait, deadline, spare, .. }) => {
                 self.last_ticket += 1;
                 self.attempts[number] = Some((self.last_ticket, deadline));
-                let (attempt, time) = ((request.clone(), overdue), deadline - spare - now);
+                let (attempt, time) = ((request.clone(), flush_wait), deadline - spare - now);
                 let header = self.seen.map(|seen| (world.known(), seen));
                 let packet = Packet::Attempt { ticket: self.last_ticket, attempt, header, time };
                 let holder = world.roster.members[replica].server as usize;

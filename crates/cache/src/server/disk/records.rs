@@ -4,6 +4,7 @@
 //! a record then says nothing of a shard.
 
 use std::io::Write;
+use std::path::Path;
 use std::{fs, io};
 
 use oncue_store::{decode_record, encode};
@@ -27,8 +28,8 @@ impl Disk {
         // A copy of a map that lives in etcd may be from before the founding.
         let is_replacement =
             self.log.identity().is_none() && (map.is_founded() || map.etcd.is_some());
-        if (is_replacement || paths.iter().any(|path| path.exists())) && !self.has_lost_records() {
-            let path = self.folder.join(LOST_FILE);
+        let path = self.folder.join(LOST_FILE);
+        if (is_replacement || paths.iter().any(|path| may_exist(path))) && !path.exists() {
             oncue_files::replace(&path, |_| Ok(())).map_err(Error::at(&path))?;
         }
         Ok(Records::default())
@@ -45,7 +46,7 @@ impl Disk {
     }
 
     pub(in crate::server) fn has_lost_records(&self) -> bool {
-        self.folder.join(LOST_FILE).exists()
+        may_exist(&self.folder.join(LOST_FILE))
     }
 
     /// For when every lost record has been made anew, or there were none to lose.
@@ -53,6 +54,11 @@ impl Disk {
         // If the file stays, the next start comes to the same conclusion.
         let _ = fs::remove_file(self.folder.join(LOST_FILE));
     }
+}
+
+/// A failed look must not pass for the news that no record was lost.
+fn may_exist(path: &Path) -> bool {
+    path.try_exists().unwrap_or(true)
 }
 
 fn parse(bytes: &[u8]) -> Option<Records> {

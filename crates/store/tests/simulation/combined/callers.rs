@@ -27,8 +27,7 @@ impl Callers {
         let gateway = |number| {
             let mut gateway = Gateway::to_shard_of(plan.replicas, number, plan.gateway_timeout);
             gateway.seen = Some(Seen::default());
-            // The known bug a-late-flush-can-pass-for-a-prompt-one keeps flushes off the network.
-            gateway.is_remote = plan.cache != Cache::Flushed;
+            gateway.is_remote = true;
             gateway
         };
         Self {
