@@ -155,6 +155,12 @@ impl Server {
         }
     }
 
+    /// Whether it has changed a promise besides the end of its log, and has yet to flush that.
+    pub(crate) fn is_promising(&self) -> bool {
+        let mut unflushed = self.process.iter().flat_map(|it| &it.unflushed);
+        unflushed.any(|it| it.entries.is_empty() && Some(it.promises) != self.disk.promises)
+    }
+
     /// The file is in place, and the replica has yet to hear of that. A crash must follow.
     pub(crate) fn finish_snapshot_unnoticed(&mut self) {
         if let Some(snapshot) = self.process.as_mut().and_then(|it| it.unsaved_snapshot.take()) {
@@ -196,20 +202,7 @@ impl Server {
         let (replica, clock) = (&mut process.replica, now + self.clock_offset);
         let mut stirred = !process.inbox.is_empty();
         for (packet, arrived_at) in process.inbox.drain(..) {
-            let arrived_at = arrived_at + self.clock_offset;
-            match packet {
-                Packet::Envelope { from, bytes, .. } => {
-                    replica.handle_envelope(from, decode(&bytes).unwrap(), arrived_at, clock)
-                }
-                Packet::Write { ticket, request, time } => {
-                    replica.handle_write(ticket, request, arrived_at + time, clock)
-                }
-                Packet::Attempt { ticket, attempt, time } => {
-                    replica.handle_attempt(ticket, attempt, arrived_at + time, clock)
-                }
-                Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
-                Packet::Answer { .. } => unreachable!("answers go to clients"),
-            }
+            hand_over(packet, replica, arrived_at + self.clock_offset, clock);
         }
         let disk_works = now >= self.disk_hangs_until;
         while let Some(save) =
@@ -261,5 +254,27 @@ impl Server {
                 }
             }
         }
+    }
+}
+
+fn hand_over(packet: Packet, replica: &mut Replica, arrived_at: Time, clock: Time) {
+    match packet {
+        Packet::Envelope { from, bytes, .. } => {
+            replica.handle_envelope(from, decode(&bytes).unwrap(), arrived_at, clock)
+        }
+        Packet::Write { ticket, request, time } => {
+            replica.handle_write(ticket, request, arrived_at + time, clock)
+        }
+        Packet::Attempt { ticket, attempt, header, time } => {
+            let is_turned_away = header.is_some_and(|(known, seen)| {
+                replica.hear_writer(known);
+                replica.turns_away(ticket, known, [seen; 2])
+            });
+            if !is_turned_away {
+                replica.handle_attempt(ticket, attempt, arrived_at + time, clock)
+            }
+        }
+        Packet::Barrier { ticket } => replica.handle_barrier(ticket, clock),
+        Packet::Answer { .. } => unreachable!("answers go to clients"),
     }
 }

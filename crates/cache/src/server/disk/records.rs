@@ -30,8 +30,8 @@ impl Disk {
         let snapshots = self.folder.join("snapshots").read_dir();
         let is_imported = !map.is_founded() && snapshots.is_ok_and(|mut it| it.next().is_some());
         let is_empty = self.log.identity().is_none() && !is_imported;
-        if (is_empty || paths.iter().any(|path| path.exists())) && !self.has_lost_records() {
-            let path = self.folder.join(LOST_FILE);
+        let path = self.folder.join(LOST_FILE);
+        if (is_empty || paths.iter().any(|path| may_exist(path))) && !path.exists() {
             oncue_files::replace(&path, |_| Ok(())).map_err(Error::at(&path))?;
         }
         Ok(Records::default())
@@ -43,7 +43,7 @@ impl Disk {
     }
 
     pub(in crate::server) fn has_lost_records(&self) -> bool {
-        self.folder.join(LOST_FILE).exists()
+        may_exist(&self.folder.join(LOST_FILE))
     }
 
     /// For when every lost record has been made anew, or there were none to lose.
@@ -60,6 +60,11 @@ pub(super) fn save(folder: &Path, records: &Records) -> io::Result<usize> {
         oncue_files::replace(&folder.join(name), |file| file.write_all(&bytes))?;
     }
     Ok(bytes.len() * COPIES.len())
+}
+
+/// A failed look must not pass for the news that no record was lost.
+fn may_exist(path: &Path) -> bool {
+    path.try_exists().unwrap_or(true)
 }
 
 fn parse(bytes: &[u8]) -> Option<Records> {
