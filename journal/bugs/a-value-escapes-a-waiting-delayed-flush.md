@@ -17,5 +17,5 @@ Keeping its whole delay would erase what others save meanwhile. Dropping the doo
 **Cost.** The flush comes later by the time that those writes take, for which they can be read.
 
 **What is left.** A write that is read only after the flush was due counts as sent then. After a pause the gateway often cannot tell, since the kernel dates only the last byte in a socket.
-If even that came in time it could, but the flush would have to wait for input that is yet to be read, which may be a fence or a read that waits for the flush. That was not built.
+The delay counts from that byte. If even that came in time it could, but the flush would have to wait for input that is yet to be read, which may be a fence or a read that waits for the flush. That was not built.
 `a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay` is expected to fail.

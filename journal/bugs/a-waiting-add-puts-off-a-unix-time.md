@@ -10,6 +10,8 @@
 
 Setting the expiry right after the `add` was not built. A touch leaves the version as it is, so that could undo another client's.
 
-**Test.** `a_waiting_value_keeps_its_unix_time_though_an_add_waits_behind_it`.
+**What failed.** The writer watched only a key's latest expiry. So a `touch` behind both spared the `add` and not the `set`, and the key kept the wrong value. An independent model's test found that. Each watch now links to the one whose value it may leave in place, and a `touch` spares all that were alive when it was sent.
+
+**Tests.** `a_waiting_value_keeps_its_unix_time_though_an_add_waits_behind_it` and `a_waiting_touch_finds_the_dated_value_that_an_add_has_left_in_place`.
 
 **Cost.** An `add` that waits past the date finds the key gone, and stores.

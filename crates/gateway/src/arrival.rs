@@ -1,7 +1,7 @@
 //! For how long a request may have lain in its socket.
 //!
 //! The kernel joins the segments that wait, and tells only when the last came. So the gateway keeps
-//! track of when a byte had *not* come yet.
+//! track of when a byte had *not* come yet. A request came between the two.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use oncue::Time;
+use tokio::net::UnixDatagram;
 
 const BEAT_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -34,7 +35,12 @@ impl Pulse {
 
     pub(crate) async fn keep_beating(self: Arc<Self>) {
         loop {
-            self.beat(oncue::now());
+            let mut now = oncue::now();
+            if now - Time::from_nanos(self.beat_at_ns.load(SeqCst)) > GAP_MAX {
+                hear_of_all_input().await;
+                now = oncue::now();
+            }
+            self.beat(now);
             tokio::time::sleep(BEAT_INTERVAL).await;
         }
     }
@@ -54,11 +60,24 @@ impl Pulse {
             .map(|it| Time::from_nanos(it.load(SeqCst)));
         if woken_at - last > GAP_MAX {
             last
+        } else if woken_at < from {
+            // An earlier pause may have been forgotten.
+            Time::ZERO
         } else if woken_at < to + BEAT_INTERVAL {
-            woken_at.min(from)
+            from
         } else {
             woken_at
         }
+    }
+}
+
+/// Returns once all the input that has come has woken its connections, which can be long after a
+/// pause. The kernel reports sockets in the order in which they became ready, so a new one is last.
+async fn hear_of_all_input() {
+    match UnixDatagram::unbound() {
+        Ok(socket) => drop(socket.writable().await),
+        // No descriptor is left.
+        Err(_) => tokio::time::sleep(GAP_MAX).await,
     }
 }
 
@@ -69,19 +88,24 @@ pub(crate) struct Arrivals<'a> {
     empty_since: Option<Time>,
     earliest: Time,
     read_bytes: u64,
+    /// How much had been read when the socket was last empty, and in how many segments at least.
+    drained_bytes: u64,
+    drained_segments: u32,
     /// By each of these times, no more than so much had come in all.
     marks: VecDeque<(Time, u64)>,
 }
 
 impl<'a> Arrivals<'a> {
-    pub(crate) fn new(pulse: &'a Pulse) -> Self {
-        let (earliest, read_bytes, marks) = Default::default();
-        Self { pulse, empty_since: Some(Time::ZERO), earliest, read_bytes, marks }
+    pub(crate) fn new(pulse: &'a Pulse, opened_at: Time) -> Self {
+        let (empty_since, read_bytes, drained_bytes, drained_segments, marks) = Default::default();
+        let earliest = opened_at;
+        Self { pulse, empty_since, earliest, read_bytes, drained_bytes, drained_segments, marks }
     }
 
-    /// Nothing of the last read came before this time.
-    pub(crate) fn earliest(&self) -> Time {
-        self.earliest
+    /// How long before the `latest` of so many `segments` any of the last read can have come.
+    pub(crate) fn doubt(&self, latest: Time, segments: Option<u32>) -> Duration {
+        let has_come_at_once = segments == Some(self.drained_segments.wrapping_add(1));
+        if has_come_at_once { Duration::ZERO } else { latest - self.earliest }
     }
 
     /// Comes before any reads, and also if there is no room for them.
@@ -115,6 +139,21 @@ impl<'a> Arrivals<'a> {
     pub(crate) fn note_drained(&mut self, now: Time) {
         self.empty_since.get_or_insert(now);
         self.marks = VecDeque::new();
+        if std::mem::replace(&mut self.drained_bytes, self.read_bytes) < self.read_bytes {
+            self.drained_segments = self.drained_segments.wrapping_add(1);
+        }
+    }
+
+    pub(crate) fn was_drained(&self) -> bool {
+        self.empty_since.is_some()
+    }
+
+    /// The kernel has had so many, and holds none of them.
+    pub(crate) fn note_segments_read(&mut self, count: u32) {
+        // Otherwise TLS may hold some.
+        if self.was_drained() {
+            self.drained_segments = count;
+        }
     }
 }
 
@@ -136,10 +175,27 @@ mod tests {
     }
 
     #[test]
+    fn a_second_pause_does_not_hide_the_first() {
+        let pulse = Pulse::new();
+        [1000, 3000, 3020, 3100].into_iter().for_each(|ms| pulse.beat(at(ms)));
+        assert!(pulse.earliest(at(2999)) <= at(1000));
+    }
+
+    #[test]
+    fn a_new_sockets_input_may_be_as_old_as_the_socket_unless_it_is_one_segment() {
+        let pulse = Pulse::new();
+        let mut arrivals = Arrivals::new(&pulse, at(1000));
+        arrivals.look(at(5000), at(5000), || 25);
+        arrivals.note_read(25);
+        let doubts = [1, 2].map(|segments| arrivals.doubt(at(4000), Some(segments)).as_secs());
+        assert_eq!(doubts, [0, 3]);
+    }
+
+    #[test]
     fn a_socket_that_is_never_empty_has_input_little_older_than_its_backlog() {
         for backlog_ms in [1, 100, 5000] {
             let pulse = Pulse::new();
-            let mut arrivals = Arrivals::new(&pulse);
+            let mut arrivals = Arrivals::new(&pulse, at(1000));
             // A byte comes in each millisecond.
             for ms in 0..60_000 {
                 let now = at(1000 + ms);
@@ -147,7 +203,7 @@ mod tests {
                 arrivals.note_held_back();
                 if ms >= backlog_ms {
                     arrivals.note_read(1);
-                    let age_ms = (now - arrivals.earliest()).as_millis() as u64;
+                    let age_ms = (now - arrivals.earliest).as_millis() as u64;
                     assert!((backlog_ms..=backlog_ms * 11 / 10 + 11).contains(&age_ms), "{age_ms}");
                 }
             }

@@ -1,7 +1,8 @@
-//! Which connections have stored values lately.
+//! Which connections have started to store values lately.
 //!
 //! A leader refuses an overdue flush if another of its clients has stored since. To it, all of a
-//! gateway's connections are one client, so the gateway does the same among those.
+//! gateway's connections are one client, so the gateway does the same among those. Writes
+//! run in the order in which they start, so one that is still under way counts too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use oncue::Time;
 use parking_lot::Mutex;
 
-/// The last two connections that had a value saved, latest first, and when they did.
+/// The last two connections that started such a write, latest first, and when they did.
 type Latest = [(u64, Time); 2];
 
 pub(crate) struct Authors {
@@ -30,18 +31,20 @@ pub(crate) struct Author {
 }
 
 impl Author {
-    pub(crate) fn new(all: &Arc<Authors>) -> Arc<Self> {
-        Arc::new(Self { all: Arc::clone(all), number: all.count.fetch_add(1, Relaxed) })
+    pub(crate) fn new(all: &Arc<Authors>) -> Self {
+        Self { all: Arc::clone(all), number: all.count.fetch_add(1, Relaxed) }
     }
 
-    pub(crate) fn note_stored(&self, shard: usize) {
+    /// Comes before the write starts.
+    pub(crate) fn note_store(&self, shard: usize) {
         let mut latest = self.all.shards[shard].lock();
         *latest = [(self.number, oncue::now()), self.other_in(&latest)];
     }
 
-    /// The time after which no other connection has had a value saved in the shard.
-    pub(crate) fn alone_since(&self, shard: usize) -> Time {
-        self.other_in(&self.all.shards[shard].lock()).1
+    /// Tells `start` when another connection last stored in the shard. None does until it returns.
+    pub(crate) fn while_alone<T>(&self, shard: usize, start: impl FnOnce(Time) -> T) -> T {
+        let latest = self.all.shards[shard].lock();
+        start(self.other_in(&latest).1)
     }
 
     fn other_in(&self, latest: &Latest) -> (u64, Time) {

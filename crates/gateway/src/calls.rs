@@ -47,7 +47,7 @@ pub(crate) struct ShardRead {
 pub(crate) struct Calls<Session> {
     pub(crate) session: Session,
     pub(crate) background: Arc<Share>,
-    author: Arc<Author>,
+    author: Author,
     account: Arc<Account>,
     stats: Arc<Stats>,
     unsent: Round,
@@ -90,7 +90,7 @@ impl<Session: Store> Calls<Session> {
         account: &Arc<Account>,
         stats: &Arc<Stats>,
         background: Arc<Share>,
-        author: Arc<Author>,
+        author: Author,
     ) -> Self {
         let (unsent, unsent_keys, rounds_sent, reads, writes) = Default::default();
         let session = session.within(account.clone());
@@ -132,21 +132,13 @@ impl<Session: Store> Calls<Session> {
             Action::Read | Action::Look(_) => return self.seat(step, seat.index as usize),
         };
         let (kind, stats) = (Kind::of(&change), Arc::clone(&self.stats));
-        let (author, is_overtaken) = (Arc::clone(&self.author), self.is_overtaken(&step));
-        let write = Write::new(&step.key[..], change);
-        let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
-        let call = if is_overtaken {
-            let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };
-            Box::pin(async { Outcome::Response(Err(error)) })
-        } else {
-            self.session_for(&step).write_retrying(step.deadline, step.shard, write, retry)
-        };
+        if matches!(kind, Kind::Store | Kind::Swap | Kind::Increment | Kind::Decrement) {
+            self.author.note_store(step.shard);
+        }
+        let call = self.call(&step, Write::new(&step.key[..], change));
         self.writes.push(Box::pin(async move {
             let result = result_of_write(call.await);
             result.iter().for_each(|&reply| stats.count_written(kind, reply));
-            if let Ok(Reply::Stored { .. } | Reply::Number(_) | Reply::Counted { .. }) = result {
-                author.note_stored(step.shard);
-            }
             if let Some(ticket) = ticket {
                 ticket.give_back(result.is_ok(), oncue::now());
             }
@@ -158,12 +150,21 @@ impl<Session: Store> Calls<Session> {
         }));
     }
 
-    /// Whether it is a flush that would erase what another connection saved well after it was due.
-    fn is_overtaken(&self, step: &Step) -> bool {
+    /// A flush fails if it would erase what another connection stored well after it was due.
+    fn call(&self, step: &Step, write: Write) -> Call<Outcome<Reply>> {
+        let retry = if step.permit.is_some() { Retry::Patiently } else { Retry::Briefly };
+        let start =
+            || self.session_for(step).write_retrying(step.deadline, step.shard, write, retry);
         let (&Action::Flush(delay), Some(timing)) = (&step.action, step.timing) else {
-            return false;
+            return start();
         };
-        self.author.alone_since(step.shard) - timing.from > delay + PROMPT_TIME
+        self.author.while_alone(step.shard, |since| {
+            if since - (timing.from - timing.doubt) <= delay + PROMPT_TIME {
+                return start();
+            }
+            let error = CallError { kind: ErrorKind::Service, message: OVERTAKEN.into() };
+            Box::pin(async { Outcome::Response(Err(error)) })
+        })
     }
 
     fn session_for(&self, step: &Step) -> Cow<'_, Session> {

@@ -84,6 +84,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     /// Serves the client until it leaves.
     pub(crate) async fn serve(
         stream: Client,
+        opened_at: Time,
         session: Session,
         shared: &Shared,
         progress: Progress,
@@ -105,7 +106,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             progress,
             alarm,
             starved_since,
-            arrivals: Arrivals::new(&shared.pulse),
+            arrivals: Arrivals::new(&shared.pulse, opened_at),
             may_never_read: true,
             stage: Stage::Open,
             peer_checked_at: oncue::now(),
@@ -156,11 +157,21 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         if now - self.peer_checked_at >= PEER_CHECK_INTERVAL / 2 {
             self.peer_checked_at = now;
             self.socket.tcp().into_iter().for_each(tcp::end_if_peer_has_gone);
+            self.recount_segments();
         }
         if let Some(&since) = self.shared.stopping_since.get()
             && self.socket.blocked_since().is_some_and(|it| now - it.max(since) >= LAST_REPLY_TIME)
         {
             self.socket.give_up_output();
+        }
+    }
+
+    /// That takes two system calls, which is too many for each time that the socket is empty.
+    fn recount_segments(&mut self) {
+        if let Some(count) = self.socket.segments_received()
+            && self.socket.unread_bytes() == 0
+        {
+            self.arrivals.note_segments_read(count);
         }
     }
 
@@ -242,7 +253,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                         has_read |= self.pipeline.end_batch();
                         self.pipeline.note_drained(now);
                         self.wind_down(now);
-                        is_drained = true;
+                        // Tokio may be yet to hear of a new socket's input, or of a pause's.
+                        is_drained = bytes_read > 0
+                            || self.arrivals.was_drained()
+                            || self.socket.unread_bytes() == 0;
                         break;
                     }
                 }
@@ -289,7 +303,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let begun = self.parser.begun(&self.socket.input);
         if let Stage::Parting(parting) = &mut self.stage {
             let has_half_a_write = self.parser.noreply_value().is_some()
-                || begun == Begun::Line && self.pipeline.has_had_unheeded();
+                || begun == Begun::Line
+                    && self.pipeline.has_had_unheeded()
+                    && self.parser.may_be_unheeded(&self.socket.input);
             match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
                 Verdict::Quiet if can_close && has_half_a_write => self.shared.note_cut_short(),
                 Verdict::Quiet if can_close => {}
@@ -346,7 +362,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         while !self.is_leaving() {
             let request = self.parser.next(&mut self.socket.input, unix_time);
             if self.parser.has_met_date() {
-                self.pipeline.count_times_from(Timing { from: read_at, is_date: true });
+                self.pipeline.count_times_from(Timing::of_dates(read_at));
             }
             let Some(request) = request else { return };
             if let Command::FlushAll(delay) = request.command
@@ -354,8 +370,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 && (delay.is_zero() || !self.parser.has_met_date())
             {
                 // Its client has gone on while it lay in the socket, and others may have stored.
-                let from = self.socket.last_arrival().unwrap_or(self.arrivals.earliest());
-                self.pipeline.count_times_from(Timing { from, is_date: false });
+                let from = self.socket.last_arrival();
+                let doubt = self.arrivals.doubt(from, self.socket.segments_received());
+                self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
             }
             self.socket.note_whole_request();
             if request.command.is_write() && !self.socket.input.is_empty() {

@@ -269,13 +269,16 @@ async fn serve_tcp(
     progress: Progress,
 ) -> io::Result<()> {
     let mut socket = tcp::Accepted::new(stream)?;
+    // A pause between these two only makes it seem older.
+    let opened_at = oncue::now() - tcp::age_when_new(&socket.0);
     let ended_by = match &shared.tls {
-        None => Connection::serve(&mut socket.0, store, shared, progress).await?,
+        None => Connection::serve(&mut socket.0, opened_at, store, shared, progress).await?,
         Some(acceptor) => {
             let stream = tls::accept(acceptor, &mut socket.0).await;
             shared.stats.add(Counter::FailedHandshakes, stream.is_err().into());
             let mut stream = stream?;
-            let ended_by = Connection::serve(&mut *stream, store, shared, progress).await?;
+            let ended_by =
+                Connection::serve(&mut *stream, opened_at, store, shared, progress).await?;
             tls::say_goodbye(&mut stream).await;
             ended_by
         }
@@ -294,7 +297,7 @@ pub async fn serve_one(
     limits: Limits,
 ) -> io::Result<()> {
     let shared = Shared::new(limits, store.clone());
-    Connection::serve(socket::in_memory(stream), store, &shared, Progress::default())
+    Connection::serve(socket::in_memory(stream), oncue::now(), store, &shared, Progress::default())
         .await
         .map(drop)
 }

@@ -386,7 +386,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             let Request { command, frame, .. } = request;
             let (command, charge) = self.pay_for(command, is_unheeded, 0);
             let (steps, request) = (self.steps_in(&command), Request { command, noreply, frame });
-            let timing = timing.or(is_unheeded.then_some(Timing { from: now, is_date: false }));
+            let timing = timing.or(is_unheeded.then_some(Timing::of_durations(now)));
             let held = Held { request, steps, deadline: self.deadline, timing, charge };
             self.waiting.push(held, &self.shared.turns);
         }
@@ -494,7 +494,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             };
             if let Some(step) = blocked {
                 // The store counts a `noreply` write's wait only from when it is started.
-                let timing = timing.or(is_unheeded.then_some(Timing { from: now, is_date: false }));
+                let timing = timing.or(is_unheeded.then_some(Timing::of_durations(now)));
                 self.order.wait_last(Step { timing, ..step });
             }
         }
@@ -567,6 +567,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Starts the step or refuses it, or gives it back if it has to wait.
+    #[expect(clippy::result_large_err, reason = "it gives back its argument, which is no error")]
     fn try_start(&mut self, step: Step, now: Time) -> Result<(), Step> {
         let (may_refuse, time_left) = (step.permit.is_none(), step.deadline - now);
         let has_background = !self.calls.background.is_empty();

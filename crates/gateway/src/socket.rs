@@ -33,11 +33,6 @@ const ACKNOWLEDGED_BYTES_MIN: usize = 8 << 10;
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
     /// The socket beneath it, if there is one.
     fn tcp(&self) -> Option<&TcpStream>;
-
-    /// Whether it has taken input from that which it has yet to give out.
-    fn holds_input(&self) -> bool {
-        false
-    }
 }
 
 impl Stream for &mut TcpStream {
@@ -131,12 +126,14 @@ impl<Client: Stream> Socket<Client> {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
     }
 
-    /// When the last request that was taken came, if nothing has come since.
-    pub(crate) fn last_arrival(&self) -> Option<Time> {
-        let age = tcp::input_age(self.tcp()?);
-        let is_last =
-            self.input.is_empty() && !self.stream.holds_input() && self.unread_bytes() == 0;
-        is_last.then(|| oncue::now() - age)
+    /// When the last input came, at the latest.
+    pub(crate) fn last_arrival(&self) -> Time {
+        let age = self.tcp().map_or(Duration::ZERO, tcp::input_age);
+        oncue::now() - age
+    }
+
+    pub(crate) fn segments_received(&self) -> Option<u32> {
+        tcp::segments_received(self.tcp()?)
     }
 
     pub(crate) fn tcp(&self) -> Option<&TcpStream> {

@@ -50,9 +50,13 @@ pub struct InfoStart {
     _congestion: u8,
     retransmits: u8,
     probes: u8,
-    _others: [u32; 12],
+    _others: [u32; 10],
+    last_data_sent_ms: u32,
+    _last_ack_sent_ms: u32,
     last_data_received_ms: u32,
     last_ack_received_ms: u32,
+    _more: [u32; 23],
+    data_segments_received: u32,
 }
 
 impl InfoStart {
@@ -146,6 +150,16 @@ pub(crate) fn input_age(stream: &TcpStream) -> Duration {
     Duration::from_millis(age_ms.saturating_sub(TICK_MS_MAX).into())
 }
 
+/// How long ago a socket that has sent nothing was opened, which may be long before it is accepted.
+pub(crate) fn age_when_new(stream: &TcpStream) -> Duration {
+    Duration::from_millis(getsockopt(stream, Info).map_or(0, |info| info.last_data_sent_ms).into())
+}
+
+/// In how many segments all its input has come. The count wraps.
+pub(crate) fn segments_received(stream: &TcpStream) -> Option<u32> {
+    getsockopt(stream, Info).ok().map(|info| info.data_segments_received)
+}
+
 /// How much has arrived and is still to be read.
 pub(crate) fn unread_bytes(stream: &TcpStream) -> usize {
     rustix::io::ioctl_fionread(stream).map_or(0, |bytes| bytes as usize)
@@ -195,6 +209,20 @@ mod tests {
             std::mem::offset_of!(InfoStart, last_ack_received_ms),
             std::mem::offset_of!(libc::tcp_info, tcpi_last_ack_recv)
         );
+    }
+
+    #[tokio::test]
+    async fn the_kernel_dates_a_new_socket_and_counts_its_segments() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (before, tick) = (oncue::now(), Duration::from_millis(TICK_MS_MAX.into()));
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::time::sleep(20 * tick).await;
+        client.write_all(b"a").await.unwrap();
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.read_u8().await.unwrap();
+        let age = age_when_new(&stream);
+        assert!(age >= 10 * tick && age <= 2 * (oncue::now() - before), "{age:?}");
+        assert_eq!(segments_received(&stream), Some(1));
     }
 
     #[tokio::test]

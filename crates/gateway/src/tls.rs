@@ -23,10 +23,6 @@ impl Stream for &mut Secured<'_> {
     fn tcp(&self) -> Option<&TcpStream> {
         Some(self.get_ref().0)
     }
-
-    fn holds_input(&self) -> bool {
-        !self.get_ref().1.wants_read()
-    }
 }
 
 pub(crate) async fn accept<'a>(

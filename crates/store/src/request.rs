@@ -39,7 +39,7 @@ pub struct WriteRequest {
 /// *stamp*, which is its log time, and an attempt that has that is no older.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlushWait {
-    /// How long ago it was due when the attempt left, if it was.
+    /// How long ago it can have been due when the attempt left, if it can.
     pub overdue: Option<Duration>,
     /// An earlier attempt got no answer, so it is not prompt however little it is overdue.
     pub is_repeated: bool,
@@ -47,6 +47,8 @@ pub struct FlushWait {
     pub stamp_ms: Option<u64>,
     /// How many stamps in a row were too old by the time that they came back.
     pub stale_stamps: u32,
+    /// How long its first stamp took to fetch.
+    pub round_trip: Duration,
 }
 
 impl FlushWait {
@@ -55,6 +57,14 @@ impl FlushWait {
     pub(crate) fn way(self, time_ms: u64) -> Option<Duration> {
         let way = Duration::from_millis(time_ms.checked_sub(self.stamp_ms?)?);
         (way < PROMPT_TIME * self.stale_stamps.max(1)).then_some(way)
+    }
+
+    /// Whether it has met no fault, if its attempt took `way`. It is allowed three round trips:
+    /// that of the request ahead of it, its stamp's and its own. One that was held up says nothing
+    /// of the path, so the shorter of the two that were measured stands for each.
+    pub(crate) fn is_prompt(self, way: Duration) -> bool {
+        let allowed = PROMPT_TIME + 3 * self.round_trip.min(way).min(PROMPT_TIME);
+        !self.is_repeated && self.overdue.is_none_or(|it| it.saturating_add(way) < allowed)
     }
 }
 

@@ -47,6 +47,32 @@ impl Outage {
         self.cluster.nodes.servers.iter().for_each(|server| signal(server.pid, Signal::SIGCONT));
     }
 
+    /// It is over, and the counter is 0.
+    fn ended(gateway_flags: &[&str]) -> Self {
+        let outage = Self::begin(gateway_flags);
+        outage.end();
+        outage
+    }
+
+    fn pause_gateway<T>(&self, meanwhile: impl FnOnce() -> T) -> T {
+        signal(self.gateway.pid(), Signal::SIGSTOP);
+        wait_until("it stops", || is_frozen(self.gateway.pid()));
+        let result = meanwhile();
+        signal(self.gateway.pid(), Signal::SIGCONT);
+        result
+    }
+
+    fn set_counter_elsewhere(&self) {
+        assert_eq!(insist(&mut self.cluster.connect(0), "set n 0 0 1\r\n7\r\n"), ["STORED"]);
+    }
+
+    fn wait_for_flushes(&self, count: usize) {
+        let mut watcher = self.connect();
+        wait_until("they end", || {
+            watcher.stat("cmd_flush") == count && watcher.stat("pending_noreply") == 0
+        });
+    }
+
     fn connect(&self) -> Memcached {
         Memcached::connect(self.address)
     }
@@ -172,6 +198,16 @@ fn a_stop_fails_if_it_leaves_half_of_a_noreply_write() {
 }
 
 #[test]
+fn a_stop_passes_if_it_leaves_only_half_of_a_read() {
+    let mut outage = Outage::ended(&[]);
+    let client = outage.connect();
+    client.send("incr n 1 noreply\r\nget n");
+    wait_until("it is saved", || outage.counter() == "1");
+    signal(outage.gateway.pid(), Signal::SIGTERM);
+    assert!(outage.gateway.wait().success());
+}
+
+#[test]
 fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
     let mut outage = Outage::begin(&[]);
     let mut client = outage.cluster.connect(0);
@@ -260,6 +296,86 @@ fn a_flush_that_waits_behind_unread_replies_erases_no_later_value_of_its_own_gat
     assert_eq!(outage.counter(), "7");
 }
 
+#[test]
+fn a_flush_that_waits_behind_a_crowd_to_be_accepted_erases_no_later_value() {
+    let outage = Outage::ended(&["--connection-threads", "1"]);
+    let _clients = outage.pause_gateway(|| {
+        let crowd = Vec::from_iter((0..900).map(|_| outage.connect()));
+        crowd.iter().for_each(|client| client.send(&"get n\r\n".repeat(8)));
+        let client = outage.connect();
+        client.send("flush_all noreply\r\n");
+        thread::sleep(TIMEOUT);
+        outage.set_counter_elsewhere();
+        client.send("quit\r\n");
+        (crowd, client)
+    });
+    outage.wait_for_flushes(1);
+    assert_eq!(outage.counter(), "7");
+}
+
+#[test]
+fn a_paused_gateways_flush_erases_no_later_write_of_its_other_connections() {
+    let outage = Outage::ended(&[]);
+    let mut other = outage.connect();
+    for round in 1..=5 {
+        insist(&mut other, "set n 0 0 1\r\n0\r\n");
+        let _client = outage.pause_gateway(|| {
+            let client = outage.connect();
+            client.send("flush_all noreply\r\n");
+            thread::sleep(TIMEOUT);
+            other.send("set n 0 0 1 noreply\r\n7\r\n");
+            client
+        });
+        outage.wait_for_flushes(round);
+        assert_eq!(insist(&mut other, "mg n v\r\n"), ["VA 1", "7"]);
+    }
+}
+
+#[test]
+fn a_pause_brings_no_delayed_flush_forward() {
+    delayed_flush_at_the_end_of_a_pause(|_| {}, &["flush_all 2 noreply\r\n", "mn\r\n"]);
+}
+
+#[test]
+fn a_pause_fails_no_flush_for_a_value_that_is_known_to_be_older() {
+    let requests = ["flush_all 2 noreply\r\nmn\r\n"];
+    delayed_flush_at_the_end_of_a_pause(Outage::set_counter_elsewhere, &requests);
+}
+
+fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
+    let outage = Outage::ended(&[]);
+    let mut client = TcpStream::connect(outage.address).unwrap();
+    client.set_nodelay(true).unwrap();
+    let sent_at = outage.pause_gateway(|| {
+        thread::sleep(Duration::from_secs(3));
+        before(&outage);
+        let sent_at = Instant::now();
+        segments.iter().for_each(|it| client.write_all(it.as_bytes()).unwrap());
+        sent_at
+    });
+    outage.wait_for_flushes(1);
+    let mut reader = outage.connect();
+    assert_eq!(reader.stat("failed_noreply"), 0);
+    wait_until("it comes", || insist(&mut reader, "mg n\r\n") == ["EN"]);
+    assert!(sent_at.elapsed() > Duration::from_millis(1900));
+}
+
+#[test]
+#[ignore = "known bug: a-late-flush-can-pass-for-a-prompt-one"]
+fn a_delayed_flush_that_waits_in_a_busy_socket_erases_nothing_that_is_saved_after_it_was_due() {
+    let outage = Outage::ended(&[]);
+    let client = outage.connect();
+    outage.pause_gateway(|| {
+        client.send("flush_all 3 noreply\r\n");
+        thread::sleep(Duration::from_secs(4));
+        client.send("mn\r\n");
+    });
+    outage.wait_for_flushes(1);
+    outage.set_counter_elsewhere();
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(outage.counter(), "7");
+}
+
 /// Its client sends `more` just before the gateway goes on.
 fn flush_at_a_paused_gateway(more: &str) {
     let outage = Outage::begin(&[]);
@@ -333,6 +449,25 @@ fn a_waiting_value_keeps_its_unix_time_though_an_add_waits_behind_it() {
     thread::sleep(Duration::from_millis(5100));
     outage.end_and_drain();
     assert_eq!(insist(&mut outage.connect(), "get n\r\n"), ["END"]);
+}
+
+#[test]
+fn a_waiting_touch_finds_the_dated_value_that_an_add_has_left_in_place() {
+    let outage = Outage::begin(&[]);
+    let (client, date) = (outage.connect(), UNIX_EPOCH.elapsed().unwrap().as_secs() + 5);
+    for (key, between) in [
+        ("a", format!("add a 0 {date} 1 noreply\r\n8\r\n")),
+        ("b", "add b 0 2 1 noreply\r\n8\r\n".repeat(2)),
+        ("c", format!("ma c q N{date} J0 D2\r\n")),
+    ] {
+        let touch = format!("touch {key} 1000 noreply\r\n");
+        client.send(&format!("set {key} 0 {date} 1 noreply\r\n7\r\n{between}{touch}"));
+    }
+    drop(client);
+    thread::sleep(Duration::from_millis(5100));
+    outage.end_and_drain();
+    let values = insist(&mut outage.connect(), "mg a v\r\nmg b v\r\nmg c v\r\n");
+    assert_eq!(values, ["VA 1", "7", "VA 1", "7", "VA 1", "9"]);
 }
 
 #[test]

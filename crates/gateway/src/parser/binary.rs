@@ -33,8 +33,17 @@ pub struct Frame {
 
 impl Frame {
     pub(super) fn is_quiet_change(&self) -> bool {
-        self.is_quiet && !matches!(self.operation, Operation::Get { .. } | Operation::Quit)
+        is_quiet_change((self.operation, self.is_quiet))
     }
+}
+
+fn is_quiet_change((operation, is_quiet): (Operation, bool)) -> bool {
+    is_quiet && !matches!(operation, Operation::Get { .. } | Operation::Quit)
+}
+
+/// Judges a request by its `start`.
+pub(super) fn may_be_quiet_change(start: &[u8]) -> bool {
+    start.get(1).is_none_or(|&opcode| is_quiet_change(operation(opcode)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

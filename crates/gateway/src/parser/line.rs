@@ -219,3 +219,12 @@ pub(super) fn ttl_of(seconds: u32, unix_time: &UnixTime) -> Ttl {
         seconds => Some(Duration::from_secs(seconds).saturating_sub(unix_time.read())),
     }
 }
+
+/// Whether a line with this `start` could be of a write that takes `noreply` or `q`.
+pub(super) fn may_be_write(start: &[u8]) -> bool {
+    let mut words = start.trim_ascii_start().split(u8::is_ascii_whitespace);
+    let (name, is_whole) = (words.next().unwrap_or_default(), words.next().is_some());
+    "set add replace append prepend cas delete incr decr touch flush_all ms md ma"
+        .split(' ')
+        .any(|it| it.as_bytes().starts_with(name) && (!is_whole || it.len() == name.len()))
+}

@@ -304,6 +304,14 @@ impl Parser {
         }
     }
 
+    /// Whether the unfinished line or header in `input` could be of a `noreply` or quiet write.
+    pub(crate) fn may_be_unheeded(&self, input: &[u8]) -> bool {
+        match &self.protocol {
+            Protocol::Text(_) => line::may_be_write(input),
+            Protocol::Binary(_) => binary::may_be_quiet_change(input),
+        }
+    }
+
     /// If the unfinished request is a `noreply` or quiet write, its key, and the size of its value
     /// and its end.
     pub(crate) fn noreply_value(&self) -> Option<(&[u8], usize)> {

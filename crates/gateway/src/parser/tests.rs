@@ -172,3 +172,15 @@ fn keys_are_counted_and_checked_wherever_they_lie_and_however_they_are_padded() 
         assert_eq!(Vec::from_iter(keys.iter_shared()), expected);
     }
 }
+
+#[test]
+fn half_a_read_is_told_from_half_a_write() {
+    assert!(
+        ["s", " set k", "m", "ma ", "flush_all"].iter().all(|it| line::may_be_write(it.as_bytes()))
+    );
+    assert!(
+        !["g", "get a", "mg k", "mn\r", "st"].iter().any(|it| line::may_be_write(it.as_bytes()))
+    );
+    let is_write = [0x11, 0x01, 0x0d].map(|opcode| binary::may_be_quiet_change(&[0x80, opcode]));
+    assert_eq!(is_write, [true, false, false]);
+}

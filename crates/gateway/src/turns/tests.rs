@@ -61,7 +61,8 @@ async fn connect_to(shared: &Arc<Shared>, store: &Costly, count: usize) -> Vec<C
     for _ in 0..count {
         let ((client, stream), store, shared) = (duplex(1 << 20), store.clone(), shared.clone());
         tokio::spawn(async move {
-            Connection::serve(in_memory(stream), store, &shared, Progress::default()).await
+            Connection::serve(in_memory(stream), oncue::now(), store, &shared, Progress::default())
+                .await
         });
         let mut client = BufReader::new(client);
         ask(&mut client, "mn\r\n").await;

@@ -11,7 +11,7 @@ use super::rounds::Queued;
 use super::settings::PRESENCE;
 use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
-use crate::request::{PROMPT_TIME, REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
+use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
 use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
 use crate::wire::Known;
 use crate::{
@@ -218,7 +218,7 @@ impl Replica {
         let time_ms = self.log_time_ms();
         let way = wait.way(time_ms).ok_or(Refusal::Unstamped { stamp_ms: time_ms })?;
         let overdue = wait.overdue.map(|overdue| overdue.saturating_add(way));
-        let Some(overdue) = overdue.filter(|&it| it >= PROMPT_TIME || wait.is_repeated) else {
+        let Some(overdue) = overdue.filter(|_| !wait.is_prompt(way)) else {
             return Ok(());
         };
         if self.state.summary.term != self.term() {

@@ -8,7 +8,6 @@
 //! Likewise a later flush may have been sent in time to replace a delayed one, which must then
 //! erase nothing.
 
-use std::collections::hash_map::Entry;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -21,23 +20,25 @@ use crate::{Time, Write};
 /// Set once a later write relies on the value of the write that holds this, or replaces
 /// its flush.
 #[derive(Debug)]
-pub(super) struct Reliance(Arc<AtomicBool>);
+pub(super) struct Reliance(Arc<Watched>);
 
 impl Reliance {
     pub(super) fn is_set(&self) -> bool {
-        self.0.load(Relaxed)
+        self.0.is_relied_on.load(Relaxed)
     }
 }
 
 /// By the hash of its key, the latest patient write that gives a time to live.
 #[derive(Debug, Default)]
-pub(super) struct Expiring(FxHashMap<u64, Watched>);
+pub(super) struct Expiring(FxHashMap<u64, Weak<Watched>>);
 
 #[derive(Debug)]
 struct Watched {
     expires_at: Time,
     is_date: bool,
-    reliance: Weak<AtomicBool>,
+    is_relied_on: AtomicBool,
+    /// The write whose value the key may still have after this one, as it does after an add.
+    earlier: Weak<Watched>,
 }
 
 impl Expiring {
@@ -50,12 +51,12 @@ impl Expiring {
             false => write.outlasts_old_value(),
         };
         if !self.0.is_empty()
-            && let Entry::Occupied(earlier) = self.0.entry(hash_of(write))
-            && matters(earlier.get())
-            && let Watched { expires_at, reliance, .. } = earlier.remove()
-            && let Some(reliance) = reliance.upgrade()
+            && let Some(latest) = self.0.get_mut(&hash_of(write))
         {
-            reliance.store(sent_at < expires_at, Relaxed);
+            while let Some(watched) = latest.upgrade().filter(|it| matters(it)) {
+                watched.is_relied_on.store(sent_at < watched.expires_at, Relaxed);
+                *latest = watched.earlier.clone();
+            }
         }
     }
 
@@ -67,13 +68,15 @@ impl Expiring {
         open_max: usize,
     ) -> Reliance {
         if self.0.len() > 2 * open_max {
-            self.0.retain(|_, watched| watched.reliance.strong_count() > 0);
+            self.0.retain(|_, watched| watched.strong_count() > 0);
             self.0.shrink_to(2 * open_max);
         }
-        let reliance = Arc::default();
-        let watched = Watched { expires_at, is_date, reliance: Arc::downgrade(&reliance) };
-        self.0.insert(hash_of(write), watched);
-        Reliance(reliance)
+        let latest = self.0.entry(hash_of(write)).or_default();
+        let earlier = if write.outlasts_old_value() { latest.clone() } else { Weak::new() };
+        let watched =
+            Arc::new(Watched { expires_at, is_date, is_relied_on: false.into(), earlier });
+        *latest = Arc::downgrade(&watched);
+        Reliance(watched)
     }
 }
 

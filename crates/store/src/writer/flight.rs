@@ -36,9 +36,10 @@ pub(super) struct Flight<Tag> {
     pub(super) sent_at: Time,
     /// How long its most overdue flush was so at the last attempt, and which write that is.
     pub(super) overdue: Option<(Duration, usize)>,
-    /// These two are as in its [`FlushWait`].
+    /// These three are as in its [`FlushWait`].
     pub(super) stamp_ms: Option<u64>,
     pub(super) stale_stamps: u32,
+    round_trip: Option<Duration>,
 }
 
 impl<Tag> Flight<Tag> {
@@ -61,6 +62,7 @@ impl<Tag> Flight<Tag> {
             overdue: None,
             stamp_ms: None,
             stale_stamps: 0,
+            round_trip: None,
         }
     }
 
@@ -90,6 +92,13 @@ impl<Tag> Flight<Tag> {
         writes.filter(|(_, callers)| !callers.is_empty())
     }
 
+    pub(super) fn note_sent(&mut self, now: Time) {
+        if self.stamp_ms.is_some() {
+            self.round_trip.get_or_insert(now.saturating_sub(self.sent_at));
+        }
+        self.sent_at = now;
+    }
+
     /// [Updates](Callers::update) the writes of an attempt.
     pub(super) fn update(&mut self, now: Time) {
         let writes = self.request.writes.iter_mut().zip(&mut self.callers).zip(0..);
@@ -108,6 +117,7 @@ impl<Tag> Flight<Tag> {
             is_repeated: self.unknown > 0,
             stamp_ms: self.stamp_ms,
             stale_stamps: self.stale_stamps,
+            round_trip: self.round_trip.unwrap_or_default(),
         })
     }
 

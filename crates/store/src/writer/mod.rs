@@ -80,6 +80,21 @@ pub struct Timing<Moment = Time> {
     pub from: Moment,
     /// They stand for dates, and so would end no later had the write been sent later.
     pub is_date: bool,
+    /// A flush may have been sent this much sooner. That never brings it forward, but counts
+    /// towards how late it is.
+    pub doubt: Duration,
+}
+
+impl<Moment> Timing<Moment> {
+    /// For times that were given as durations.
+    pub fn of_durations(from: Moment) -> Self {
+        Self { from, is_date: false, doubt: Duration::ZERO }
+    }
+
+    /// For times that were given as dates.
+    pub fn of_dates(from: Moment) -> Self {
+        Self { is_date: true, ..Self::of_durations(from) }
+    }
 }
 
 /// How a write ended.
@@ -259,8 +274,8 @@ impl<Tag> Writer<Tag> {
             return self.ended.push((tag, Ending::Busy));
         }
         self.writes_taken += 1;
-        let (timed_at, is_date) = (timing.map(|it| it.from), timing.is_some_and(|it| it.is_date));
-        let mut callers = Callers::new((&write, timed_at), deadline, retry, tag, self.writes_taken);
+        let is_date = timing.is_some_and(|it| it.is_date);
+        let mut callers = Callers::new((&write, timing), deadline, retry, tag, self.writes_taken);
         let sent_at = callers.timed_at().unwrap_or(self.polled_at);
         self.expiring.note_follower(&write, sent_at, callers.has_patient());
         if callers.has_patient()
@@ -511,7 +526,7 @@ impl<Tag> Writer<Tag> {
         let flight = self.flight.as_mut().expect("a write waits");
         self.phase = Phase::Sent;
         flight.attempts += 1;
-        flight.sent_at = now;
+        flight.note_sent(now);
         if flight.is_patient {
             flight.extensions = flight.extensions.min(PATIENT_EXTENSIONS_MAX);
             if flight.attempts > ATTEMPTS_WITH_SHORT_PAUSE {

@@ -6,7 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::backlog::is_flush;
 use super::expiring::Reliance;
-use super::{Ending, RETRY_TIME, Retry};
+use super::{Ending, RETRY_TIME, Retry, Timing};
 use crate::request::PROMPT_TIME;
 use crate::{Change, Reply, Time, Write};
 
@@ -64,6 +64,8 @@ pub(super) struct Callers<Tag> {
     timed_at: Option<Time>,
     /// Its caller has named that time, so even a short wait counts.
     is_timed_exactly: bool,
+    /// As in its [`Timing`].
+    doubt: Duration,
     /// Those times as they were given, once any has been shortened.
     full_times: Option<Box<[Duration]>>,
     pub(super) reliance: Option<Reliance>,
@@ -78,7 +80,7 @@ pub(super) struct Callers<Tag> {
 
 impl<Tag> Callers<Tag> {
     pub(super) fn new(
-        (write, timed_at): (&Write, Option<Time>),
+        (write, timing): (&Write, Option<Timing>),
         deadline: Time,
         retry: Retry,
         tag: Tag,
@@ -87,8 +89,9 @@ impl<Tag> Callers<Tag> {
         let pushed_at = (retry == Retry::Patiently).then(|| deadline.saturating_sub(RETRY_TIME));
         Self {
             list: smallvec![Caller { deadline, retry, is_adopted: false, tag }],
-            timed_at: timed_at.or(pushed_at),
-            is_timed_exactly: timed_at.is_some(),
+            timed_at: timing.map(|it| it.from).or(pushed_at),
+            is_timed_exactly: timing.is_some(),
+            doubt: timing.map_or(Duration::ZERO, |it| it.doubt),
             full_times: None,
             reliance: None,
             is_replaced: false,
@@ -197,7 +200,7 @@ impl<Tag> Callers<Tag> {
     }
 
     /// Takes the time that `write` has waited from its times to live, so that a late value expires,
-    /// and a late flush comes, when its caller meant. Returns how long ago a flush was due.
+    /// and a late flush comes, when its caller meant. Returns how overdue a flush may be.
     fn age(&mut self, write: &mut Write, now: Time) -> Option<Duration> {
         // A flush that has adopted patient writes may go on long after its own caller has gone.
         self.timed_at = self.timed_at.or(self.has_patient().then_some(now));
@@ -213,6 +216,6 @@ impl<Tag> Callers<Tag> {
         for (time, &full) in write.times().zip(&*full) {
             *time = full.saturating_sub(waited).max(full.min(kept));
         }
-        waited.checked_sub(*full.first().filter(|_| is_flush(write))?)
+        waited.saturating_add(self.doubt).checked_sub(*full.first().filter(|_| is_flush(write))?)
     }
 }

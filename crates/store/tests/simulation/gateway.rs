@@ -59,7 +59,7 @@ impl Gateway {
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
-        let timed = (write.clone(), is_dated.then_some(Timing { from: now, is_date: true }));
+        let timed = (write.clone(), is_dated.then_some(Timing::of_dates(now)));
         let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         self.sent.push(Sent { write, retry, is_dated, at: now, end: None });

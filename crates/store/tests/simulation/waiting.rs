@@ -79,13 +79,47 @@ fn a_flush_gets_through_a_path_that_is_always_slow() {
 }
 
 #[test]
+fn a_slow_paths_round_trips_do_not_make_a_flush_late() {
+    let late = Some(Refusal::Overtaken);
+    for (waited_ms, stamp_trip_ms, way_ms, expected) in
+        [(30, 30, 30, None), (90, 30, 30, late), (30, 1, 30, late), (30, 30, 1, late)]
+    {
+        let (mut world, mut writer) = (idle_world(), Writer::new(1 << 40, 3).shared(true));
+        let flush = Write::new("*", Change::FlushAll(Duration::ZERO));
+        writer.push_with(flush, world.now + RETRY_TIME, Retry::Patiently, ());
+        world.run_ms(waited_ms);
+        assert_eq!(ask(&mut world, 0, (request(200, Write::set("k", "v")), None)), None);
+        let verdict = (0..20).find_map(|_| {
+            let Step::Send(Attempt { replica, request, flush_wait, .. }) = writer.poll(world.now)
+            else {
+                writer.resume();
+                return None;
+            };
+            let attempt = (request.clone(), flush_wait);
+            if flush_wait.is_some_and(|it| it.stamp_ms.is_some()) {
+                world.run_ms(way_ms);
+                return Some(ask(&mut world, replica, attempt));
+            }
+            if let Some(Refusal::Unstamped { .. }) = ask(&mut world, replica, attempt.clone()) {
+                // All of a trip is on the way out, so the stamp is given at its end.
+                world.run_ms(stamp_trip_ms);
+            }
+            let refusal = ask(&mut world, replica, attempt).unwrap();
+            writer.handle_answer(Answer::Refused(refusal));
+            None
+        });
+        assert_eq!(verdict, Some(expected), "{waited_ms}, {stamp_trip_ms}, {way_ms}");
+    }
+}
+
+#[test]
 fn a_server_that_cannot_judge_an_overdue_flush_still_reads_its_request() {
     let flush = request(1, Write::new("*", Change::FlushAll(Duration::ZERO)));
     assert_eq!(flush.encode_attempt(None), encode(&flush));
     let overdue = Some(Duration::from_secs(2));
-    for wait in
-        [None, Some(FlushWait { overdue, is_repeated: true, stamp_ms: Some(7), stale_stamps: 1 })]
-    {
+    let (stamp_ms, round_trip) = (Some(7), Duration::from_millis(3));
+    let wait = FlushWait { overdue, is_repeated: true, stamp_ms, stale_stamps: 1, round_trip };
+    for wait in [None, Some(wait)] {
         let bytes = flush.encode_attempt(wait);
         assert_eq!(decode(&bytes), Ok(flush.clone()));
         assert_eq!(WriteRequest::decode_attempt(&bytes), Ok((flush.clone(), wait)));
