@@ -10,7 +10,7 @@ use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::tuning::{LOAD_MEMORY, PING_EVERY, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::tuning::{LOAD_MEMORY, PING_EVERY, REFUSAL_MARGIN_PARTS, RESPONSE_LEASE, TEND_EVERY};
 use crate::wire::{Announce, Kind, short_micros};
 use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
@@ -41,6 +41,11 @@ pub(super) struct Terms {
 }
 
 impl Terms {
+    /// The timeout for a silence that no handler explains.
+    pub(super) fn short_timeout(&self) -> Duration {
+        self.timeout.min(self.path + RESPONSE_LEASE)
+    }
+
     pub(super) fn announce(&self, (now, round_trip_us): (Time, u16), call: &Call) -> Announce {
         Announce {
             attempt: self.number,
@@ -338,7 +343,9 @@ impl<T> Caller<T> {
         let open = &self.calls[attempt.call];
         attempt.rounds += 1;
         // The gaps double, but leave a call a few more tries before its deadline.
-        let longest = attempt.timeout.max(open.call.margin().min(TEND_EVERY));
+        let third =
+            ((open.call.deadline - now) / 3).clamp(attempt.short_timeout(), attempt.timeout);
+        let longest = third.max(open.call.margin().min(TEND_EVERY));
         attempt.probe_at = now + longest.min(attempt.timeout * (1 << attempt.rounds.min(16)));
         let session = &mut self.sessions[attempt.session];
         // A server with no capacity to spare ignores a hedge.

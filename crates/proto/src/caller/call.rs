@@ -344,7 +344,7 @@ impl<T> Caller<T> {
             this.clearance == Clearance::Waiting || this.is_sending || self.backlog.is_present(now);
         // The server is at work on other attempts, and has not come to this one.
         let is_in_turn = (session.newest_heard < this.number || Some(now) < this.delayed_until)
-            && now < session.heard_at + this.timeout;
+            && now < session.heard_at + this.short_timeout();
         is_ours || is_in_turn || this.is_throttled && !session.route.is_silent()
     }
 

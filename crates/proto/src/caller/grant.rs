@@ -60,7 +60,7 @@ impl<T> Caller<T> {
     /// Nor does a slow method explain a silence while its request is being granted.
     pub(super) fn expect_word_of_request(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
-        let time = attempt.terms.path + RESPONSE_LEASE;
+        let time = attempt.short_timeout();
         if attempt.response.is_none() && time < attempt.terms.timeout {
             attempt.lease_ends_at = now + time;
             self.set_timer(self.attempts[key].call);

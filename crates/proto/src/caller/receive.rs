@@ -10,7 +10,6 @@ use super::path_mtu::Verdict;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
-use crate::tuning::RESPONSE_LEASE;
 use crate::tuning::TEND_EVERY;
 use crate::wire::{self, Direction, Frame, Reason, Report};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, Time};
@@ -301,7 +300,7 @@ impl<T> Caller<T> {
         let window = link.window_bytes_at(round_trip);
         attempt.replied_at = now;
         // The handler has ended, so its time explains no further silence.
-        attempt.terms.timeout = terms.timeout.min(terms.path + RESPONSE_LEASE);
+        attempt.terms.timeout = terms.short_timeout();
         let mut inbound = Inbound::new(size, (first, first), window);
         for (offset, piece) in std::mem::take(&mut attempt.early_pieces) {
             inbound.insert(offset, &piece, link);
