@@ -13,3 +13,4 @@
 **Cost.** In such a file, sound records are left out if they lie between two damaged places that are under 2 MiB apart. A torn end is such a place.
 
 **What is left.** A value can still pass if its record's header is of no help and the file is also cut off right after a crafted record, or if its author foresaw the bytes and checksums around it.
+`a_value_is_not_exported_as_keys_though_its_file_is_cut_just_after_it` is expected to fail.

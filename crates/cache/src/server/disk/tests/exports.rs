@@ -91,6 +91,21 @@ fn a_value_that_looks_like_a_log_is_not_exported_as_entries() {
 
 #[test]
 fn a_value_that_looks_like_a_snapshot_is_not_exported_as_keys() {
+    for harm in 0..HARMS.len() {
+        assert!(!exports_crafted_keys(|path| harm_around_value(path, harm)), "{harm}");
+    }
+}
+
+#[test]
+#[ignore = "known bug: an-export-takes-a-value-for-entries"]
+fn a_value_is_not_exported_as_keys_though_its_file_is_cut_just_after_it() {
+    assert!(!exports_crafted_keys(|path| {
+        let bytes = fs::read(path).unwrap();
+        fs::write(path, &bytes[..find(&bytes, b"after") - 40]).unwrap();
+    }));
+}
+
+fn exports_crafted_keys(harm: impl FnOnce(&Path)) -> bool {
     let folder = Folder::new();
     let save = |keys: &[&[u8]], value: &[u8]| {
         let (mut table, path) = (Table::new(0), folder.path("snapshot"));
@@ -100,12 +115,10 @@ fn a_value_that_looks_like_a_snapshot_is_not_exported_as_keys() {
     };
     // The second key has a chunk of its own.
     let value = fs::read(save(&[b"crafted 1", b"crafted 2"], &[1; 300_000])).unwrap();
-    for harm in 0..HARMS.len() {
-        let path = save(&[b"key"], &marked(&value));
-        harm_around_value(&path, harm);
-        let bytes = Vec::from_iter(snapshots::salvage(&path).unwrap().into_chunks().flatten());
-        assert!(!bytes.windows(7).any(|it| it == b"crafted"), "{harm}");
-    }
+    let path = save(&[b"key"], &marked(&value));
+    harm(&path);
+    let bytes = Vec::from_iter(snapshots::salvage(&path).unwrap().into_chunks().flatten());
+    bytes.windows(7).any(|it| it == b"crafted")
 }
 
 #[test]
