@@ -90,6 +90,9 @@ impl Policy {
         let _folder = oncue_files::share_folder(folder).map_err(failed)?;
         let mut texts = BTreeMap::<String, String>::new();
         // A server whose last caller has been removed must get a new file too.
+        for name in self.services.keys() {
+            texts.insert(checked(name)?, String::new());
+        }
         for file in folder.read_dir().map_err(failed)? {
             let name = file.map_err(failed)?.file_name();
             let name = name.to_str().and_then(|it| checked(it.strip_suffix(".credential")?).ok());

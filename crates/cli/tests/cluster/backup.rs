@@ -247,6 +247,14 @@ fn a_restore_that_the_disk_cannot_hold_deletes_nothing() {
     expect_refusal(run(&to, &restore), "room on disk");
     to.connect(0).expect(&get, &values);
 
+    // Bytes are of no use without files to put them in.
+    let space = nix::sys::statvfs::statvfs(disk.0).unwrap();
+    let inodes = space.files() - space.files_available() + 2;
+    disk.mount(&format!("remount,size=450m,nr_inodes={inodes}"));
+    std::thread::sleep(Duration::from_secs(2));
+    expect_refusal(run(&to, &format!("{restore} --check")), "room on disk");
+    disk.mount(&format!("remount,size=150m,nr_inodes={}", space.files()));
+
     // About the smallest disk that passes the check is enough.
     let passes = |mib: &u32| {
         disk.mount(&format!("remount,size={mib}m"));
@@ -260,6 +268,32 @@ fn a_restore_that_the_disk_cannot_hold_deletes_nothing() {
     wait_until("it is full", || !to.http(0, "/ready").contains(" 200 "));
     printed(run(&to, &format!("restore {path}.small --replace")));
     to.connect(0).expect(&get, &values);
+}
+
+#[test]
+fn no_keys_are_replaced_while_it_is_unknown_who_must_hold_the_new_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "4", "--shards", "1"]);
+    let (restore, servers) = (format!("restore {path} --replace"), &cluster.nodes.servers);
+    let kill = |pid| {
+        signal(pid, SIGKILL);
+        wait_until("it is gone", || is_gone(pid));
+    };
+    printed(run(&cluster, &format!("backup {path}")));
+    let (get, values) = cluster.connect(0).fill(10);
+    // The shard has nowhere to go, so the drain lasts.
+    kill(servers[3].pid);
+    printed(run(&cluster, &format!("{restore} --check")));
+    printed(run(&cluster, "cluster drain s0 --no-wait"));
+    expect_refusal(run(&cluster, &restore), "shards are moving");
+    kill(servers[0].pid);
+    expect_refusal(run(&cluster, &restore), "s0 does not answer");
+    cluster.connect(0).expect(&get, &values);
+
+    let _heir = respawn(&servers[3].command);
+    printed(run(&cluster, "cluster drain s0"));
+    printed(run(&cluster, &restore));
 }
 
 #[test]

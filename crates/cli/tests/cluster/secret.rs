@@ -251,3 +251,13 @@ fn issuing_again_keeps_the_readers_of_the_folder() {
         assert_eq!(mode_after_issue(), 0o750);
     }
 }
+
+#[test]
+fn a_server_that_has_lost_its_last_caller_gets_a_credential_in_a_new_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let policy: oncue_operate::Policy = "leaf.a.read = []\nback.a.read = ['web']".parse().unwrap();
+    let names = policy.issue(&oncue::Secret::generate(), folder.path()).unwrap();
+    assert_eq!(names, ["back", "leaf", "web"]);
+    let text = std::fs::read_to_string(folder.path().join("leaf.credential")).unwrap();
+    assert!(!text.contains("caller"));
+}

@@ -39,7 +39,17 @@ impl Disk {
         } else if spare > 0 {
             give_up_spare_if_needed(&self.folder, self.free_bytes(), reserve_bytes);
         }
-        verdict
+        let usable_bytes = verdict.usable_bytes.min(self.bytes_in_free_files(replicas));
+        Verdict { usable_bytes, ..verdict }
+    }
+
+    /// The log that the free inodes could hold, beside each first snapshot and a draft.
+    fn bytes_in_free_files(&self, replicas: &[Sizes]) -> u64 {
+        let others = replicas.iter().filter(|it| it.snapshot_bytes == 0).count() as u64 + 1;
+        // Some file systems have no fixed number, and say that they have none.
+        let space = nix::sys::statvfs::fstatvfs(&self.lock).ok().filter(|it| it.files() > 0);
+        let files = space.map_or(u64::MAX, |it| it.files_available().saturating_sub(others));
+        files.saturating_mul(super::LOG_FILE_BYTES)
     }
 
     /// Deletes the log's files up to `last`, unless there is no room for what they may still hold.

@@ -16,7 +16,7 @@ use super::archive::{self, Frame, Saved};
 use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
-use super::room::Needs;
+use super::room::{Needs, check_known};
 use crate::flags::MapFlag;
 use crate::node;
 
@@ -176,6 +176,9 @@ fn check_target(
     let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
     // This count may lag, but has the stale values and leases that a scan leaves out.
     ensure!(replaces || ready.clone().all(|it| it.keys == 0), "{name} {HAS_KEYS}");
+    if replaces {
+        check_known(map, &survey, cache)?;
+    }
     needs.check_memory(&survey, cache, old_quota_mib)?;
     if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
 }

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
 use oncue::{Client, ErrorKind, Unanswered};
-use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, admin};
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin};
 use oncue_fleet::steward::Survey;
 use pollster::block_on;
 
@@ -13,6 +13,30 @@ use super::reader::CALL_TIME;
 
 /// A server gives its log back by whole files, so about two of them stay beside the snapshots.
 const LOG_BYTES_KEPT: u64 = 32 << 20;
+
+/// A server with a full memory has its shards' writes refused. So nothing is known of the room
+/// until each one that will hold the cache has said what it holds.
+pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -> Result<()> {
+    for name in cache.shards.iter().flatten().map(|&server| &map.servers[server].name) {
+        ensure!(
+            survey.hears(name),
+            "{name} does not answer, so its room is unknown; start it, or run `oncue cluster drain \
+             {name}`"
+        );
+    }
+    let mut servers = map.servers.iter().zip(map.replica_counts());
+    ensure!(
+        map.caches.iter().all(|cache| cache.moves.is_empty())
+            && servers.all(|(server, count)| match server.state {
+                ServerState::Active => true,
+                ServerState::Filling => false,
+                _ => count == 0,
+            }),
+        "shards are moving, so their room is unknown; wait until `oncue cluster status` shows that \
+         no server is being filled or emptied"
+    );
+    Ok(())
+}
 
 /// By cache and shard, the memory that the restored keys take. Caches share their servers.
 pub(super) struct Needs<'a>(pub(super) BTreeMap<(&'a str, usize), u64>);
