@@ -1,6 +1,6 @@
 # A replaced or overruled pair that reaches nobody serves on
 
-It is fixed for `trust` where the map is in etcd and four servers are active, and open otherwise.
+It is fixed for `trust` where the map is in etcd and four servers were active before the pair was cut off, and open otherwise.
 
 **How it shows.** Two servers are frozen or cut off. An operator replaces them, or runs `trust` on the third. The two then run beside a client that knows no better, and reach no other server. They give old values, and acknowledge writes that are later set aside.
 They also do so for a round trip after a partition ends. A pair that woke beside a recorder did so for up to two seconds.
@@ -23,7 +23,7 @@ In both, s0 and s1 have the same disks, memories and clocks, and receive the sam
 
 - Three servers with a map file have nobody to ask. There the two histories differ only in one dead server, which a shard must survive.
 - With only etcd, or only recorders, a pair that was cut off and never paused serves on.
-- A replacement from copies of the disks runs no command that could wait, so the former pair has up to 4 s.
+- A replacement from copies of the disks runs no command that could wait, so the former pair has up to 4 s even where it always needs a warrant.
 - A recorder that is cut off with the pair, and that the operator drains as dead, goes on giving warrants.
 - A machine whose monotonic clock stands still while it is frozen keeps the rest of its warrant.
 

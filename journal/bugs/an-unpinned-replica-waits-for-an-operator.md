@@ -10,6 +10,6 @@ This is open.
 
 **What was weighed.** The replica could give its log up beside such a leader, as it used to. Nothing on the wire tells the two releases apart, and the log may be the last copy of saved writes.
 
-No rule can tell the two apart once the pin is lost. `a_whole_log_that_nobody_vouches_for_is_kept_and_stops_only_its_own_replica` builds the very same world as the marked test, and demands the stop, so only one of them can pass. The stop loses nothing, so it stays.
+No rule is known that tells the two apart once the pin is lost, though that is not proved. `a_whole_log_that_nobody_vouches_for_is_kept_and_stops_only_its_own_replica` builds the very same world as the marked test, and demands the stop, so only one of them can pass. The stop loses no write, so it stays. The manual at first advised trusting a sound replica, which is declined. An empty folder mends it.
 
 **Test.** `a_sound_replica_whose_snapshot_was_never_pinned_rejoins_by_itself` is expected to fail.

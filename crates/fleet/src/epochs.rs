@@ -398,7 +398,8 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     let client = client.with_timeout(ORDER_TIME);
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
-    if map.etcd.is_some() {
+    // Elsewhere a pair that is cut off serves on, so no wait would be long enough.
+    if map.warrant_need() == oncue_store::WarrantNeed::Always {
         fence(&map, &client, choices)?;
     }
     tell_shards(&map, &client, choices)

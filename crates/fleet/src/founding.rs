@@ -83,7 +83,7 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
             let count = told.len();
             told.extend(lossy.iter().chain(&new).map(|choice| choice.replica.shard_id));
             if count == 0 && new.len() == stages.len() {
-                declare_new(&map, client)?;
+                declare_new(&map, &survey, client)?;
             }
             if lossy.is_empty() {
                 failure = epochs::tell_shards(&map, client, &new).err().or(failure);
@@ -134,9 +134,10 @@ pub fn found(source: &MapSource, client: &Client, terms: Terms) -> Result<Founde
 
 /// An empty folder counts as one that has lost its records. Were the servers not told otherwise, a
 /// power cut before their first round would stop the new shards.
-fn declare_new(map: &ShardMap, client: &Client) -> Result<(), Error> {
+fn declare_new(map: &ShardMap, survey: &Survey, client: &Client) -> Result<(), Error> {
     let (client, give_up_at) = (&client.with_timeout(ANSWER_TIME), Instant::now() + FORMING_TIME);
-    let mut untold = Vec::from_iter(map.servers.iter().filter(|it| it.state.takes_shards()));
+    // One that is drained may become a recorder at any moment.
+    let mut untold = Vec::from_iter(map.servers.iter().filter(|it| survey.hears(&it.name)));
     while Instant::now() < give_up_at {
         let calls = untold.into_iter().map(async |server| {
             let outcome = admin::note_new_cluster(client, &map.cluster, server).await;

@@ -1,10 +1,23 @@
 //! Which servers watch over the others.
 
+use oncue_store::{REPLICAS_MAX, WarrantNeed};
+
 use super::ShardMap;
 
 const STEWARDS: usize = 3;
 
 impl ShardMap {
+    /// What its durable shards need. `trust` can tell the recorders only through etcd. And with
+    /// etcd alone, its outage beside one dead server would stop every shard.
+    pub fn warrant_need(&self) -> WarrantNeed {
+        let mut active = self.servers.iter().filter(|it| it.state.takes_shards());
+        match (self.etcd.is_some(), active.nth(REPLICAS_MAX).is_some()) {
+            (true, true) => WarrantNeed::Always,
+            (false, false) => WarrantNeed::Never,
+            _ => WarrantNeed::AfterPauses,
+        }
+    }
+
     /// The servers that act as stewards: the first that hold shards, in different domains if there
     /// are enough. One that is drained or gone passes the duty on, so draining gets past three dead
     /// stewards.

@@ -33,7 +33,7 @@ pub(super) fn holdings<'a>(
     shared: &Shared,
 ) -> Vec<Holding> {
     let Ok(index) = map.server_index(&shared.name) else { return Vec::new() };
-    let warrant_need = super::lookout::warrant_need(map);
+    let warrant_need = map.warrant_need();
     let holding = |(cache, shard): (&CacheEntry, usize)| {
         let servers = &cache.shards[shard];
         let coming = cache.moves.get(&shard).filter(|entry| entry.to == index);

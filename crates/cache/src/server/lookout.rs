@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use futures_util::future::join_all;
 use oncue::{Client, Failure};
-use oncue_store::{Time, WarrantNeed};
+use oncue_store::Time;
 
 use super::exchange;
 use super::inbox::Input;
@@ -18,21 +18,10 @@ use super::recorder::{CALL_TIME, ROUND, rest};
 use super::shared::Shared;
 use super::slot::Slot;
 use crate::admin::{self, Exchange};
-use crate::{REPLICAS_MAX, ServerEntry, ShardMap};
+use crate::{ServerEntry, ShardMap};
 
 /// A replica that wakes waits only 300 ms for an answer.
 const PAUSE: Duration = Duration::from_millis(80);
-
-/// What the map's durable shards need. `trust` can tell the recorders only through etcd. And with
-/// etcd alone, its outage beside one dead server would stop every shard.
-pub(super) fn warrant_need(map: &ShardMap) -> WarrantNeed {
-    let mut active = map.servers.iter().filter(|it| it.state.takes_shards());
-    match (map.etcd.is_some(), active.nth(REPLICAS_MAX).is_some()) {
-        (true, true) => WarrantNeed::Always,
-        (false, false) => WarrantNeed::Never,
-        _ => WarrantNeed::AfterPauses,
-    }
-}
 
 /// Blocks until the server stops.
 pub(super) fn keep_asking(shared: &Shared, client: &Client) {

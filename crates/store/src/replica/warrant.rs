@@ -67,7 +67,7 @@ impl Replica {
     }
 
     pub(super) fn void_warrant_after_pause(&mut self) {
-        if self.now >= self.next_beat + WARRANT {
+        if self.warrants.need != WarrantNeed::Never && self.now >= self.next_beat + WARRANT {
             self.warrants.woke_at = Some(self.now);
         }
     }

@@ -91,3 +91,17 @@ fn three_replicas_need_no_outsider_and_replace_a_leader_as_quickly() {
         assert!(world.await_write() < Duration::from_millis(200), "seed {seed}");
     }
 }
+
+#[test]
+fn a_pause_from_before_there_was_an_outsider_needs_no_word() {
+    let mut world = world_with(0, WarrantNeed::Never);
+    world.crash(2);
+    let until = world.now + WARRANT_WAIT;
+    PAIR.into_iter().for_each(|rank| world.servers[rank].paused_until = until);
+    world.run_ms(WARRANT_WAIT.as_millis() as _);
+    world.await_write();
+    PAIR.into_iter()
+        .for_each(|rank| world.replica(rank).set_warrant_need(WarrantNeed::AfterPauses));
+    world.run_ms(2_000);
+    assert!(PAIR.iter().all(|&rank| world.status(rank).unwrap().ready));
+}
