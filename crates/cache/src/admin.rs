@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, SET_ASIDE, STATUS, call_error,
-    decompress, undecodable,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, SET_ASIDE, SLOW_DISK,
+    STATUS, call_error, decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -211,6 +211,19 @@ pub async fn report(
 pub async fn usable_disk_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
     let outcome = call(client, server, DISK_ROOM, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Whether a flush of a server's disk has stalled within the last few seconds. An earlier release
+/// answers [`ErrorKind::UnknownMethod`].
+pub async fn is_disk_slow(client: &Client, server: SocketAddr) -> Outcome<bool> {
+    let outcome = call(client, server, SLOW_DISK, &[]).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// Fails with [`ErrorKind::Denied`] unless the caller has `admin` access to a cache or a service.
+/// An earlier release answers [`ErrorKind::UnknownMethod`].
+pub async fn check_admin(client: &Client, server: SocketAddr, service: &str) -> Outcome<()> {
+    call(client, server, CHECK_ADMIN, &encode(&service)).await.and_then(|_| Ok(()))
 }
 
 /// What a replica left in its server's `set-aside/` when its shard moved away.

@@ -17,6 +17,8 @@ pub(crate) const STORE_SERVICE: &str = oncue::STORE_SERVICE;
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
 /// Its answer is [compressed](compress).
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
+pub(crate) const SLOW_DISK: RawMethod = Method::raw_read(STORE_SERVICE, "slow-disk");
+pub(crate) const CHECK_ADMIN: RawMethod = Method::raw_read(STORE_SERVICE, "check-admin");
 /// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
 pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");

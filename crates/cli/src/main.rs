@@ -6,6 +6,7 @@ mod node;
 mod output;
 mod probe;
 mod program;
+mod rights;
 mod signals;
 mod silences;
 

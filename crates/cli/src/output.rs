@@ -2,7 +2,12 @@
 
 use std::io::{IsTerminal, Write};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+
+/// If the line cannot be printed, the error has it, since it may tell of a change that was made.
+pub(crate) fn print_line(line: std::fmt::Arguments) -> Result<()> {
+    writeln!(std::io::stdout(), "{line}").with_context(|| format!("cannot print \"{line}\""))
+}
 
 /// A pipe gets just these bytes. A terminal gets a line end too.
 pub(crate) fn print_exactly(bytes: &[u8]) -> Result<()> {

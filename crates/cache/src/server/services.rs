@@ -26,8 +26,8 @@ use super::turned_away::Bound;
 use super::{exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, COMPARE, DISK_ROOM, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE, SCAN, SET_ASIDE,
-    STATUS, STORE_SERVICE, ScanRequest, compress, join,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE,
+    SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, compress, join,
 };
 
 /// More than the end of the largest request.
@@ -101,7 +101,7 @@ pub(super) fn store_service(
     let (for_room, inventory) = (Arc::clone(shared), Arc::clone(inventory));
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
-    let (for_scans, for_founder) = (Arc::clone(shared), Arc::clone(shared));
+    let [for_scans, for_founder, for_slowness] = [(); 3].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -140,6 +140,13 @@ pub(super) fn store_service(
             let (inventory, shard_ids) = (Arc::clone(&inventory), decode(&request));
             async move { Ok(encode(&inventory.ask(shard_ids.map_err(malformed)?).await?).into()) }
         })
+        .handle(SLOW_DISK, move |_, _| Ok(encode(&status::is_disk_slow(&for_slowness)).into()))
+        .handle(CHECK_ADMIN, |context, request| {
+            context.check_access(decode(&request).map_err(malformed)?, Access::Admin)?;
+            Ok(Buffer::new())
+        })
+        .requiring(SLOW_DISK, Access::Read)
+        .requiring(CHECK_ADMIN, Access::Read)
         .requiring(SET_ASIDE, Access::Read)
         .requiring(DISK_ROOM, Access::Read)
         .requiring(STATUS, Access::Read)

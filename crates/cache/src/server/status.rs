@@ -69,6 +69,11 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
     }
 }
 
+/// Its replicas share the disk, so one that has been written to speaks for those that are idle.
+pub(super) fn is_disk_slow(shared: &Shared) -> bool {
+    shared.held_slots().any(|slot| slot.status.load().as_ref().is_some_and(|it| it.is_disk_slow))
+}
+
 /// Answering reads is not enough. A replica whose log is blocked stays up to date for as long as
 /// its shard commits nothing, and the shard may be waiting for that very log.
 pub(super) fn is_ready(shared: &Shared, slot: &Slot) -> bool {

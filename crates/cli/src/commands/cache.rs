@@ -5,15 +5,15 @@ use std::io::Write;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use oncue::{Client, Config};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use oncue::{Client, Config, STORE_SERVICE};
 use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
 use oncue_fleet::steward::Survey;
 
 use super::cluster::{found, open_to_change};
 use crate::flags::{MapFlag, NewCacheFlags};
-use crate::{node, output};
+use crate::{node, output, rights};
 
 const FINISH: &str =
     "start any server that is down, or drain it if it is dead for good, and run this again";
@@ -54,7 +54,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
     let done = match command {
         Command::Add { name, cache, map } => {
             let source = open_to_change(&map)?;
-            check_all_answer(&map, &*source.refresh()?)?;
+            check_can_found(&map, &*source.refresh()?)?;
             let add = |map: &mut ShardMap| edits::add_cache(map, cache.entry_in(&name, map));
             warn_of_small_shards(source.edit(add)?.cache(&name)?);
             found::found(&map, &source, Default::default(), true)
@@ -76,19 +76,26 @@ pub(crate) fn run(command: Command) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }
 
-/// A cache cannot be founded beside a silent server, and no command takes one out of the map.
-fn check_all_answer(flag: &MapFlag, map: &ShardMap) -> Result<()> {
+/// No command takes a cache out of the map, so none goes in that could not be founded.
+fn check_can_found(flag: &MapFlag, map: &ShardMap) -> Result<()> {
     let (host, started) = (node::calling_host(map, flag.secret()?, Config::new)?, Instant::now());
     loop {
         let survey = Survey::take_within(&host.client(), map, ANSWER_TIME);
         survey.check_allowed()?;
-        let mut takers = map.servers.iter().filter(|it| it.state.takes_shards());
-        let Some(silent) = takers.find(|it| !survey.hears(&it.name)) else { return Ok(()) };
-        ensure!(
-            started.elapsed() < SERVING_WAIT,
-            "no answer from {}, so nothing was changed; {FINISH}",
-            silent.name
-        );
+        let takers = map.servers.iter().filter(|it| it.state.takes_shards());
+        let can_save = |name| survey.capacities.get(name).is_some_and(|it| it.has_disk_room);
+        let Some(name) = takers.map(|it| &it.name).find(|&name| !can_save(name)) else {
+            let heard = map.servers.iter().filter(|it| survey.hears(&it.name));
+            return rights::check_admin(&host.client(), heard, STORE_SERVICE)
+                .context("nothing was changed");
+        };
+        if started.elapsed() >= SERVING_WAIT {
+            ensure!(survey.hears(name), "no answer from {name}, so nothing was changed; {FINISH}");
+            bail!(
+                "the disk of {name} is full or hangs, so nothing was changed; free space on it, or \
+                 drain it, and run this again"
+            );
+        }
         std::thread::sleep(POLL_INTERVAL);
     }
 }

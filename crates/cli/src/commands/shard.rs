@@ -290,6 +290,9 @@ fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: boo
     ensure!(force, "{loss}. Nothing was changed; add --force to accept that");
     let done = format!("{cache}/{shard} goes on from the replica on {server}");
     let map = source.latest();
+    let chosen = map.servers.iter().filter(|it| it.name == *server);
+    crate::rights::check_admin(client, chosen, oncue::STORE_SERVICE)
+        .context("nothing was changed")?;
     epochs::begin(source, client, &[choice])?;
     let mut output = std::io::stdout().lock();
     writeln!(output, "{loss}.\n{done}")?;

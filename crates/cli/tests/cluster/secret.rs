@@ -230,7 +230,7 @@ fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_f
     expect_refusal("web", &["restore", &backup, "--replace"], "`admin` may flush it");
     assert_eq!(printed(run("leaf", &["get", "key"])).trim(), "kept");
     cluster.connect(0).expect("flush_all\r\n", "OK\r\n");
-    wait_until("it is empty", || run("web", &["restore", &backup, "--check"]).status.success());
+    wait_until("it is empty", || run("store", &["restore", &backup, "--check"]).status.success());
     expect_refusal("web", &["restore", &backup], "no key was changed");
     printed(run("store", &["restore", &backup]));
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use oncue::Client;
+use oncue::{Client, ErrorKind, Unanswered};
 use oncue_cache::{CacheEntry, ReplicaStatus, Roster, ServerEntry, ShardMap, admin};
 
 use super::cuts::{self, Pair};
@@ -30,11 +30,15 @@ pub async fn reasons_not_to_stop(
     let Ok(index) = map.server_index(name) else { return Vec::new() };
     let client = client.with_timeout(time);
     let (cluster, server) = (&map.cluster, &map.servers[index]);
-    let reserve = async || admin::reserve(&client, cluster, server).await.into_result().ok();
+    let reserve = async || admin::reserve(&client, cluster, server).await.into_result();
     // A server that is busy refuses at once, so it is asked again.
     let answer = match reserve().await {
-        None => reserve().await,
+        Err(_) => reserve().await,
         answer => answer,
+    };
+    let (answer, denial) = match answer {
+        Err(Unanswered::Error(error)) if error.kind == ErrorKind::Denied => (None, Some(error)),
+        answer => (answer.ok(), None),
     };
     let (is_reserved, receipt) = (answer.is_some(), answer.flatten());
     if is_reserved && receipt.is_none() {
@@ -48,10 +52,15 @@ pub async fn reasons_not_to_stop(
     // If it does not say what it holds, only the others can show that this map is old.
     let asked = (0..map.servers.len()).filter(|server| !is_reserved || involved.contains(server));
     let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
-    let survey = Survey::ask(&client, map, &servers, time).await;
+    let mut survey = Survey::ask(&client, map, &servers, time).await;
+    if is_reserved {
+        survey.discount_slow_disks(&client, &servers).await;
+    }
     let mut reasons = shards_that_need(map, &survey, name);
     if let Err(denial) = survey.check_allowed() {
         reasons = vec![denial.to_string()];
+    } else if let Some(denial) = denial {
+        reasons.push(denial.to_string());
     } else if reasons.is_empty() && survey.servers.is_empty() {
         reasons.push("no server answers; check the map and the secret".into());
     } else if reasons.is_empty() && is_reserved != survey.hears(name) {
@@ -190,7 +199,9 @@ fn missing_beside(
         let trouble = match survey.capacities.get(&server.name) {
             None => "does not answer",
             Some(capacity) if capacity.is_stopping => "is stopping",
-            Some(capacity) if !capacity.has_disk_room => "has a disk that is full or hangs",
+            Some(capacity) if !capacity.has_disk_room => {
+                "has a disk that is full or hangs, or is slow"
+            }
             Some(_) if !replica(server).is_some_and(|replica| replica.ready) => "is not ready",
             Some(capacity) if capacity.is_reserved && heeds_reservations => {
                 "has just been told that it can stop"

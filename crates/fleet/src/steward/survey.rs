@@ -75,6 +75,29 @@ impl Survey {
         survey
     }
 
+    /// Counts a slow disk as one without room. It seems well between its flushes, but a shard that
+    /// depends on it saves nothing in time.
+    pub(super) async fn discount_slow_disks(&mut self, client: &Client, servers: &[&ServerEntry]) {
+        let mut unsure = servers.to_vec();
+        unsure.retain(|it| self.has_disk_room(&it.name));
+        for _ in 0..ATTEMPTS {
+            let asked = std::mem::take(&mut unsure).into_iter();
+            let calls = asked.map(async |it| (it, admin::is_disk_slow(client, it.address).await));
+            let calls = Vec::from_iter(calls);
+            for (server, answer) in call_all(calls, ASKED_AT_ONCE).await {
+                match answer {
+                    Outcome::Response(Ok(is_slow)) => {
+                        let capacity = self.capacities.entry(server.name.clone());
+                        capacity.and_modify(|it| it.has_disk_room = !is_slow);
+                    }
+                    Outcome::Response(Err(error)) if error.kind == ErrorKind::UnknownMethod => {}
+                    _ => unsure.push(server),
+                }
+            }
+        }
+        self.capacities.retain(|name, _| unsure.iter().all(|it| it.name != *name));
+    }
+
     /// Begins the servers' own exchange with those whose replicas are behind the map. They may have
     /// missed a move or an epoch, and have a map so old that it names nobody who knows.
     pub(super) fn tell_stragglers(&self, client: &Client, map: &ShardMap) {

@@ -50,6 +50,8 @@ pub struct Status {
     pub saved_by_all: Option<u64>,
     /// It leads, and is filling the newcomer of a move.
     pub is_filling: bool,
+    /// A flush has stalled, now or within the last few seconds.
+    pub is_disk_slow: bool,
     /// What keeps it from reads or writes.
     pub problem: Option<Problem>,
     /// The same, were its disk not full. Room alone would not end that one.
@@ -162,6 +164,7 @@ impl Replica {
             wants_warrant: self.wants_warrant(),
             saved_by_all: if self.leads() { saved.min() } else { None },
             is_filling: self.is_filling(),
+            is_disk_slow: self.is_disk_stalled() || self.was_disk_slow(),
             problem: match is_full && is_in_shard {
                 true => Some(Problem::DiskFull),
                 false => problem_besides_disk.clone(),

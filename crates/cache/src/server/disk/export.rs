@@ -91,7 +91,8 @@ impl Export {
         if let lost @ 1.. = export.lost {
             export.gaps.push(format!(
                 "{lost} of its replicas had an empty, damaged or old disk, and had not caught up; \
-                 export the other servers too, and what is in damaged/ and set-aside/"
+                 export the other servers too, and what is in damaged/ and set-aside/. A volatile \
+                 cache always looks so, since it keeps no keys on disk"
             ));
         }
         Ok(export)

@@ -18,9 +18,11 @@ use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
 use super::room::Needs;
 use crate::flags::MapFlag;
-use crate::node;
+use crate::{node, output, rights};
 
 const HAS_KEYS: &str = "has keys; add --replace to delete them all, or use --into";
+const NEEDS_ADMIN: &str =
+    "no key was changed, since a restore flushes its cache, and only `admin` may flush it";
 const WRITE_TIME: Duration = Duration::from_secs(2);
 const OPEN_WRITES_MAX: usize = 4096;
 const OPEN_BYTES_MAX: u64 = 8 << 20;
@@ -106,8 +108,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         let keys = reader.count(target, cache, 1).context("nothing was changed")?;
         ensure!(keys == 0, "nothing was changed: {target} {HAS_KEYS}");
     }
+    for (_, target, _) in &targets {
+        let holders = map.cache(target)?.shards[0].iter().map(|&it| &map.servers[it]);
+        rights::check_admin(&host.client(), holders, target).context(NEEDS_ADMIN)?;
+    }
     if arguments.check {
-        println!("{shown} is sound, and its {total} can be restored");
+        output::print_line(format_args!("{shown} is sound, and its {total} can be restored"))?;
         return Ok(());
     }
     let flush_all = |delay| sessions.values().try_for_each(|session| flush_after(delay, session));
@@ -135,7 +141,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             );
         }
     }
-    println!("restored {done}");
+    output::print_line(format_args!("restored {done}"))?;
     Ok(())
 }
 

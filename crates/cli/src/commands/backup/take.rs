@@ -16,7 +16,7 @@ use super::coverage;
 use super::progress::{Amount, Pace, Progress};
 use super::reader::{Patience, Reader};
 use crate::flags::MapFlag;
-use crate::node;
+use crate::{node, output};
 
 const STREAMS_MAX: usize = 8;
 /// Reading a key costs a server about as much as sending this many bytes.
@@ -100,7 +100,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         output.writer.put(&Frame::End)
     };
     oncue_files::replace_for_owner(&arguments.file, write).with_context(unwritten)?;
-    println!("saved {saved} of {} in {file}", names.join(", "));
+    output::print_line(format_args!("saved {saved} of {} in {file}", names.join(", ")))?;
     Ok(())
 }
 

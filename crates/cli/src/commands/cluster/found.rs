@@ -8,7 +8,7 @@ use oncue::Config;
 use oncue_fleet::{Founded, MapSource, Terms};
 
 use crate::flags::MapFlag;
-use crate::node;
+use crate::{node, output};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -53,12 +53,17 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
         found(&arguments.map, &source, terms, !arguments.quiet)?;
     if !arguments.quiet {
         let shards: usize = source.latest().caches.iter().map(|cache| cache.shards.len()).sum();
-        println!("founded {founded} of {shards} shards; {} were founded already", shards - founded);
+        output::print_line(format_args!(
+            "founded {founded} of {shards} shards; {} were founded already",
+            shards - founded
+        ))?;
         if founded > 0 && source.latest().etcd.is_none() {
-            println!("if the servers read copies of the map, give them the changed file now");
+            output::print_line(format_args!(
+                "if the servers read copies of the map, give them the changed file now"
+            ))?;
         }
         if let Some(names) = given_up {
-            println!("the earlier writes of these are given up: {names}");
+            output::print_line(format_args!("the earlier writes of these are given up: {names}"))?;
         }
     }
     Ok(())

@@ -19,6 +19,7 @@ use oncue_history::Record;
 use self::client::{Client, Commons};
 use self::lists::Lists;
 use crate::flags::{self, CacheFlags, HostFlags};
+use crate::output::print_line;
 
 /// Every call ends within this, or within a quarter more than a longer timeout.
 const OUTCOME_LIMIT: Duration = Duration::from_millis(50);
@@ -61,16 +62,17 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         for client in clients {
             scope.spawn(move || client.run_until(end));
         }
-        println!("{}", journal::Tally::HEADING);
+        // The run goes on without its progress, and the verdict reports an output that fails.
+        _ = print_line(format_args!("{}", journal::Tally::HEADING));
         for second in 1..=arguments.seconds {
             let due_at = started + Duration::from_secs(second);
             std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
-            println!("{second:6} {}", commons.journal.lock().take_lap());
+            _ = print_line(format_args!("{second:6} {}", commons.journal.lock().take_lap()));
         }
     });
 
     let mut journal = commons.journal.into_inner();
-    println!("{}", journal.summary());
+    _ = print_line(format_args!("{}", journal.summary()));
     let timeout = Duration::from_millis(arguments.timeout_ms.unwrap_or_default());
     let served = journal.check_service(OUTCOME_LIMIT.max(timeout * 5 / 4));
     let read_back = lists.read_back(&mut journal);
@@ -80,8 +82,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     ensure!(findings.is_clean(), "{findings}");
     lists.delete();
     served?;
-    println!("{findings}");
-    Ok(())
+    print_line(format_args!("{findings}"))
 }
 
 fn save(path: &Path, records: &[Record]) -> Result<()> {

@@ -1,0 +1,128 @@
+//! Commands that cannot do their work say why, and change nothing.
+
+use std::fs::{self, File};
+use std::process::{Command, Output};
+
+use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use oncue_faults::Volume;
+use oncue_rig::Scratch;
+use oncue_testing::{Need, require, wait_until};
+
+use crate::support::{Cluster, ONCUE, is_gone, oncue, printed, respawn, signal};
+
+fn run(cluster: &Cluster, words: &str) -> Output {
+    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
+}
+
+#[track_caller]
+fn expect_refusal(output: Output, words: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(words), "{output:?}");
+}
+
+fn kill(cluster: &Cluster, server: usize) {
+    signal(cluster.nodes.servers[server].pid, SIGKILL);
+    wait_until("it is gone", || is_gone(cluster.nodes.servers[server].pid));
+}
+
+/// With the flag that names a credential which may only read.
+fn start_with_reader(folder: &Scratch) -> (Cluster, String) {
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    fs::write(path("policy"), "store.'*' = { admin = ['store'], read = ['reader'] }").unwrap();
+    printed(oncue(&["secret", "new", &path("authority")]));
+    printed(oncue(&["secret", "issue", &path("authority"), &path("policy"), &path("out")]));
+    fs::copy(path("out/store.credential"), path("out/secret")).unwrap();
+    let cluster = Cluster::start(&folder.path().join("out"), &["--shards", "1"]);
+    (cluster, format!("--secret-file={}", path("out/reader.credential")))
+}
+
+#[test]
+fn a_reader_adds_no_cache_and_begins_no_epoch_in_the_map() {
+    let folder = Scratch::new().unwrap();
+    let (cluster, reader) = start_with_reader(&folder);
+    let before = fs::read_to_string(&cluster.map).unwrap();
+    expect_refusal(run(&cluster, &format!("cluster can-stop s0 {reader}")), "`admin`");
+    expect_refusal(run(&cluster, &format!("cache add added {reader}")), "`admin`");
+    (1..3).for_each(|server| kill(&cluster, server));
+    let _stand_ins = Vec::from_iter(cluster.nodes.servers[1..].iter().map(|server| {
+        fs::remove_dir_all(&server.data_dir).unwrap();
+        cluster.reboot(server)
+    }));
+    wait_until("only its rights are in the way", || {
+        let output = run(&cluster, &format!("shard trust default/0 --server s0 --force {reader}"));
+        String::from_utf8_lossy(&output.stderr).contains("`admin`")
+    });
+    assert_eq!(fs::read_to_string(&cluster.map).unwrap(), before);
+}
+
+#[test]
+fn the_check_of_a_restore_fails_for_a_reader() {
+    let folder = Scratch::new().unwrap();
+    let (cluster, reader) = start_with_reader(&folder);
+    let file = folder.path().join("backup").display().to_string();
+    printed(run(&cluster, &format!("backup {file} {reader}")));
+    for flag in ["--check", "--replace"] {
+        let output = run(&cluster, &format!("restore {file} {flag} {reader}"));
+        expect_refusal(output, "reader lacks `admin` access to default");
+        printed(run(&cluster, &format!("restore {file} {flag}")));
+    }
+}
+
+#[test]
+fn no_cache_is_added_beside_a_full_disk() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let volume = Volume::small(folder.path().join("s2"), 128);
+    let cluster = Cluster::start(folder.path(), &["--shards", "1"]);
+    wait_until("it knows that it is full", || {
+        volume.fill();
+        cluster.http(2, "/ready").contains("full")
+    });
+    expect_refusal(run(&cluster, "cache add added --shards 1"), "the disk of s2 is full");
+    assert!(!fs::read_to_string(&cluster.map).unwrap().contains("\"added\""));
+    volume.free();
+    wait_until("it has room", || cluster.http(2, "/ready").contains("200 OK"));
+    printed(run(&cluster, "cache add added --shards 1"));
+}
+
+#[test]
+fn a_command_whose_output_is_full_says_what_it_has_done() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1"]);
+    for words in ["backup b", "restore b --check", "restore b", "cluster found"] {
+        let mut command = Command::new(ONCUE);
+        command.args(words.split(' ')).args(["--map", &cluster.map]).current_dir(folder.path());
+        command.stdout(File::options().write(true).open("/dev/full").unwrap());
+        expect_refusal(command.output().unwrap(), "cannot print");
+    }
+}
+
+#[test]
+fn the_export_of_a_volatile_cache_says_that_it_is_not_on_disk() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &["--volatile", "--shards", "1"]);
+    cluster.connect(0).fill(1);
+    cluster.stop(SIGTERM);
+    let data = cluster.nodes.servers[0].data_dir.to_str().unwrap();
+    expect_refusal(oncue(&["shard", "export", data]), "keeps no keys on disk");
+}
+
+#[test]
+#[ignore = "known bug: a-full-memory-refuses-its-own-backup"]
+fn a_server_at_its_memory_limit_takes_its_own_backup() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    kill(&cluster, 0);
+    let limit = "--memory-limit-mib=16".to_string();
+    let _server = respawn(&[&cluster.nodes.servers[0].command[..], &[limit]].concat());
+    let (mut client, value) = (cluster.connect(0), "v".repeat(1_000_000));
+    for key in 0..17 {
+        let set = format!("set k{key} 0 0 1000000\r\n{value}\r\n");
+        wait_until("it is saved", || client.first_line(&set) == "STORED\r\n");
+    }
+    let file = folder.path().join("backup").display().to_string();
+    printed(run(&cluster, &format!("backup {file}")));
+    printed(run(&cluster, &format!("restore {file} --replace")));
+}
