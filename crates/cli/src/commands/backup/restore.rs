@@ -108,10 +108,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         let keys = reader.count(target, cache, 1).context("nothing was changed")?;
         ensure!(keys == 0, "nothing was changed: {target} {HAS_KEYS}");
     }
-    for (_, target, _) in &targets {
-        let holders = map.cache(target)?.shards[0].iter().map(|&it| &map.servers[it]);
-        rights::check_admin(&host.client(), holders, target).context(NEEDS_ADMIN)?;
-    }
+    targets.iter().try_for_each(|(_, target, _)| check_rights(&map, &host.client(), target))?;
     if arguments.check {
         output::print_line(format_args!("{shown} is sound, and its {total} can be restored"))?;
         return Ok(());
@@ -184,6 +181,11 @@ fn check_target(
     ensure!(replaces || ready.clone().all(|it| it.keys == 0), "{name} {HAS_KEYS}");
     needs.check_memory(&survey, cache, old_quota_mib)?;
     if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
+}
+
+fn check_rights(map: &ShardMap, client: &Client, name: &str) -> Result<()> {
+    let holders = map.cache(name)?.shards[0].iter().map(|&it| &map.servers[it]);
+    rights::check_admin(client, holders, name).context(NEEDS_ADMIN)
 }
 
 fn flush_after(delay: Duration, session: &Session) -> Result<()> {
