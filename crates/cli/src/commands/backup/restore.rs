@@ -18,9 +18,11 @@ use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
 use super::room::{Needs, check_known};
 use crate::flags::MapFlag;
-use crate::node;
+use crate::{node, output, rights};
 
 const HAS_KEYS: &str = "has keys; add --replace to delete them all, or use --into";
+const NEEDS_ADMIN: &str =
+    "no key was changed, since a restore flushes its cache, and only `admin` may flush it";
 const WRITE_TIME: Duration = Duration::from_secs(2);
 const OPEN_WRITES_MAX: usize = 4096;
 const OPEN_BYTES_MAX: u64 = 8 << 20;
@@ -106,8 +108,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         let keys = reader.count(target, cache, 1).context("nothing was changed")?;
         ensure!(keys == 0, "nothing was changed: {target} {HAS_KEYS}");
     }
+    targets.iter().try_for_each(|(_, target, _)| check_rights(&map, &host.client(), target))?;
     if arguments.check {
-        println!("{shown} is sound, and its {total} can be restored");
+        output::print_line(format_args!("{shown} is sound, and its {total} can be restored"))?;
         return Ok(());
     }
     let flush_all = |delay| sessions.values().try_for_each(|session| flush_after(delay, session));
@@ -135,7 +138,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             );
         }
     }
-    println!("restored {done}");
+    output::print_line(format_args!("restored {done}"))?;
     Ok(())
 }
 
@@ -181,6 +184,11 @@ fn check_target(
     }
     needs.check_memory(&survey, cache, old_quota_mib)?;
     if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
+}
+
+fn check_rights(map: &ShardMap, client: &Client, name: &str) -> Result<()> {
+    let holders = map.cache(name)?.shards[0].iter().map(|&it| &map.servers[it]);
+    rights::check_admin(client, holders, name).context(NEEDS_ADMIN)
 }
 
 fn flush_after(delay: Duration, session: &Session) -> Result<()> {
