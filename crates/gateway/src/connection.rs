@@ -223,7 +223,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn read_requests(&mut self, context: &mut Context) -> bool {
         let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
-        self.arrivals.look(self.pipeline.woken_at(now), now, || self.socket.unread_bytes());
+        let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
+        self.arrivals.look(self.pipeline.woken_at(now), now, unread);
         while !self.is_leaving()
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)

@@ -33,6 +33,9 @@ const ACKNOWLEDGED_BYTES_MIN: usize = 8 << 10;
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
     /// The socket beneath it, if there is one.
     fn tcp(&self) -> Option<&TcpStream>;
+
+    /// How much input it may have taken from that, and not given out yet.
+    const HELD_BYTES_MAX: usize = 0;
 }
 
 impl Stream for &mut TcpStream {

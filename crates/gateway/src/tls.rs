@@ -20,6 +20,9 @@ const UNSENT_BYTES_MAX: usize = 16 << 10;
 pub(crate) type Secured<'a> = TlsStream<&'a mut TcpStream>;
 
 impl Stream for &mut Secured<'_> {
+    /// rustls reads on until it has over a record's worth of text, and may have part of another.
+    const HELD_BYTES_MAX: usize = 64 << 10;
+
     fn tcp(&self) -> Option<&TcpStream> {
         Some(self.get_ref().0)
     }

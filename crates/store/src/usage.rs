@@ -40,6 +40,8 @@ impl Footprint {
         Headroom {
             // Log that may never be needed goes well before a write is refused for its sake.
             is_used_up: self.bytes_over(limit_bytes) > headroom_bytes(limit_bytes) / 2,
+            // Volatile keys make way only once the logs have all of it, and that takes a moment.
+            is_overdrawn: self.bytes_over(limit_bytes) > headroom_bytes(limit_bytes) / 4 * 5,
             snapshot_bytes_max: bytes_max.saturating_sub(self.incoming_bytes - own_incoming_bytes),
         }
     }
@@ -162,6 +164,17 @@ mod tests {
         let durable = Footprint { key_bytes: 90 << 20, log_bytes: 60 << 20, incoming_bytes: 0 };
         assert!(durable.headroom(limit_bytes, 0).is_used_up);
         assert!(Usage { durable, ..Usage::NONE }.has_durable_room(limit_bytes));
+    }
+
+    #[test]
+    fn volatile_keys_that_have_made_way_for_the_logs_have_no_write_refused() {
+        let limit_bytes = 64 << 20;
+        for log_bytes in (0..128).map(|mib| mib << 20) {
+            let volatile = Footprint { log_bytes, ..Footprint::NONE };
+            let mut usage = Usage { volatile, ..Usage::NONE };
+            usage.volatile.key_bytes = limit_bytes - usage.claimed_bytes(limit_bytes);
+            assert!(!usage.against(true).headroom(limit_bytes, 0).is_overdrawn, "{log_bytes}");
+        }
     }
 
     #[test]

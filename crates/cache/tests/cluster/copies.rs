@@ -122,6 +122,19 @@ fn export(path: &Path, cache: &str) -> (BTreeMap<Vec<u8>, Vec<u8>>, bool) {
 }
 
 #[test]
+fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
+    let mut cluster = filled(|_| {});
+    cluster.stop(0);
+    for snapshot in files(cluster.folder(0).join("snapshots"), "") {
+        File::options().write(true).open(snapshot).unwrap().write_all_at(&[0xaa; 4], 24).unwrap();
+    }
+    // As a purge would, so that only the snapshot has most keys.
+    fs::remove_file(&files(cluster.folder(0).join("log"), "raftlog")[0]).unwrap();
+    let (keys, is_whole) = export(&cluster.folder(0), "test");
+    assert!(!is_whole && keys.len() >= 10, "{}", keys.len());
+}
+
+#[test]
 fn a_stopped_servers_folder_and_its_damaged_files_can_be_exported() {
     let mut cluster = filled(|_| {});
     let folder = cluster.folder(0);

@@ -37,6 +37,7 @@ mod shard;
 mod slow_disks;
 mod stored_map;
 mod support;
+mod tls_flush;
 mod up;
 mod upgrade;
 mod watch;

@@ -54,7 +54,7 @@ impl Replica {
         self.is_volatile() && {
             let excess_bytes = self.memory_bytes().saturating_sub(self.least_quota_bytes());
             let is_over = excess_bytes > self.least_quota_bytes() / EXCESS_RATIO;
-            is_over && self.state.table.keys() > 1 || self.headroom.is_used_up
+            is_over && self.state.table.keys() > 1 || self.headroom.is_overdrawn
         }
     }
 

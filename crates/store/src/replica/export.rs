@@ -12,6 +12,11 @@ use crate::table::{Item, NEVER_MS};
 use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Value};
 
 impl Snapshot {
+    /// Whether it is what was salvaged of one that has lost its place in the log.
+    pub fn lacks_start(&self) -> bool {
+        self.epoch == crate::Epoch::default()
+    }
+
     /// Whether these entries, which are by their indices, go on from it.
     pub fn leads_to(&self, entries: &BTreeMap<u64, Entry>, promises: Option<Promises>) -> bool {
         let summary = &self.state.summary;

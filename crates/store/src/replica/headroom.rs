@@ -11,13 +11,15 @@ use crate::table::{Pass, Table};
 pub struct Headroom {
     /// It is short. Log is then kept only for a follower that is catching up, and can.
     pub is_used_up: bool,
+    /// Evicting has not made room for the logs, so a volatile shard must refuse writes.
+    pub is_overdrawn: bool,
     /// The largest snapshot that this replica may receive.
     pub snapshot_bytes_max: u64,
 }
 
 impl Default for Headroom {
     fn default() -> Self {
-        Self { is_used_up: false, snapshot_bytes_max: u64::MAX }
+        Self { is_used_up: false, is_overdrawn: false, snapshot_bytes_max: u64::MAX }
     }
 }
 

@@ -381,7 +381,7 @@ fn random_faults_in_the_midst_of_large_snapshots_leave_the_replicas_alike() {
 fn a_snapshot_is_charged_as_it_comes_and_one_that_cannot_fit_is_refused() {
     let (mut world, mut load) = returned(1, 100);
     let snapshot_bytes_max = KEYS * VALUE_BYTES / 2;
-    world.replica(2).set_headroom(Headroom { snapshot_bytes_max, is_used_up: false });
+    world.replica(2).set_headroom(Headroom { snapshot_bytes_max, ..Headroom::default() });
     load.run_ms(&mut world, 4_000);
     assert_eq!(world.replica(2).incoming_bytes(), 0);
     assert_eq!(world.status(2).unwrap().problem, Some(Problem::MemoryFull));

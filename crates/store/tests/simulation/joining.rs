@@ -77,7 +77,7 @@ fn the_chosen_disk_can_be_lost_at_any_moment_of_the_new_epoch() {
 #[test]
 fn a_replica_with_no_memory_for_two_copies_keeps_its_own_until_two_others_are_whole() {
     let mut world = stopped_pair(1);
-    world.replica(0).set_headroom(Headroom { is_used_up: false, snapshot_bytes_max: 1 });
+    world.replica(0).set_headroom(Headroom { snapshot_bytes_max: 1, ..Headroom::default() });
     let log_end = world.status(0).unwrap().log_end();
     world.force(1);
     world.run_ms(1_000);

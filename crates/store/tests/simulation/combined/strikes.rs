@@ -246,7 +246,12 @@ fn burden(World { servers, network, random, .. }: &mut World, index: usize, stri
         Strike::FillMemory => {
             let snapshot_bytes_max = *[1, u64::MAX].choose(random).unwrap();
             replica.set_room(Room { disk: true, memory: random.random() });
-            replica.set_headroom(Headroom { is_used_up: random.random(), snapshot_bytes_max });
+            let is_used_up = random.random();
+            replica.set_headroom(Headroom {
+                is_used_up,
+                is_overdrawn: is_used_up,
+                snapshot_bytes_max,
+            });
         }
         Strike::FailSnapshots => server.fails_snapshots = true,
         Strike::SlowSnapshots => server.snapshot_save_time = span,
