@@ -5,9 +5,9 @@
 //! to reach etcd by the time that another differs.
 //!
 //! Two things that etcd says cannot be taken at their word. It may have lost the key, so one that
-//! is made anew is *on trial*, and gives way to any that a host remembers. And a host's key
-//! outlives it, so a change begins with a *roll call*, which the waiting hosts answer by writing
-//! their keys again.
+//! is made anew is *on trial*, and gives way to any that a host remembers as whole. And a
+//! host's key outlives it, so a change begins with a *roll call*, which the waiting hosts answer by
+//! writing their keys again.
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -134,9 +134,12 @@ pub(super) enum Occasion {
 pub(super) struct Division {
     /// What the key last said, to put back if etcd loses it or goes back in time.
     agreed: Option<Agreed>,
+    /// That division is on trial, and this host has never seen it whole.
+    is_unfinished: bool,
     /// Since when that division has had a gap while another was whole.
     behind_since: Option<Instant>,
-    /// When to look whether the hosts in use have died, if this one is waiting to be used.
+    /// When to look whether the hosts in use have died, if this one is waiting to be used, or
+    /// whether an unfinished division has become whole.
     look_at: Option<Instant>,
     /// Since when this host's division has been whole, while it is on trial.
     whole_since: Option<Instant>,
@@ -172,8 +175,11 @@ impl Division {
         occasion: Occasion,
     ) -> Result<(), Status> {
         let key = format!("{folder}/{KEY}");
-        // Only the hosts that are waiting to be used list all the keys as a routine.
-        if occasion == Occasion::Routine && !self.has_passed_trial(Instant::now()) {
+        // Only the hosts that are waiting for others list all the keys as a routine.
+        if occasion == Occasion::Routine
+            && !self.is_unfinished
+            && !self.has_passed_trial(Instant::now())
+        {
             let found = client.get(Keys::one(&key)).await?.pairs.iter().find_map(agreed);
             if found == self.agreed && found.is_some_and(|it| it.count == own) {
                 (self.behind_since, self.look_at, self.roll_call) = (None, None, None);
@@ -183,7 +189,7 @@ impl Division {
         loop {
             let pairs = client.get(Keys::under(folder)).await?.pairs;
             let next = self.plan(Instant::now(), &pairs, own, occasion);
-            let is_waiting = self.is_other_than(own);
+            let is_waiting = self.is_other_than(own) || self.is_unfinished;
             self.look_at = is_waiting.then(|| Instant::now() + listing_delay(pairs.len()));
             let Some(next) = next else { return Ok(()) };
             let revision =
@@ -197,6 +203,7 @@ impl Division {
                 writes.push(Step::put(&format!("{folder}/{NEW_KEY}"), "", Some(lease)));
             }
             if client.txn(Txn::new([unchanged], writes)).await?.has_succeeded {
+                self.is_unfinished |= self.agreed.is_none();
                 (self.agreed, self.behind_since) = (Some(next.agreed), None);
             }
         }
@@ -253,13 +260,19 @@ impl Division {
             return Some(Agreed { count: best_count(&serving, 0).unwrap_or(own), changes: 0 });
         };
         let (whole, changes) = (whole_counts(listing), changes.saturating_add(1));
+        // This host may be the newcomer, and etcd restored. It counts no change, so that a host
+        // which knows better can still overrule the key.
+        let gives_way = self.is_unfinished && whole.contains(&count);
         // etcd lost the key, and a host that had never seen it made another. Callers may have heard
         // either, so it takes a change to bring them together. One on trial has no claim.
-        if let Some(known) = self.agreed.filter(|known| known.contradicts(found)) {
+        if let Some(known) = self.agreed.filter(|known| known.contradicts(found) && !gives_way) {
             let has_claim = found.is_some_and(|it| it.changes > 0) && whole.contains(&count);
             let count = if has_claim { count } else { known.count };
             return Some(Agreed { count, changes });
         }
+        self.is_unfinished = (self.is_unfinished || self.agreed != found)
+            && found.is_some_and(|it| it.changes == 0)
+            && !whole.contains(&count);
         self.agreed = found;
         let better = whole.last().copied().filter(|_| !whole.contains(&count));
         self.behind_since = better.and(self.behind_since.or(Some(now)));
@@ -368,5 +381,40 @@ mod tests {
         assert_eq!(hear(0, &[(2, 2)], None), known);
         let heard = [5, 6, 7].map(|leases| hear(leases, &[(4, 4)], agreed(4, 0)));
         assert_eq!(heard, [known, known, agreed(4, 0)]);
+    }
+
+    /// The keys of a service. A host is its number of shards, those that it serves, and a revision.
+    fn keys(record: Option<Record>, revision: i64, hosts: &[Host]) -> Vec<KeyValue> {
+        let pair = |name: &str, value: String, mod_revision| KeyValue {
+            key: format!("a/{name}").into(),
+            value: value.into(),
+            mod_revision,
+            ..KeyValue::default()
+        };
+        let hosts = hosts.iter().enumerate().map(|(port, (count, served, revision))| {
+            let value = toml::to_string(&Shards::of(*count, served.clone())).unwrap();
+            pair(&format!("10.0.0.1:{port}"), value, *revision)
+        });
+        hosts.chain(record.map(|it| pair(KEY, toml::to_string(&it).unwrap(), revision))).collect()
+    }
+
+    type Host = (usize, std::ops::Range<usize>, i64);
+
+    fn settled(count: usize, changes: u32) -> Option<Record> {
+        Some(Record { agreed: Agreed { count, changes }, is_roll_call: false })
+    }
+
+    #[test]
+    fn a_trial_that_was_never_whole_overrules_no_restored_division() {
+        let after_restore = |served: usize| {
+            let (mut host, now) = (Division::default(), Instant::now());
+            for served in [served, 1] {
+                host.plan(now, &keys(settled(4, 0), 1, &[(4, 0..served, 2)]), 4, Occasion::Routine);
+            }
+            let restored = keys(settled(2, 0), 1, &[(2, 0..2, 2)]);
+            (host.plan(now, &restored, 4, Occasion::Returning), host.agreed)
+        };
+        assert_eq!(after_restore(1), (None, agreed(2, 0)));
+        assert_eq!(after_restore(4).0, settled(4, 1));
     }
 }

@@ -1,0 +1,17 @@
+# A trial overruled a restored division
+
+**How it showed.** A host with one shard of 4 met an emptied etcd. That was then restored, with a whole division of 2 whose key had `changes = 0`. Callers used one shard of 4 for about 25 s. 4 runs of 4.
+
+**Who found it.** A model that tested the names, and had not written them.
+
+**Cause.** Since [trials](an-emptied-etcd-passes-for-a-new-one.md) were added, any remembered division overruled a key on trial, even one that was itself on trial and had never been whole.
+
+**Fix.** A host that has never seen its trial whole gives way to a whole division. It writes nothing, so a host that has seen more can still overrule the key. Hosts keep looking until they have seen their trial whole, or a service's first host would never know.
+
+**Options that were turned down.** To give way to any whole division brings the earlier bug back. To give way to one with a gap would let a newcomer take the callers of a service that is still starting.
+
+**What is left.** If both divisions are on trial, and the remembered one was whole or the restored one has a gap, the remembered one wins. Its host hears what an old host hears at an emptied etcd.
+
+**Test.** `a_trial_that_was_never_whole_overrules_no_restored_division`.
+
+**Cost.** Until a new service is whole, its hosts list its keys at the pace of waiting hosts. Not measured.
