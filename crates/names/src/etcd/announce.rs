@@ -105,6 +105,13 @@ impl Entry {
         self.is_in_doubt.store(true, SeqCst);
     }
 
+    /// etcd has just renewed the lease.
+    pub(super) fn note_contact(&self) {
+        let mut division = self.division.get();
+        division.note_contact(Instant::now());
+        self.division.set(division);
+    }
+
     pub(super) fn needs_check(&self, lease: i64) -> bool {
         self.is_in_doubt.load(SeqCst)
             || self.checked_on.get() != Some(lease)

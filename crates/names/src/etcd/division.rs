@@ -15,7 +15,7 @@ use oncue_etcd::api::{Client, Compare, KeyValue, Keys, Status, Step, Txn};
 use serde::{Deserialize, Serialize};
 
 use super::follow::{host, shards};
-use super::{LEASE_TIME, listing_delay};
+use super::{LEASE_TIME, RENEWAL_WAIT_MAX, listing_delay};
 use crate::table::{Listing, best_count, whole_counts};
 use crate::{SHARDS_MAX, Shards};
 
@@ -84,6 +84,20 @@ pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
     Some(record(pair)?.agreed)
 }
 
+/// When etcd last answered. No host can return while it is down, so that time must not count.
+#[derive(Clone, Copy, Default)]
+struct Contact(Option<Instant>);
+
+impl Contact {
+    /// Moves the starts of `waits` on by as much as this answer is overdue. If they began again,
+    /// they would never end at a slow etcd.
+    fn note(&mut self, now: Instant, waits: [&mut Option<Instant>; 2]) {
+        let Some(last) = self.0.replace(now) else { return };
+        let silence = (now - last).saturating_sub(RENEWAL_WAIT_MAX);
+        waits.into_iter().flatten().for_each(|since| *since = now.min(*since + silence));
+    }
+}
+
 /// What the hosts have told a caller to use.
 #[derive(Default)]
 pub(super) struct Told {
@@ -92,9 +106,14 @@ pub(super) struct Told {
     doubted_since: Option<Instant>,
     /// Since when it has named another division that is whole, but on trial.
     on_trial_since: Option<Instant>,
+    contact: Contact,
 }
 
 impl Told {
+    pub(super) fn note_contact(&mut self, now: Instant) {
+        self.contact.note(now, [&mut self.doubted_since, &mut self.on_trial_since]);
+    }
+
     /// If etcd has lost a change, the hosts that know of it get time to put it back. They may be
     /// unable to reach it, so even then the caller leaves them only for a whole division.
     pub(super) fn hear(&mut self, now: Instant, (listing, found): (&Listing, Option<Agreed>)) {
@@ -145,9 +164,14 @@ pub(super) struct Division {
     whole_since: Option<Instant>,
     /// The revision of the roll call that was open at the last look.
     pub(super) roll_call: Option<i64>,
+    contact: Contact,
 }
 
 impl Division {
+    pub(super) fn note_contact(&mut self, now: Instant) {
+        self.contact.note(now, [&mut self.whole_since, &mut self.behind_since]);
+    }
+
     pub(super) fn needs_look(self, now: Instant) -> bool {
         self.look_at.is_some_and(|look_at| look_at <= now) || self.has_passed_trial(now)
     }
@@ -416,5 +440,29 @@ mod tests {
         };
         assert_eq!(after_restore(1), (None, agreed(2, 0)));
         assert_eq!(after_restore(4).0, settled(4, 1));
+    }
+
+    #[test]
+    fn an_outage_of_etcd_does_not_use_up_the_old_hosts_time_to_return() {
+        let start = Instant::now();
+        // etcd answers once, and then every second from the hundredth.
+        let seconds_until = |has_moved: &mut dyn FnMut(Instant) -> bool| {
+            (0..1).chain(100..200).find(|&it| has_moved(start + Duration::from_secs(it)))
+        };
+        for record in [settled(4, 0), settled(2, 9)] {
+            let (mut host, pairs) = (Division::default(), keys(record, 1, &[(4, 0..4, 2)]));
+            let seconds = seconds_until(&mut |now| {
+                host.note_contact(now);
+                host.plan(now, &pairs, 4, Occasion::Routine).is_some()
+            });
+            assert_eq!(seconds, Some(118));
+        }
+        let mut told = Told { agreed: agreed(2, 9), ..Told::default() };
+        let seconds = seconds_until(&mut |now| {
+            told.note_contact(now);
+            told.hear(now, (&hosts(&[(4, 4)]), agreed(4, 0)));
+            told.agreed == agreed(4, 0)
+        });
+        assert_eq!(seconds, Some(138));
     }
 }

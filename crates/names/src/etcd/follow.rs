@@ -104,6 +104,7 @@ impl Listener for Follower {
         if let Err(error) = result {
             return self.feed.report(Err(format!("cannot use etcd: {error}")));
         }
+        self.told.note_contact(Instant::now());
         // What etcd no longer has is given up only as time passes.
         if self.heard.has_any_lapsed() || self.told.agreed != self.found {
             self.published = None;

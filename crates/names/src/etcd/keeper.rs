@@ -136,6 +136,7 @@ impl Holder {
 
     fn renew_and_check(&self, etcd: &Etcd, new: Option<u64>) -> Result<(), oncue_etcd::Error> {
         let lease = etcd.call(async |client| self.live_lease(client).await)?;
+        self.entries.iter().for_each(|(_, entry)| entry.note_contact());
         let (mut keys, mut result) = (BTreeSet::new(), Ok(()));
         let latest = self.entries.iter().rev().filter(|(_, entry)| keys.insert(&entry.key));
         for (id, entry) in latest.filter(|(_, entry)| entry.needs_check(lease)) {
