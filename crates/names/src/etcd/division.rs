@@ -25,6 +25,8 @@ pub(super) const KEY: &str = "shards";
 pub(super) const NEW_KEY: &str = "new";
 /// Hosts that can reach an emptied etcd are back by then.
 pub(super) const RETURN_TIME: Duration = Duration::from_secs(5);
+/// An answer outlives its host too, so a roll call that may be older than this is made again.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 pub(super) fn is_named(pair: &KeyValue, name: &str) -> bool {
     str::from_utf8(&pair.key).is_ok_and(|key| key.rsplit('/').next() == Some(name))
@@ -164,6 +166,11 @@ pub(super) struct Division {
     whole_since: Option<Instant>,
     /// The revision of the roll call that was open at the last look.
     pub(super) roll_call: Option<i64>,
+    /// The last look that did not find that roll call, which is thus younger.
+    called_after: Option<Instant>,
+    looked_at: Option<Instant>,
+    /// How often this host has made it again. Each doubles its time, so that a slow one ends.
+    repeats: u32,
     contact: Contact,
 }
 
@@ -233,6 +240,16 @@ impl Division {
         }
     }
 
+    fn note_roll_call(&mut self, now: Instant, roll_call: Option<i64>) {
+        if roll_call != self.roll_call {
+            self.called_after = self.looked_at;
+        }
+        if roll_call.is_none() {
+            self.repeats = 0;
+        }
+        (self.roll_call, self.looked_at) = (roll_call, Some(now));
+    }
+
     /// What to write, if anything.
     fn plan(
         &mut self,
@@ -242,7 +259,7 @@ impl Division {
         mut occasion: Occasion,
     ) -> Option<Record> {
         let (listing, found) = (listed_after(pairs, 0), pairs.iter().find_map(agreed));
-        self.roll_call = pairs.iter().find_map(roll_call);
+        self.note_roll_call(now, pairs.iter().find_map(roll_call));
         if self.roll_call.is_some() {
             // Whoever made it has found that the old hosts get no more time.
             occasion = Occasion::Change { replaced: found.map(|it| it.count) };
@@ -254,8 +271,14 @@ impl Division {
             .then(|| self.whole_since.unwrap_or(now));
         let agreed = match (next, trusted, self.roll_call) {
             (Some(_), Some(agreed), None) => return Some(Record { agreed, is_roll_call: true }),
-            (Some(next), Some(_), Some(revision)) => {
-                Agreed { count: *whole_counts(&listed_after(pairs, revision)).last()?, ..next }
+            (Some(next), Some(agreed), Some(revision)) => {
+                let count = *whole_counts(&listed_after(pairs, revision)).last()?;
+                let time = ANSWER_TIME * 2_u32.saturating_pow(self.repeats);
+                if self.called_after.is_none_or(|after| now - after > time) {
+                    self.repeats += 1;
+                    return Some(Record { agreed, is_roll_call: true });
+                }
+                Agreed { count, ..next }
             }
             // The gap has closed, and an old answer must not count at the next.
             (None, Some(agreed), Some(_)) => agreed,
@@ -464,5 +487,25 @@ mod tests {
             told.agreed == agreed(4, 0)
         });
         assert_eq!(seconds, Some(138));
+    }
+
+    fn calling(count: usize, changes: u32) -> Option<Record> {
+        settled(count, changes).map(|it| Record { is_roll_call: true, ..it })
+    }
+
+    #[test]
+    fn a_roll_call_that_may_be_old_is_made_again() {
+        let (mut host, start) = (Division::default(), Instant::now());
+        let mut plan = |seconds, record, revision, [other, own]: [i64; 2]| {
+            let pairs = keys(record, revision, &[(2, 0..1, other), (2, 1..2, own)]);
+            host.plan(start + Duration::from_secs(seconds), &pairs, 2, Occasion::Routine)
+        };
+        assert_eq!(plan(0, settled(4, 9), 1, [2, 3]), None);
+        assert_eq!(plan(3, calling(4, 9), 4, [5, 3]), None);
+        assert_eq!(plan(3, calling(4, 9), 4, [5, 6]), calling(4, 9));
+        assert_eq!(plan(3, calling(4, 9), 7, [5, 8]), None);
+        // Hosts that always take this long get their callers in the end.
+        assert_eq!(plan(6, calling(4, 9), 7, [9, 8]), calling(4, 9));
+        assert_eq!(plan(9, calling(4, 9), 10, [11, 12]), settled(2, 10));
     }
 }
