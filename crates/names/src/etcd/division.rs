@@ -58,8 +58,8 @@ fn listed_after(pairs: &[KeyValue], revision: i64) -> Listing {
 }
 
 /// A division that has passed its trial must count more changes than one that etcd has lost, and
-/// nobody knows how many that had. So it goes on from the date. A wrong clock can only let a host
-/// that returns too late take all callers back to the older one.
+/// nobody knows how many that had. So it goes on from the date. A wrong clock can let a host that
+/// returns too late take all callers back to the older one, even if that has a gap.
 fn changes_after_trial() -> u32 {
     let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     u32::try_from(seconds).unwrap_or(0).max(1)
@@ -507,5 +507,15 @@ mod tests {
         // Hosts that always take this long get their callers in the end.
         assert_eq!(plan(6, calling(4, 9), 7, [9, 8]), calling(4, 9));
         assert_eq!(plan(9, calling(4, 9), 10, [11, 12]), settled(2, 10));
+    }
+
+    #[test]
+    #[ignore = "known bug: a-wrong-clock-revives-an-old-division"]
+    fn a_late_host_whose_clock_was_ahead_takes_nobody_to_part_of_a_division() {
+        let (today, day) = (changes_after_trial(), 86_400);
+        let mut late = Division { agreed: agreed(2, today + day), ..Division::default() };
+        let pairs = keys(settled(4, today), 1, &[(4, 0..4, 2), (2, 1..2, 3)]);
+        let written = late.plan(Instant::now(), &pairs, 2, Occasion::Returning);
+        assert!(written.is_none_or(|it| it.agreed.count == 4), "{written:?}");
     }
 }
