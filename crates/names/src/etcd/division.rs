@@ -5,9 +5,9 @@
 //! to reach etcd by the time that another differs.
 //!
 //! Two things that etcd says cannot be taken at their word. It may have lost the key, so one that
-//! is made anew is *on trial*, and gives way to any that a host remembers. And a host's key
-//! outlives it, so a change begins with a *roll call*, which the waiting hosts answer by writing
-//! their keys again.
+//! is made anew is *on trial*, and gives way to any that a host remembers as whole. And a
+//! host's key outlives it, so a change begins with a *roll call*, which the waiting hosts answer by
+//! writing their keys again.
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -15,7 +15,7 @@ use oncue_etcd::api::{Client, Compare, KeyValue, Keys, Status, Step, Txn};
 use serde::{Deserialize, Serialize};
 
 use super::follow::{host, shards};
-use super::{LEASE_TIME, listing_delay};
+use super::{LEASE_TIME, RENEWAL_WAIT_MAX, listing_delay};
 use crate::table::{Listing, best_count, whole_counts};
 use crate::{SHARDS_MAX, Shards};
 
@@ -25,6 +25,8 @@ pub(super) const KEY: &str = "shards";
 pub(super) const NEW_KEY: &str = "new";
 /// Hosts that can reach an emptied etcd are back by then.
 pub(super) const RETURN_TIME: Duration = Duration::from_secs(5);
+/// An answer outlives its host too, so a roll call that may be older than this is made again.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 pub(super) fn is_named(pair: &KeyValue, name: &str) -> bool {
     str::from_utf8(&pair.key).is_ok_and(|key| key.rsplit('/').next() == Some(name))
@@ -56,8 +58,8 @@ fn listed_after(pairs: &[KeyValue], revision: i64) -> Listing {
 }
 
 /// A division that has passed its trial must count more changes than one that etcd has lost, and
-/// nobody knows how many that had. So it goes on from the date. A wrong clock can only let a host
-/// that returns too late take all callers back to the older one.
+/// nobody knows how many that had. So it goes on from the date. A wrong clock can let a host that
+/// returns too late take all callers back to the older one, even if that has a gap.
 fn changes_after_trial() -> u32 {
     let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     u32::try_from(seconds).unwrap_or(0).max(1)
@@ -84,6 +86,20 @@ pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
     Some(record(pair)?.agreed)
 }
 
+/// When etcd last answered. No host can return while it is down, so that time must not count.
+#[derive(Clone, Copy, Default)]
+struct Contact(Option<Instant>);
+
+impl Contact {
+    /// Moves the starts of `waits` on by as much as this answer is overdue. If they began again,
+    /// they would never end at a slow etcd.
+    fn note(&mut self, now: Instant, waits: [&mut Option<Instant>; 2]) {
+        let Some(last) = self.0.replace(now) else { return };
+        let silence = (now - last).saturating_sub(RENEWAL_WAIT_MAX);
+        waits.into_iter().flatten().for_each(|since| *since = now.min(*since + silence));
+    }
+}
+
 /// What the hosts have told a caller to use.
 #[derive(Default)]
 pub(super) struct Told {
@@ -92,9 +108,14 @@ pub(super) struct Told {
     doubted_since: Option<Instant>,
     /// Since when it has named another division that is whole, but on trial.
     on_trial_since: Option<Instant>,
+    contact: Contact,
 }
 
 impl Told {
+    pub(super) fn note_contact(&mut self, now: Instant) {
+        self.contact.note(now, [&mut self.doubted_since, &mut self.on_trial_since]);
+    }
+
     /// If etcd has lost a change, the hosts that know of it get time to put it back. They may be
     /// unable to reach it, so even then the caller leaves them only for a whole division.
     pub(super) fn hear(&mut self, now: Instant, (listing, found): (&Listing, Option<Agreed>)) {
@@ -134,17 +155,30 @@ pub(super) enum Occasion {
 pub(super) struct Division {
     /// What the key last said, to put back if etcd loses it or goes back in time.
     agreed: Option<Agreed>,
+    /// That division is on trial, and this host has never seen it whole.
+    is_unfinished: bool,
     /// Since when that division has had a gap while another was whole.
     behind_since: Option<Instant>,
-    /// When to look whether the hosts in use have died, if this one is waiting to be used.
+    /// When to look whether the hosts in use have died, if this one is waiting to be used, or
+    /// whether an unfinished division has become whole.
     look_at: Option<Instant>,
     /// Since when this host's division has been whole, while it is on trial.
     whole_since: Option<Instant>,
     /// The revision of the roll call that was open at the last look.
     pub(super) roll_call: Option<i64>,
+    /// The last look that did not find that roll call, which is thus younger.
+    called_after: Option<Instant>,
+    looked_at: Option<Instant>,
+    /// How often this host has made it again. Each doubles its time, so that a slow one ends.
+    repeats: u32,
+    contact: Contact,
 }
 
 impl Division {
+    pub(super) fn note_contact(&mut self, now: Instant) {
+        self.contact.note(now, [&mut self.whole_since, &mut self.behind_since]);
+    }
+
     pub(super) fn needs_look(self, now: Instant) -> bool {
         self.look_at.is_some_and(|look_at| look_at <= now) || self.has_passed_trial(now)
     }
@@ -172,8 +206,11 @@ impl Division {
         occasion: Occasion,
     ) -> Result<(), Status> {
         let key = format!("{folder}/{KEY}");
-        // Only the hosts that are waiting to be used list all the keys as a routine.
-        if occasion == Occasion::Routine && !self.has_passed_trial(Instant::now()) {
+        // Only the hosts that are waiting for others list all the keys as a routine.
+        if occasion == Occasion::Routine
+            && !self.is_unfinished
+            && !self.has_passed_trial(Instant::now())
+        {
             let found = client.get(Keys::one(&key)).await?.pairs.iter().find_map(agreed);
             if found == self.agreed && found.is_some_and(|it| it.count == own) {
                 (self.behind_since, self.look_at, self.roll_call) = (None, None, None);
@@ -183,7 +220,7 @@ impl Division {
         loop {
             let pairs = client.get(Keys::under(folder)).await?.pairs;
             let next = self.plan(Instant::now(), &pairs, own, occasion);
-            let is_waiting = self.is_other_than(own);
+            let is_waiting = self.is_other_than(own) || self.is_unfinished;
             self.look_at = is_waiting.then(|| Instant::now() + listing_delay(pairs.len()));
             let Some(next) = next else { return Ok(()) };
             let revision =
@@ -197,9 +234,20 @@ impl Division {
                 writes.push(Step::put(&format!("{folder}/{NEW_KEY}"), "", Some(lease)));
             }
             if client.txn(Txn::new([unchanged], writes)).await?.has_succeeded {
+                self.is_unfinished |= self.agreed.is_none();
                 (self.agreed, self.behind_since) = (Some(next.agreed), None);
             }
         }
+    }
+
+    fn note_roll_call(&mut self, now: Instant, roll_call: Option<i64>) {
+        if roll_call != self.roll_call {
+            self.called_after = self.looked_at;
+        }
+        if roll_call.is_none() {
+            self.repeats = 0;
+        }
+        (self.roll_call, self.looked_at) = (roll_call, Some(now));
     }
 
     /// What to write, if anything.
@@ -211,7 +259,7 @@ impl Division {
         mut occasion: Occasion,
     ) -> Option<Record> {
         let (listing, found) = (listed_after(pairs, 0), pairs.iter().find_map(agreed));
-        self.roll_call = pairs.iter().find_map(roll_call);
+        self.note_roll_call(now, pairs.iter().find_map(roll_call));
         if self.roll_call.is_some() {
             // Whoever made it has found that the old hosts get no more time.
             occasion = Occasion::Change { replaced: found.map(|it| it.count) };
@@ -223,8 +271,14 @@ impl Division {
             .then(|| self.whole_since.unwrap_or(now));
         let agreed = match (next, trusted, self.roll_call) {
             (Some(_), Some(agreed), None) => return Some(Record { agreed, is_roll_call: true }),
-            (Some(next), Some(_), Some(revision)) => {
-                Agreed { count: *whole_counts(&listed_after(pairs, revision)).last()?, ..next }
+            (Some(next), Some(agreed), Some(revision)) => {
+                let count = *whole_counts(&listed_after(pairs, revision)).last()?;
+                let time = ANSWER_TIME * 2_u32.saturating_pow(self.repeats);
+                if self.called_after.is_none_or(|after| now - after > time) {
+                    self.repeats += 1;
+                    return Some(Record { agreed, is_roll_call: true });
+                }
+                Agreed { count, ..next }
             }
             // The gap has closed, and an old answer must not count at the next.
             (None, Some(agreed), Some(_)) => agreed,
@@ -253,13 +307,19 @@ impl Division {
             return Some(Agreed { count: best_count(&serving, 0).unwrap_or(own), changes: 0 });
         };
         let (whole, changes) = (whole_counts(listing), changes.saturating_add(1));
+        // This host may be the newcomer, and etcd restored. It counts no change, so that a host
+        // which knows better can still overrule the key.
+        let gives_way = self.is_unfinished && whole.contains(&count);
         // etcd lost the key, and a host that had never seen it made another. Callers may have heard
         // either, so it takes a change to bring them together. One on trial has no claim.
-        if let Some(known) = self.agreed.filter(|known| known.contradicts(found)) {
+        if let Some(known) = self.agreed.filter(|known| known.contradicts(found) && !gives_way) {
             let has_claim = found.is_some_and(|it| it.changes > 0) && whole.contains(&count);
             let count = if has_claim { count } else { known.count };
             return Some(Agreed { count, changes });
         }
+        self.is_unfinished = (self.is_unfinished || self.agreed != found)
+            && found.is_some_and(|it| it.changes == 0)
+            && !whole.contains(&count);
         self.agreed = found;
         let better = whole.last().copied().filter(|_| !whole.contains(&count));
         self.behind_since = better.and(self.behind_since.or(Some(now)));
@@ -368,5 +428,94 @@ mod tests {
         assert_eq!(hear(0, &[(2, 2)], None), known);
         let heard = [5, 6, 7].map(|leases| hear(leases, &[(4, 4)], agreed(4, 0)));
         assert_eq!(heard, [known, known, agreed(4, 0)]);
+    }
+
+    /// The keys of a service. A host is its number of shards, those that it serves, and a revision.
+    fn keys(record: Option<Record>, revision: i64, hosts: &[Host]) -> Vec<KeyValue> {
+        let pair = |name: &str, value: String, mod_revision| KeyValue {
+            key: format!("a/{name}").into(),
+            value: value.into(),
+            mod_revision,
+            ..KeyValue::default()
+        };
+        let hosts = hosts.iter().enumerate().map(|(port, (count, served, revision))| {
+            let value = toml::to_string(&Shards::of(*count, served.clone())).unwrap();
+            pair(&format!("10.0.0.1:{port}"), value, *revision)
+        });
+        hosts.chain(record.map(|it| pair(KEY, toml::to_string(&it).unwrap(), revision))).collect()
+    }
+
+    type Host = (usize, std::ops::Range<usize>, i64);
+
+    fn settled(count: usize, changes: u32) -> Option<Record> {
+        Some(Record { agreed: Agreed { count, changes }, is_roll_call: false })
+    }
+
+    #[test]
+    fn a_trial_that_was_never_whole_overrules_no_restored_division() {
+        let after_restore = |served: usize| {
+            let (mut host, now) = (Division::default(), Instant::now());
+            for served in [served, 1] {
+                host.plan(now, &keys(settled(4, 0), 1, &[(4, 0..served, 2)]), 4, Occasion::Routine);
+            }
+            let restored = keys(settled(2, 0), 1, &[(2, 0..2, 2)]);
+            (host.plan(now, &restored, 4, Occasion::Returning), host.agreed)
+        };
+        assert_eq!(after_restore(1), (None, agreed(2, 0)));
+        assert_eq!(after_restore(4).0, settled(4, 1));
+    }
+
+    #[test]
+    fn an_outage_of_etcd_does_not_use_up_the_old_hosts_time_to_return() {
+        let start = Instant::now();
+        // etcd answers once, and then every second from the hundredth.
+        let seconds_until = |has_moved: &mut dyn FnMut(Instant) -> bool| {
+            (0..1).chain(100..200).find(|&it| has_moved(start + Duration::from_secs(it)))
+        };
+        for record in [settled(4, 0), settled(2, 9)] {
+            let (mut host, pairs) = (Division::default(), keys(record, 1, &[(4, 0..4, 2)]));
+            let seconds = seconds_until(&mut |now| {
+                host.note_contact(now);
+                host.plan(now, &pairs, 4, Occasion::Routine).is_some()
+            });
+            assert_eq!(seconds, Some(118));
+        }
+        let mut told = Told { agreed: agreed(2, 9), ..Told::default() };
+        let seconds = seconds_until(&mut |now| {
+            told.note_contact(now);
+            told.hear(now, (&hosts(&[(4, 4)]), agreed(4, 0)));
+            told.agreed == agreed(4, 0)
+        });
+        assert_eq!(seconds, Some(138));
+    }
+
+    fn calling(count: usize, changes: u32) -> Option<Record> {
+        settled(count, changes).map(|it| Record { is_roll_call: true, ..it })
+    }
+
+    #[test]
+    fn a_roll_call_that_may_be_old_is_made_again() {
+        let (mut host, start) = (Division::default(), Instant::now());
+        let mut plan = |seconds, record, revision, [other, own]: [i64; 2]| {
+            let pairs = keys(record, revision, &[(2, 0..1, other), (2, 1..2, own)]);
+            host.plan(start + Duration::from_secs(seconds), &pairs, 2, Occasion::Routine)
+        };
+        assert_eq!(plan(0, settled(4, 9), 1, [2, 3]), None);
+        assert_eq!(plan(3, calling(4, 9), 4, [5, 3]), None);
+        assert_eq!(plan(3, calling(4, 9), 4, [5, 6]), calling(4, 9));
+        assert_eq!(plan(3, calling(4, 9), 7, [5, 8]), None);
+        // Hosts that always take this long get their callers in the end.
+        assert_eq!(plan(6, calling(4, 9), 7, [9, 8]), calling(4, 9));
+        assert_eq!(plan(9, calling(4, 9), 10, [11, 12]), settled(2, 10));
+    }
+
+    #[test]
+    #[ignore = "known bug: a-wrong-clock-revives-an-old-division"]
+    fn a_late_host_whose_clock_was_ahead_takes_nobody_to_part_of_a_division() {
+        let (today, day) = (changes_after_trial(), 86_400);
+        let mut late = Division { agreed: agreed(2, today + day), ..Division::default() };
+        let pairs = keys(settled(4, today), 1, &[(4, 0..4, 2), (2, 1..2, 3)]);
+        let written = late.plan(Instant::now(), &pairs, 2, Occasion::Returning);
+        assert!(written.is_none_or(|it| it.agreed.count == 4), "{written:?}");
     }
 }
