@@ -12,4 +12,4 @@ In each round one fault strikes during a backup and restore, a drain and its und
 
 **What it does not see.** It cuts no network and fills no disk, as `lab/faults` does. Its values do not expire. It lets a flush be 2 s late, so that a loaded machine does not fail it.
 
-**What it found.** Its first three runs found two ways in which a cache that had just been added stayed stopped: [a volatile one](bugs/a-half-added-volatile-cache-never-forms.md) after two restarts, and a durable one after a power cut.
+**What it found.** Its first three runs found two ways in which a cache that had just been added stayed stopped: [a volatile one](bugs/a-half-added-volatile-cache-never-forms.md) after two restarts, and [a durable one](bugs/an-empty-recorder-passes-for-a-new-one.md) after a power cut.

@@ -35,7 +35,7 @@ Outsiders are asked once a warrant is 1.2 s old. A server looks every 80 ms whet
 - With etcd and four or more servers, a pair that hears no third, no etcd and no recorder stops after 3 s. One split of the network can do that, so the side with two replicas no longer always goes on.
 - With only etcd, or only recorders, the same happens after a pause of 3 s.
 - A recorder that restarts with no replica has no proof of its disk, so it gives no warrant until etcd is back. An independent model's test found that.
-- With etcd and four servers, each `trust` takes 4.2 s more, and so does a `found --force`. At first smaller clusters waited too, to no end, and trusting 30 shards in turn took over two minutes. It fails if a recorder cannot read etcd.
+- With etcd and four servers, each `trust` takes 4.2 s more, and so does a `found --force`. Smaller clusters wait only beside a stand-in. When they always did, trusting 30 shards in turn took over two minutes. When they never did, a test showed a pair that thawed too soon to need a warrant. It fails if a recorder cannot read etcd.
 
 ## What it leaves
 

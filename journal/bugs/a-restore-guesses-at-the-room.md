@@ -10,4 +10,4 @@
 
 **Tests.** `no_keys_are_replaced_while_it_is_unknown_who_must_hold_the_new_ones`, `a_restore_that_the_disk_cannot_hold_deletes_nothing`.
 
-**Cost.** A dead server must be started or drained first. Nothing is reserved, so a move or another writer that begins after the check can still take the room. A disk quota is not seen.
+**Cost.** A dead server must be started, replaced or drained first. Nothing is reserved, so a move or another writer that begins after the check can still take the room. A disk quota is not seen.

@@ -6,7 +6,7 @@
 
 **Cause.** That chunk has the epoch, so the rest passed for a snapshot of an earlier one.
 
-**Fix.** Its keys are printed first, and then those of the log alone. To run the log on them could repeat a write.
+**Fix.** Its keys are printed first, and then those of the log alone. To run the log on them could repeat a write. They take the log's date, without which a first fix brought expired keys back.
 
 **Test.** `a_snapshot_that_has_lost_its_start_is_exported_with_its_folder`.
 

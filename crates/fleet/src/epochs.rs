@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use futures_lite::future::block_on;
 use oncue::{Client, Outcome};
 use oncue_cache::{
-    CacheEntry, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
+    CacheEntry, Disk, Epoch, NewEpoch, REPLICAS_MAX, ReplicaStatus, Roster, ShardMap, admin,
 };
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
@@ -281,6 +281,12 @@ impl Choice {
         })
     }
 
+    /// Two replicas with whole logs leave no pair elsewhere, unless one is a copy of a disk.
+    fn may_overrule_a_pair(&self) -> bool {
+        let is_whole = |it: &&ReplicaStatus| it.disk == Disk::Whole && it.log_end.1 > 0;
+        self.others.iter().chain([&self.replica]).filter(is_whole).count() < 2
+    }
+
     /// Writes the epoch in the map. It may be shown its own result.
     fn record_epoch(&self, map: &mut ShardMap) -> Result<(), Error> {
         let ReplicaStatus { cache: name, shard, .. } = &self.replica;
@@ -398,8 +404,9 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     let client = client.with_timeout(ORDER_TIME);
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
-    // Elsewhere a pair that is cut off serves on, so no wait would be long enough.
-    if map.warrant_need() == oncue_store::WarrantNeed::Always {
+    if map.etcd.is_some() && choices.iter().any(Choice::may_overrule_a_pair)
+        || map.warrant_need() == oncue_store::WarrantNeed::Always
+    {
         fence(&map, &client, choices)?;
     }
     tell_shards(&map, &client, choices)
@@ -431,7 +438,7 @@ pub(crate) fn tell_shards(
 
 #[cfg(test)]
 mod tests {
-    use oncue_cache::{Disk, ServerEntry};
+    use oncue_cache::ServerEntry;
 
     use super::*;
 

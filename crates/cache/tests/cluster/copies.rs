@@ -123,7 +123,15 @@ fn export(path: &Path, cache: &str) -> (BTreeMap<Vec<u8>, Vec<u8>>, bool) {
 
 #[test]
 fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
-    let mut cluster = filled(|_| {});
+    const LIFE: Duration = Duration::from_secs(1000);
+    let mut cluster = Cluster::new(1, 1);
+    for key in 0..20 {
+        let value = oncue_cache::Value { bytes: vec![key; 900_000], flags: 0, ttl: Some(LIFE) };
+        write(&cluster.session(), Write::new(format!("k{key}"), Change::Set(value)));
+    }
+    wait_until("it has a snapshot", || !files(cluster.folder(0).join("snapshots"), "").is_empty());
+    write(&cluster.session(), Write::delete("late"));
+    std::thread::sleep(Duration::from_millis(200));
     cluster.stop(0);
     for snapshot in files(cluster.folder(0).join("snapshots"), "") {
         File::options().write(true).open(snapshot).unwrap().write_all_at(&[0xaa; 4], 24).unwrap();
@@ -132,6 +140,8 @@ fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
     fs::remove_file(&files(cluster.folder(0).join("log"), "raftlog")[0]).unwrap();
     let (keys, is_whole) = export(&cluster.folder(0), "test");
     assert!(!is_whole && keys.len() >= 10, "{}", keys.len());
+    let mut values = Export::read(&cluster.folder(0), Some("test")).unwrap().into_values();
+    assert!(values.all(|(_, value)| value.ttl.is_some_and(|ttl| ttl < LIFE)));
 }
 
 #[test]

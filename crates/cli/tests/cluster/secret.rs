@@ -228,6 +228,13 @@ fn a_cluster_runs_on_credentials_and_each_workload_does_only_what_it_is_listed_f
     expect_refusal("leaf", &["backup", &backup], "leaf may not call store/scan");
     printed(run("saver", &["backup", &backup, "--cache=default"]));
     expect_refusal("web", &["restore", &backup, "--replace"], "`admin` may flush it");
+    let address = std::net::SocketAddr::new(cluster.nodes.servers[0].udp.ip(), 11300);
+    let flags = ["--map", &cluster.map, "--secret-file", &path("out/web.credential")];
+    let words = ["gateway", "--timeout-ms=5000", &format!("--listen={address}")];
+    let _gateway =
+        oncue_rig::Launch::new(crate::support::ONCUE).args(words).args(flags).spawn().unwrap();
+    let reply = crate::support::Memcached::connect(address).first_line("flush_all\r\n");
+    assert!(reply.contains("`admin`"), "{reply}");
     assert_eq!(printed(run("leaf", &["get", "key"])).trim(), "kept");
     cluster.connect(0).expect("flush_all\r\n", "OK\r\n");
     wait_until("it is empty", || run("store", &["restore", &backup, "--check"]).status.success());

@@ -11,6 +11,14 @@ use crate::state::Summary;
 use crate::table::{Item, NEVER_MS};
 use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Value};
 
+impl Promises {
+    /// Only what says how old the keys are.
+    #[must_use]
+    pub fn only_date(self) -> Self {
+        Self { date: self.date, ..Self::default() }
+    }
+}
+
 impl Snapshot {
     /// Whether it is what was salvaged of one that has lost its place in the log.
     pub fn lacks_start(&self) -> bool {

@@ -206,8 +206,14 @@ impl Export {
     fn replay(&mut self, shard_id: u64, mut snapshot: Option<Snapshot>, log: ShardLog) {
         // The log could repeat its writes, so its keys are given first, and apart.
         if let Some(remains) = snapshot.take_if(|it| it.lacks_start() && log.promises.is_some()) {
-            self.replay(shard_id, Some(remains), ShardLog::default());
+            let mut dated = ShardLog::default();
+            dated.promises = log.promises.map(|it| it.only_date());
+            self.recover(shard_id, Some(remains), dated);
         }
+        self.recover(shard_id, snapshot, log);
+    }
+
+    fn recover(&mut self, shard_id: u64, snapshot: Option<Snapshot>, log: ShardLog) {
         let (initial, limits) = (Table::new(rand::random()), Limits::default());
         let (member, roster) = Default::default();
         let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };

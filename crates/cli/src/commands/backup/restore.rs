@@ -83,6 +83,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         ensure!(names.contains(&name), "the backup has no cache {name}; use one of {names:?}");
         caches.retain(|other, _| other == name);
     }
+    // A drain may have begun while the file was read, though not while etcd is down.
+    let map = source.refresh().unwrap_or_else(|_| source.latest());
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let (mut sessions, mut total) = (BTreeMap::new(), Amount::default());
     let target_of = |name| arguments.into.as_ref().unwrap_or(name).as_str();

@@ -20,8 +20,8 @@ pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -
     for name in cache.shards.iter().flatten().map(|&server| &map.servers[server].name) {
         ensure!(
             survey.hears(name),
-            "{name} does not answer, so its room is unknown; start it, or run `oncue cluster drain \
-             {name}`"
+            "{name} does not answer, so its room is unknown; start it, with an empty folder if \
+             need be, or replace it"
         );
     }
     let mut servers = map.servers.iter().zip(map.replica_counts());
@@ -32,8 +32,8 @@ pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -
                 ServerState::Filling => false,
                 _ => count == 0,
             }),
-        "shards are moving, so their room is unknown; wait until `oncue cluster status` shows that \
-         no server is being filled or emptied"
+        "shards are moving, so their room is unknown; start any server that was added, and wait \
+         until `oncue cluster status` shows that none is being filled or emptied"
     );
     Ok(())
 }

@@ -64,7 +64,11 @@ fn a_pair_of_three_servers_needs_etcd_only_after_a_pause() {
 
 #[test]
 fn trust_outwaits_the_warrants_of_a_pair_that_may_be_cut_off() {
-    let Some(mut story) = begin("4") else { return };
+    ["3", "4"].into_iter().for_each(trust_beside_a_stand_in);
+}
+
+fn trust_beside_a_stand_in(servers: &str) {
+    let Some(mut story) = begin(servers) else { return };
     story.stop(0, SIGKILL);
     story.reboot(1, Empty);
     let mut started = Instant::now();
