@@ -140,8 +140,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             );
         }
     }
-    output::print_line(format_args!("restored {done}"))?;
-    Ok(())
+    output::print_line(format_args!("restored {done}"))
 }
 
 fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {
