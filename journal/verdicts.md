@@ -3,7 +3,7 @@
 ## Three checks of `fd74a182`
 
 Three models that wrote none of the code ran the shipped programs. One checked 1.1 million outcomes of the store through 390 faults and commands, with 172 backups. One checked 137,000 calls to linked, attached and gRPC services through 360 faults. One followed the runbooks.
-Neither record had a lost or repeated write, or a wrong answer. Their other trials found 21 bugs, each of which has its page. They judged few times, and ran few cases of [the known issues](../docs/known-issues.md), so "held" clears none of those.
+Neither record had a lost or repeated write, or a wrong answer. Their other trials found 20 bugs, each of which has its page. They judged few times, and ran few cases of [the known issues](../docs/known-issues.md), so "held" clears none of those.
 
 | verdict | promises |
 |---|---|
