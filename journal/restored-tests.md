@@ -12,7 +12,7 @@ Another model has checked the rows that call an old test wrong, or its mechanism
 | 3 | three of expiry through an outage | softer faults | **All fail**, since the shard waits, and not by a wrong answer. Two are one marked test of the same bug. `restart_waits.rs` also has all three with their first faults, after which the last replica returns. Those pass. |
 | 4 | silent witnesses | one witness's disk is emptied | **Restored**, and passed 7 runs of 7. The emptied disk is a test of its own. Among seven servers or more, a few silent ones can still be passed over. |
 | 5 | the fuzzer's nonces | a forged server's sessions are checked one by one | **Open.** The old check is not put back, since the product has not changed, and a fix needs a longer header. [The manual](../docs/security.md#the-construction) states the limit again. |
-| 6 | `Rot::strike` | spares `owner` | **The old form was wrong.** It needs a server to take a folder that names nobody, which [was a bug](bugs/a-folder-without-an-owner-is-taken.md). `servers_come_back_with_a_corrupt_owner_file` harms `owner` alone under load, and has a folder that is harmed all over named by an operator. **In part open:** no test starts a server with both harms and no name. |
+| 6 | `Rot::strike` | spares `owner` | **The old form was wrong.** It needs a server to take a folder that names nobody, which [was a bug](bugs/a-folder-without-an-owner-is-taken.md). `servers_come_back_with_a_corrupt_owner_file` harms `owner` alone under load, and has a folder that is harmed all over named by an operator. `a_server_whose_log_and_owner_file_are_corrupt_exits_until_it_is_named` starts one with both harms and no name. |
 | 7 | uplinks with their usual buffers | 0.35 and 0.25, and then marked | **Restored** to 0.4 and 0.3, and not run. It is still the marked test of [its bug](bugs/full-uplinks-collapse.md). |
 | 8 | background pages are shed first | no case at 200% | **Restored**, and passes. |
 | 9 | a stall begins no overload | removed | **Fails**, and is marked: [a short stall begins one](bugs/a-short-stall-begins-an-overload.md). |
@@ -26,7 +26,7 @@ Another model has checked the rows that call an old test wrong, or its mechanism
 | 17 | a stall and being past shedding | removed | **Its mechanism is gone**, with the old controller. Row 9 asks the like of today's, and fails. |
 | 18 | two of bulk loads | one removed; 30 s, not 20 | The 20 s are **restored**: it takes 2.2 s under load. The other is **open**, as [a known issue](bugs/a-bulk-load-loses-writes-to-stalls.md) with its own marked test. |
 | 19 | a full volatile cache holds up no repair | on real servers | **Restored** on real servers, with a death, and passes. |
-| 20 | the model of confirmation | two writes, not three | **Open.** Since `42867352` the model follows only one write, and only a comment argues that this is enough. |
+| 20 | the model of confirmation | two writes, not three | **Restored** to three writes, at any time before or after the image, and passes in 8.3 million states. `42867352` had cut it to one. |
 | 21 | an old disk with the latest term | packets in flight are lost | **That only sets the scene.** Without it the old pair is never confirmed, so the test fails before the election that it is about. |
 | 22 | a secret's mode | 644 is refused, not 640 | **Left.** The release lets a secret's group read it, and refusing that now would stop servers that follow its manual. |
 | 23 | a probe that crosses its answer | 730 µs, not 750 | **Restored**, and passes. |

@@ -1,9 +1,9 @@
 //! A model of its own for `replica::confirmation` and `replica::starts`, which need what the other
 //! leaves out: an image of a stopped machine, a write that no mark shows yet, and leases.
 //!
-//! One replica stops, starts and is restored, in no time at all, while its two peers run. A log has
-//! that one write or lacks it. All that it assumes of clocks is that a wait outlasts the leases
-//! before it.
+//! One replica stops, starts and is restored, in no time at all, while its two peers run. A log is
+//! its length, since the search ends where two would differ otherwise. All that it assumes of
+//! clocks is that a wait outlasts the leases before it.
 
 use stateright::{Checker, Model, Property};
 
@@ -102,6 +102,11 @@ enum Action {
 }
 
 impl Rule {
+    /// One write is enough to show each broken rule, in far fewer states.
+    fn writes_max(self) -> u8 {
+        if self == Self::Shipped { 3 } else { 1 }
+    }
+
     fn vouches(self, State { disk, peers, .. }: &State, at: usize) -> bool {
         let Peer { heard, is_sure, has_own_lease, lease_by_third, .. } = peers[at];
         let is_listed = heard.is_on(disk) && (is_sure || self == Self::UnsureStartIsEnough);
@@ -187,13 +192,12 @@ impl Model for Rule {
         for (at, peer) in state.peers.iter().enumerate() {
             let Disk { length, length_min, .. } = state.disk;
             let length = length.max(peer.length);
-            // Only the write that an image lacks matters, and then one that would replace it.
-            let matters = length == 0 && (state.image.is_some() || state.saved > 0);
+            let may_lead = may_write && length >= length_min;
             possible.extend([
                 (Action::Meet(at, true), runs),
                 (Action::Meet(at, false), runs),
                 (Action::SaveOnlyPeer(Some(at)), is_confirmed && may_start),
-                (Action::WriteWith(at), may_write && length >= length_min && matters),
+                (Action::WriteWith(at), may_lead && length < self.writes_max()),
                 (Action::HearThird(at), true),
                 // The two peers are alike.
                 (Action::RestartPeer(at), at == 0 && !state.has_restarted_peer),
@@ -226,7 +230,8 @@ impl Model for Rule {
                 let length = state.disk.length.max(state.peers[at].length);
                 next.has_lost_write |= length < state.saved;
                 self.hear(&mut next, state.life?, at);
-                (next.peers[at].length, next.disk.length, next.saved) = (1, 1, 1);
+                (next.peers[at].length, next.disk.length, next.saved) =
+                    (length + 1, length + 1, length + 1);
             }
             Action::HearThird(at) => {
                 let (peer, third) = (&mut next.peers[at], state.peers[1 - at]);
@@ -254,7 +259,7 @@ impl Model for Rule {
         // None of what follows can have any effect, and to drop it keeps the search small.
         next.image.take_if(|_| next.starts == STARTS);
         next.names_witness &= next.image.is_none();
-        if !next.has_lost_write && next.peers.iter().all(|peer| peer.length > 0) {
+        if !next.has_lost_write && next.peers.iter().all(|peer| peer.length == self.writes_max()) {
             return None;
         }
         Some(next)

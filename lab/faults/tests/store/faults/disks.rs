@@ -84,6 +84,25 @@ fn servers_come_back_with_a_corrupt_owner_file() {
     trial.finish();
 }
 
+#[test]
+fn a_server_whose_log_and_owner_file_are_corrupt_exits_until_it_is_named() {
+    let mut trial = start_with_snapshots(Setup::default());
+    let server = trial.random.random_range(0..SERVERS);
+    trial.cluster.nodes.kill(server);
+    let folder = trial.cluster.disks[server].path().to_owned();
+    Rot::BadHeaders.harm(&folder.join("owner"), &mut trial.random);
+    for path in files_in(&folder.join("log")) {
+        std::fs::write(path, trial.random.random::<[u8; 32]>()).unwrap();
+    }
+    trial.cluster.restart_or_reboot(server, Kept);
+    assert_eq!(trial.cluster.nodes.await_exit(server), Some(1));
+    trial.await_progress_without(server);
+    std::fs::write(folder.join("owner"), format!("s{server}")).unwrap();
+    trial.cluster.restart_or_reboot(server, Kept);
+    trial.await_recovery();
+    trial.finish();
+}
+
 /// Two servers save writes that the third lacks. One of the two forgets them, and the other dies.
 /// The two that are left are a majority, and would lose those writes if they elected a leader.
 #[test]
