@@ -11,3 +11,4 @@
 **Test.** `a_drain_repeats_no_answer_to_a_caller_that_has_stopped`.
 
 **Cost.** A datagram for each session as a host stops. A caller that is killed, exits without dropping its host, or loses that datagram still costs up to 2 s. A server cannot tell it from one that is cut off for a moment and lacks a write's answer.
+So a service waits, and [a server of the store does not](a-killed-caller-delays-a-drain.md).

@@ -122,19 +122,27 @@ impl Runtime {
     }
 
     /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end, and
-    /// for their callers to have the answers. Says whether they ended.
-    pub fn drain(&self, limit: Duration) -> bool {
+    /// for their callers to have the answers. With a `patience`, it gives up on a caller that is
+    /// silent for that long. Says whether the other requests ended.
+    pub fn drain(&self, limit: Duration, patience: Option<Duration>) -> bool {
         let Some(shared) = &self.shared else { return true };
         shared.drain(Drain::Leaving);
-        sleep(DRAIN_NOTICE);
+        let close_at = os::now() + DRAIN_NOTICE;
+        // Answers are repeated from the start, so a caller that is already dead costs no time.
+        while os::now() < close_at {
+            shared.repeat_answers();
+            sleep(DRAIN_LINGER.min(close_at - os::now()));
+        }
         shared.drain(Drain::Closed);
         let give_up_at = os::now() + limit;
         loop {
             let is_drained = !shared.has_unfinished_requests();
+            let is_deserted =
+                patience.is_some_and(|it| shared.awaits_only_silent_callers(os::now() - it));
             let is_awaited = shared.repeat_answers();
             sleep(DRAIN_LINGER);
-            if is_drained && !is_awaited || os::now() >= give_up_at {
-                return is_drained;
+            if is_drained && !is_awaited || is_deserted || os::now() >= give_up_at {
+                return is_drained || is_deserted;
             }
         }
     }

@@ -71,7 +71,14 @@ impl Host {
     /// later new requests are declined. It then blocks for up to `limit`, until the requests that
     /// it has taken are answered, and says whether they were. The host's own calls go on working.
     pub fn drain(&self, limit: Duration) -> bool {
-        self.runtime.drain(limit)
+        self.runtime.drain(limit, None)
+    }
+
+    /// As [`drain`](Self::drain), for a host whose callers can ask another. It waits for every
+    /// handler, but gives up on a caller that is silent for `patience`.
+    #[doc(hidden)]
+    pub fn drain_with_patience(&self, limit: Duration, patience: Duration) -> bool {
+        self.runtime.drain(limit, Some(patience))
     }
 
     /// The settings that it was made with.

@@ -154,8 +154,17 @@ impl Shared {
 
     pub(crate) fn has_unfinished_requests(&self) -> bool {
         let has_any = |lane: &Lane| lane.server.visit(|server| server.has_unfinished_requests());
-        // A handler may outlast its caller, and so its record.
-        self.lanes.iter().any(has_any) || self.tasks.iter().any(|tasks| tasks.load(Relaxed) > 0)
+        self.lanes.iter().any(has_any) || self.has_handlers()
+    }
+
+    pub(crate) fn awaits_only_silent_callers(&self, since: Time) -> bool {
+        let does = |lane: &Lane| lane.server.visit(|it| it.awaits_only_silent_callers(since));
+        self.lanes.iter().all(does) && !self.has_handlers()
+    }
+
+    /// A handler may outlast its caller, and so its record.
+    fn has_handlers(&self) -> bool {
+        self.tasks.iter().any(|tasks| tasks.load(Relaxed) > 0)
     }
 
     fn service_stats(&self) -> Vec<ServiceStats> {

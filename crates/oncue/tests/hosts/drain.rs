@@ -119,3 +119,35 @@ async fn a_drain_repeats_no_answer_to_a_caller_that_has_stopped() {
     let repeats = sizes.filter(|&bytes| bytes >= 400).count();
     assert!(repeats < 40, "{repeats}");
 }
+
+/// A repeat marks each 25 ms of the drain. The larger answer also waits for a grant.
+#[tokio::test]
+async fn a_caller_that_is_cut_off_holds_up_no_drain_that_has_little_patience() {
+    static RUNS: AtomicU64 = AtomicU64::new(0);
+    for bytes in [400, 1_000_000] {
+        RUNS.store(0, SeqCst);
+        let service = Service::new("test").handle(COUNT, move |_, _| {
+            RUNS.fetch_add(1, SeqCst);
+            Ok(pattern(bytes))
+        });
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let alias = socket.local_addr().unwrap();
+        let server = Host::bind(Config { aliases: vec![alias], ..config() }).unwrap();
+        let pair = Pair::calling(server.service(service).start().unwrap(), config());
+        let shard = pair.client.shard(&[alias]).unwrap();
+        let _started = pair.client.call(&shard, COUNT, pattern(8));
+        let (server, mut room) = (pair.server.address(), [0; 2000]);
+        // The path is cut before the answer comes.
+        while let Ok((count, from)) = socket.recv_from(&mut room)
+            && RUNS.load(SeqCst) == 0
+        {
+            let to = if from == server { pair.caller.address() } else { server };
+            socket.send_to(&room[..count], to).unwrap();
+        }
+        assert!(pair.server.drain_with_patience(PATIENCE / 6, Duration::from_millis(100)));
+        socket.set_nonblocking(true).unwrap();
+        let sizes = std::iter::from_fn(|| socket.recv(&mut room).ok());
+        let repeats = sizes.filter(|&bytes| bytes >= 400).count();
+        assert!(repeats < 20, "{repeats}");
+    }
+}

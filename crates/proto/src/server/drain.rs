@@ -1,7 +1,7 @@
 //! How a server stops without failing a call.
 
 use super::Server;
-use super::request::Stage;
+use super::request::{Request, Stage};
 use crate::{Status, Time};
 
 /// How far a server is on its way to stopping.
@@ -27,12 +27,13 @@ impl Server {
     /// has it, and returns whether there are any. A caller that has waited long asks only seldom,
     /// and a server that is leaving may not be here by then.
     pub fn repeat_answers(&mut self, now: Time) -> bool {
-        // Requests for no method are answered even now, and must not keep the server.
-        let awaited = self.requests.iter().filter(|(_, it)| {
-            matches!(&it.stage, Stage::Answered(it) if it.status != Status::UnknownMethod)
-                && it.target.is_some()
-                && !self.sessions[it.session].is_gone(now)
-        });
+        for (_, request) in &mut self.requests {
+            if let Stage::Answered(answered) = &mut request.stage {
+                answered.repeated_since = answered.repeated_since.min(now);
+            }
+        }
+        let is_there = |it: &Request| !self.sessions[it.session].is_gone(now);
+        let awaited = self.requests.iter().filter(|(_, it)| keeps_an_answer(it) && is_there(it));
         let keys = Vec::from_iter(awaited.map(|(key, _)| key));
         for &key in &keys {
             let request = &mut self.requests[key];
@@ -52,4 +53,24 @@ impl Server {
         !(self.reads.is_empty() && self.replies.is_empty())
             || self.requests.iter().any(|(_, request)| !request.is_finished())
     }
+
+    /// Whether every request that is left has waited `since` that time for a caller that is silent.
+    pub fn awaits_only_silent_callers(&self, since: Time) -> bool {
+        let left = self.requests.iter().filter(|(_, it)| !it.is_finished() || keeps_an_answer(it));
+        let mut silences = left.map(|(_, it)| {
+            self.sessions[it.session].heard_at.max(match &it.stage {
+                Stage::Aside { .. } => it.announced_at,
+                Stage::Arriving(arriving) if arriving.place.is_none() => arriving.granted_at,
+                Stage::Answered(answered) => answered.repeated_since,
+                Stage::Arriving(_) | Stage::Running { .. } | Stage::Refused(_) => Time::NEVER,
+            })
+        });
+        self.reads.is_empty() && self.replies.is_empty() && silences.all(|from| from < since)
+    }
+}
+
+/// Requests for no method are answered even in a drain, and must not keep the server.
+fn keeps_an_answer(request: &Request) -> bool {
+    matches!(&request.stage, Stage::Answered(it) if it.status != Status::UnknownMethod)
+        && request.target.is_some()
 }

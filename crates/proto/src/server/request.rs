@@ -109,6 +109,8 @@ pub(super) struct Answered {
     pub(super) outbound: Outbound,
     pub(super) owes_reply: bool,
     pub(super) clearance: Clearance,
+    /// When a drain first found it, if one has.
+    pub(super) repeated_since: Time,
 }
 
 impl Request {
@@ -219,7 +221,14 @@ impl Server {
         let outbound = Outbound::new(size, unscheduled_bytes(size, grant));
         self.hold_bytes(key, body.len());
         let clearance = Clearance::Unasked;
-        let answered = Answered { status, body, outbound, owes_reply: true, clearance };
+        let answered = Answered {
+            status,
+            body,
+            outbound,
+            owes_reply: true,
+            repeated_since: Time::NEVER,
+            clearance,
+        };
         self.enter(key, Stage::Answered(answered));
     }
 

@@ -13,6 +13,9 @@ use super::Running;
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(2);
 /// For requests that have started.
 const FINISH_TIME_MAX: Duration = Duration::from_secs(10);
+/// For a caller that may lack an answer, which is sent four more times meanwhile. One that has been
+/// killed or cut off must not take a drain past half a second.
+const SILENCE_MAX: Duration = Duration::from_millis(100);
 
 /// Until this is called, SIGTERM and SIGINT end the process at once.
 pub(super) fn catch_signals() -> Result<Signals> {
@@ -27,7 +30,7 @@ pub(super) fn drain(Running { host, server, is_draining, .. }: &Running) {
     if !server.hand_over(HANDOVER_TIME_MAX) {
         tracing::warn!("a shard has no other replica that can lead, so it stops with this server");
     }
-    if !host.drain(FINISH_TIME_MAX) {
+    if !host.drain_with_patience(FINISH_TIME_MAX, SILENCE_MAX) {
         tracing::warn!("some handlers did not finish, so their callers will time out");
     }
     tracing::info!(took_ms = started.elapsed().as_millis() as u64, "drained");
