@@ -12,7 +12,7 @@ The stall of 7 ms now fails 12 calls, and those of up to 15 ms fail at most the 
 
 **What failed.** At first a row of losses ended after one timeout without any. But a load of 105% loses calls for 10 ms in every 56, so it never counted as an overload, and 95% of its answers were late. A row now ends after 250 ms.
 
-**What is left.** A stall of 25 ms, which is beyond the timeout, still begins an overload that such callers keep up until its test, 2 s later. So can two shorter stalls within 250 ms.
+**What was left.** A stall beyond the timeout, or two shorter ones within 250 ms, still began an overload. That has [its own page](a-long-stall-begins-an-overload.md).
 
 **Test.** `a_stall_that_costs_such_callers_a_few_calls_begins_no_overload`, `stalls_that_come_again_and_again_begin_no_overload`, and for what failed `a_mild_overload_is_not_taken_for_a_row_of_stalls`.
 

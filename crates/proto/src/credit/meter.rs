@@ -105,12 +105,13 @@ impl Meter {
     }
 
     /// Takes a reading, unless the last is too recent. One of a stall says nothing of the capacity,
-    /// and gives no sample.
+    /// and gives no sample. `on_stall` is called if a queue has stood still since the last.
     pub(super) fn sample(
         &self,
         now: Time,
         link: &Downlink,
         read: impl FnOnce() -> Reading,
+        on_stall: impl FnOnce(),
     ) -> Option<Sample> {
         let claim = |at| (now - Time::from_nanos(at) >= SAMPLE_EVERY).then_some(now.as_nanos());
         let last_ns = self.sampled_at_ns.fetch_update(Relaxed, Relaxed, claim).ok()?;
@@ -123,6 +124,12 @@ impl Meter {
         self.load.set((1.0 - (1.0 - self.load()) * decay(queued)) * decay(gap - queued));
         let stands_for = wait.clamp(2 * SAMPLE_EVERY, LOAD_MEMORY).as_secs_f32();
         self.queued_for.set(if wait > link.settings.queue_target() { stands_for } else { 0.0 });
+
+        // A slow method leaves long gaps too, but not as long as many of its calls.
+        let could_serve = (queued - 2.0 * SAMPLE_EVERY.as_secs_f32()) * self.capacity();
+        if could_serve > served + MEAN_RESPONSES / 2.0 {
+            on_stall();
+        }
 
         let cores = cores?;
         let busy = (cores * gap).max(queued * f32::from(is_held_up));

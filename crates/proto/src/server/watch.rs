@@ -37,6 +37,7 @@ impl Server {
             self.last_page.services |= bit;
             self.count(target, Event::Page, 1);
             let overload = &self.link.service(target).overload;
+            overload.note_timeout(announce.timeout);
             let wait = || self.queue_wait(now, target, announce);
             if overload.has_no_time_for(now, (announce.priority, announce.timeout), wait) {
                 self.last_page.shed_by |= bit;
