@@ -411,11 +411,22 @@ fn a_flood_of_brief_reads_leaves_its_neighbours_their_shares() {
 }
 
 /// Every call that arrives in such a stall could still be answered, or refused, in time.
+fn run_with_long_stalls() -> Report {
+    let stops = "[[event]]\nkind = 'busy_cores'\nat = 0.1\nfor_ms = 12\nevery_ms = 150\ncores = 4";
+    run_on_a_slow_slice(workload_with("steady", stops, 1.0, 0.6), 4, 1.0)
+}
+
+#[test]
+fn most_refusals_after_a_long_stall_are_in_time() {
+    let report = run_with_long_stalls();
+    assert!(500 * report.calls.timeouts < report.calls.offered, "{report}");
+    assert!(7 * report.calls.refusals < report.calls.offered, "{report}");
+}
+
 #[test]
 #[ignore = "known bug: long-stalls-end-in-timeouts"]
 fn a_stall_of_over_half_of_the_timeout_makes_no_call_time_out() {
-    let stops = "[[event]]\nkind = 'busy_cores'\nat = 0.1\nfor_ms = 12\nevery_ms = 150\ncores = 4";
-    let report = run_on_a_slow_slice(workload_with("steady", stops, 1.0, 0.6), 4, 1.0);
+    let report = run_with_long_stalls();
     assert_eq!(report.calls.timeouts, 0, "{report}");
 }
 

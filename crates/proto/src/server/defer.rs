@@ -190,7 +190,11 @@ impl Server {
 
     /// Sets the time at which a request that is waiting is next judged.
     pub(super) fn review_in(&mut self, now: Time, key: usize, time: Duration) {
-        let latest = self.latest_start(key).max(now + self.settings.queue_target());
+        // The margin grows with the load, which shows a stall only some time after it. So a request
+        // is judged from when the whole margin is left, each time at half of what then remains.
+        let first = self.latest_start_at(key, 1.0);
+        let latest = if first > now { first } else { now + (self.latest_start(key) - now) / 2 };
+        let latest = latest.max(now + self.settings.queue_target());
         self.set_timer(key, latest.min(now + time));
     }
 
