@@ -11,7 +11,7 @@ Two stalls of 8 ms did the same if they came within 250 ms.
 - Losses within 250 ms of each other count as one row. So the first loss of a second stall showed that losses had gone on for longer than a timeout.
 
 **Fix.** The timeout at risk is at least that of the most hurried page that has lately come. And a row of losses ends when a queue has stood still for 2 ms and the time of 16 calls.
-With 100 and 120 callers, no single stall of 4 to 58 ms begins an overload now, nor do those of 100 and 300 ms. Nor do three of 4 to 45 ms that are 80 or 150 ms apart.
+With 100 and 120 callers, no single stall that we tried from 4 to 58 ms begins an overload now, nor do those of 100 and 300 ms. Nor do three of 4 to 45 ms that are 80 or 150 ms apart.
 
 **What was not built.** The longest timeout of the lost calls would be simpler, but one patient call would then hide a flood.
 

@@ -7,8 +7,13 @@ In 9102707 and 9117400 a call to the store missed, over 1.5 s after them. No see
 
 **Who found it.** The swarm.
 
-**Cause.** It is not traced. In all three a path had begun to drop large datagrams, so [the two mends for such paths](the-first-large-call-on-a-small-path-can-fail.md) may have left a third cause. Most seeds have such paths, though.
+**Cause.** We traced every frame of the three seeds at that commit, and found two.
 
-**Test.** `no_call_fails_after_faults_that_leave_a_small_path`. A change to a call's bytes or timing alters these seeds' course, so look for the cause at that commit.
+- **9107374 had run out of credit.** Nineteen calls of 4 MB had no credit for a probe, and the echoes of MTU probes cancelled each ping for more. The check's own first call drew that ping, 4 s after the faults, and its second then met their 80 MB. That is [the hang of a patient page](a-short-cut-hangs-a-patient-page.md), which has been mended since.
+- **In the other two, a write was its session's first large request since the path had shrunk.** In 9102707 the caller took 7.5 ms of silence for the write's usual time, and the search then took 2.2 ms. The write ran for 13 ms, of the 11 that were left. In 9117400 such a write reached its server with 16 ms left of about 22; we did not trace its end.
+
+**Fix.** None was built for the second. A small probe behind a slow method's large request, at most once a second in a session, would report the loss within a round trip. The search's nine round trips would remain.
+
+**Test.** `the_first_large_call_of_a_slow_method_is_in_time_on_a_path_that_shrank_long_ago` always fails. `no_call_fails_after_faults_that_leave_a_small_path` has the seeds. A change to a call's bytes or timing alters these seeds' course, so look for the cause at that commit.
 
 **Tried since.** Those seeds pass at `fd74a182`, which proves nothing. Neither 2,400 lasting seeds from 9,107,000 nor 1,500 seeds of a search for just this, `calls_are_answered_in_time_on_a_small_path_that_was_lossy_a_while_ago`, showed it again.

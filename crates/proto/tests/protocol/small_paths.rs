@@ -267,3 +267,22 @@ fn calls_are_answered_in_time_on_a_small_path_that_was_lossy_a_while_ago() {
     }
     assert!(failed.is_empty(), "{} {failed:#?}", failed.len());
 }
+
+/// Its handler and a search of the path together need 16 ms of its 20.
+#[test]
+#[ignore = "known bug: single-calls-fail-after-faults"]
+fn the_first_large_call_of_a_slow_method_is_in_time_on_a_path_that_shrank_long_ago() {
+    let answered = [ANY, 1450].map(|mtu| {
+        let mut world = world(1, 1500);
+        (world.one_way, world.handler_time) = (micros(110), micros(13_000));
+        world.path_mtus = [mtu, ANY];
+        for _ in 0..100 {
+            world.call(0, WRITE, (8, 8));
+            world.run_for(TIMEOUT);
+        }
+        let call = world.call(0, WRITE, (3000, 8));
+        world.run_for(2 * TIMEOUT);
+        world.is_answered(call)
+    });
+    assert_eq!(answered, [true; 2]);
+}

@@ -498,6 +498,8 @@ impl World {
         {
             assert!(record.is_write && body.starts_with(b"the write has run"));
             assert!(record.runs.len() == 1);
+        } else if let Ending::Response(Status::Denied, why) = &ending {
+            assert_eq!(&why[..], b"revoked");
         } else if let Ending::Response(_, body) = &ending {
             assert!((1..=record.runs.len()).contains(&word(body, 1)));
             assert_eq!(*body, message(call, word(body, 1), record.response_bytes));
