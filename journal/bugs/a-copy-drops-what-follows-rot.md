@@ -12,4 +12,4 @@
 
 **Test.** `a_copy_that_is_set_aside_has_the_entries_on_both_sides_of_rot`.
 
-**Cost.** None. The rotten batch itself is still lost to the copy, although the process has its keys in memory.
+**Cost.** None. The rotten batch itself is [made good from memory](a-copy-is-made-from-a-rotten-snapshot.md).

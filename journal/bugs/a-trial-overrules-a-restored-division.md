@@ -10,8 +10,8 @@
 
 **Options that were turned down.** To give way to any whole division brings the earlier bug back. To give way to one with a gap would let a newcomer take the callers of a service that is still starting.
 
-**What is left.** If both divisions are on trial, and the remembered one was whole or the restored one has a gap, the remembered one wins. Its host hears what an old host hears at an emptied etcd.
+**A second fix.** That left two trials, where the remembered one was whole or the restored one had a gap. Its host hears just what an old host hears at an emptied etcd. But a restored trial began before the remembered one, and a newcomer's after it. So the key now has the date on which its trial began, and the earlier stands. A key without one is from the release before, and counts as earlier. This [depends on the hosts' clocks](a-wrong-clock-revives-an-old-division.md).
 
-**Test.** `a_trial_that_was_never_whole_overrules_no_restored_division`.
+**Tests.** `a_trial_that_was_never_whole_overrules_no_restored_division`, `of_two_trials_the_earlier_stands`.
 
-**Cost.** Until a new service is whole, its hosts list its keys at the pace of waiting hosts. Not measured.
+**Cost.** Until a new service is whole, its hosts list its keys at the pace of waiting hosts. Not measured. Callers of the later trial are declined until the earlier has passed or been given up, which takes about 20 s. A newcomer of the release before, at an emptied etcd, overrules a division that is still on trial.

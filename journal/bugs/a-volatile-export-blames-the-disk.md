@@ -9,3 +9,5 @@
 **Fix.** The error and the manual now say so. The export still does not tell the two apart.
 
 **Test.** `the_export_of_a_volatile_cache_says_that_it_is_not_on_disk`.
+
+**Cost.** None at run time. The error for a durable replica that has lost its keys has that sentence too.

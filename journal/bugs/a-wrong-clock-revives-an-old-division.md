@@ -8,4 +8,6 @@
 
 **This is still open.** These options were weighed, and none was built. The host could give way to a whole division while its own has a gap. But a restored backup looks the same, since it lists withdrawn hosts and not yet the live ones, so callers would go to dead hosts. The host cannot tell that its count lies in the future, since its own clock gave it, and etcd tells no date. An id for each trial would show that two counts cannot be compared, but not which is later.
 
-**Test.** `a_late_host_whose_clock_was_ahead_takes_nobody_to_part_of_a_division` is expected to fail.
+[Two trials](a-trial-overrules-a-restored-division.md) are ordered by their dates too.
+
+**Tests.** `a_late_host_whose_clock_was_ahead_takes_nobody_to_part_of_a_division` and `a_trial_whose_clock_was_behind_overrules_no_restored_one` are expected to fail.

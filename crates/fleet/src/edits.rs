@@ -1,5 +1,5 @@
 //! An operator's changes to the map. Each only states a wish, which the stewards carry out. Each
-//! may be repeated, so a command that was interrupted can simply be run again.
+//! may be repeated while that lasts, so a command that was interrupted can simply be run again.
 
 use std::num::NonZeroU32;
 
@@ -17,15 +17,12 @@ pub fn drain(map: &mut ShardMap, name: &str) -> Result<(), Error> {
     vacate(map, name, ServerState::Draining)
 }
 
-/// Adds `new`, has the shards of `old` moved to it, and then has `old` removed.
+/// Adds `new`, has the shards of `old` moved to it, and then has `old` removed. From then on, only
+/// [`MapSource::replace`](crate::MapSource::replace) can tell `old` from a mistyped name.
 pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), Error> {
     if old == new.name {
         let advice = "to keep the name, just start it with an empty data folder";
         return Err(invalid(format!("{old} cannot replace itself; {advice}")));
-    }
-    let is_heir = |it: &ServerEntry| (&it.name, it.address) == (&new.name, new.address);
-    if map.server_index(old).is_err() && map.servers.iter().any(is_heir) {
-        return Ok(());
     }
     // An heir that the map has already stays where it is.
     let place = map.server_index(&new.name).unwrap_or(map.server_index(old)?);

@@ -41,9 +41,9 @@ pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{
-    Disk, Envelope, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
-    Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency, WARRANT_WAIT,
-    WRITE_WEIGHT_BYTES, WarrantNeed,
+    Disk, Envelope, Estate, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
+    RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency,
+    WARRANT_WAIT, WRITE_WEIGHT_BYTES, WarrantNeed,
 };
 pub use request::{Answer, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};

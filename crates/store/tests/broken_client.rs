@@ -165,3 +165,17 @@ fn a_release_ends_its_own_claim_under_any_version_and_no_other() {
         }
     }
 }
+
+#[test]
+fn a_restore_passes_the_memory_limit_only_by_its_allowance() {
+    let mut shard = Shard::start(Limits::default());
+    let value = Value { bytes: vec![1; 1 << 20], ..Value::default() };
+    let mut takes = |key: u8, change: fn(Value) -> Change, is_overdrawn| {
+        shard.replica.set_headroom(Headroom { is_overdrawn, ..Headroom::default() });
+        shard.replica.set_room(Room { disk: true, memory: false });
+        shard.takes(key.into(), 3000, vec![Write::new([key], change(value.clone()))])
+    };
+    assert!(!takes(0, Change::Set, false) && !takes(1, Change::Restore, true));
+    let taken = (2..30).filter(|&key| takes(key, Change::Restore, false)).count();
+    assert_eq!(taken as u64, RESTORE_EXCESS_BYTES >> 20);
+}

@@ -93,6 +93,7 @@ fn apply(write: &Write, number: u8, shard: &mut Shard) -> Save {
     Save {
         number: number.into(),
         sets_aside: false,
+        estate: None,
         clear: write.clear,
         entries,
         compact_before,

@@ -150,8 +150,15 @@ impl Engine {
                 }
                 Order::Leave { slot, done } => {
                     self.shared.slot(slot).rank.store(NO_RANK, Ordering::Relaxed);
+                    let replica = self.replicas.leave(slot);
+                    if let Some(estate) = replica.as_ref().and_then(|replica| replica.estate()) {
+                        drop(done.send((self.shared.slot(slot).id, estate)));
+                    }
                     self.outlets.farewells.insert(slot, done);
-                    self.outlets.free(self.replicas.leave(slot).map(Retired::Replica));
+                    self.outlets.free(replica.map(Retired::Replica));
+                }
+                Order::SaveEntriesAgain { slot } => {
+                    self.replicas.with_replica(slot, Replica::save_entries_again)
                 }
                 Order::SaveSnapshot { slot } => {
                     self.replicas.with_replica(slot, Replica::save_snapshot_soon)

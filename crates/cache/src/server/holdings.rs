@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use super::allowances::ceiling_bytes;
-use super::disk::Disk;
+use super::disk::{Disk, Estates};
 use super::fatal::exit;
 use super::holding::Holding;
 use super::inbox::Order;
@@ -139,7 +139,7 @@ impl Keeper {
         let map = Arc::clone(map);
         shared.map.store(Arc::clone(&map));
         self.wanted = wanted;
-        let coming = self.release_departing(&change.departures);
+        let (coming, estates) = self.release_departing(&change.departures);
 
         let needs_restart = lacks_a_cache(&map, &shared);
         let is_urgent = needs_restart
@@ -147,7 +147,7 @@ impl Keeper {
             || shared.is_map_in_doubt.load(Ordering::Acquire);
         let unsaved = Unsaved { map, is_confirmed: true, change };
         match is_urgent {
-            true => self.saver.save_now(unsaved)?,
+            true => self.saver.save_now(unsaved, estates)?,
             false => self.saver.save_soon(unsaved),
         }
         for holding in coming {
@@ -191,8 +191,8 @@ impl Keeper {
     }
 
     /// Tells the replicas that stay what the map says, and stops the others. Returns those that are
-    /// wanted and do not run.
-    fn release_departing(&mut self, departures: &[u64]) -> Vec<Holding> {
+    /// wanted and do not run, and what the stopped ones had.
+    fn release_departing(&mut self, departures: &[u64]) -> (Vec<Holding>, Estates) {
         let members = |list: &[Holding]| FxHashSet::from_iter(list.iter().map(Holding::key));
         let wanted = members(&self.wanted);
         // One that is placed anew may be the same member, and starts again.
@@ -209,12 +209,12 @@ impl Keeper {
         self.held = staying;
         self.inform_held();
         drop(done);
-        // Nothing is ever sent: this waits until every sender is dropped.
-        let _ = all_done.recv();
+        // This waits until every sender is dropped.
+        let estates = all_done.iter().collect();
         if !leaving.is_empty() {
             self.shared.slots.keep_slots(self.wanted.iter().map(|it| it.slot));
         }
-        coming
+        (coming, estates)
     }
 
     /// Starts each replica that has panicked again from the disk. To its shard that is a process
@@ -226,7 +226,7 @@ impl Keeper {
                 tracing::error!("{}/{} has panicked, and is loaded again", slot.cache, slot.shard);
                 let (done, all_done) = mpsc::channel();
                 self.shared.order(Order::Leave { slot: holding.slot, done });
-                let _ = all_done.recv();
+                all_done.iter().for_each(drop);
                 if !self.shared.is_stopping() {
                     self.shared.order(load(&self.disk, holding.capped(self.ceiling_bytes))?);
                 }

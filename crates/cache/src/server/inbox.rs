@@ -11,7 +11,7 @@ use futures_channel::oneshot;
 use oncue::Buffer;
 use oncue_store::link::{Arrival, Departure, Parcel};
 use oncue_store::wire::Addressed;
-use oncue_store::{Checkpoint, Latest, NewEpoch, Replica, ReplicaChanged, Time};
+use oncue_store::{Checkpoint, Estate, Latest, NewEpoch, Replica, ReplicaChanged, Time};
 
 use super::answers::Waiter;
 use super::holding::Holding;
@@ -93,17 +93,24 @@ impl Input {
     }
 }
 
+/// Is sent a leaving replica's estate, with its shard's id. It is dropped once nothing more of the
+/// replica is on its way to the disk.
+pub(super) type Farewell = Sender<(u64, Box<Estate>)>;
+
 /// What the server's other threads tell an engine. None is ever refused, and each sender bounds
 /// its own.
 pub(super) enum Order {
     Join(Holding, Box<Replica>),
-    /// `done` is dropped once nothing more of the replica is on its way to the disk.
     Leave {
         slot: usize,
-        done: Sender<()>,
+        done: Farewell,
     },
     /// The snapshot or the log on disk is damaged, or takes too much room.
     SaveSnapshot {
+        slot: usize,
+    },
+    /// The log on disk is damaged.
+    SaveEntriesAgain {
         slot: usize,
     },
     /// The save of this number is flushed.

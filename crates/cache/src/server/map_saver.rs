@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::disk::{Change, Disk};
+use super::disk::{Change, Disk, Estates};
 use super::shared::Shared;
 use crate::{Error, ShardMap};
 
@@ -53,12 +53,12 @@ impl MapSaver {
         self.thread.get().inspect(|thread| thread.unpark());
     }
 
-    pub(super) fn save_now(&self, unsaved: Unsaved) -> Result<(), Error> {
+    pub(super) fn save_now(&self, unsaved: Unsaved, estates: Estates) -> Result<(), Error> {
         let _saving = self.saving.lock();
         match self.disk.keep_map(&unsaved.map, unsaved.is_confirmed) {
             Ok(()) => {
                 *self.unsaved.lock() = None;
-                self.disk.carry_out(&unsaved.change)
+                self.disk.carry_out_with(&unsaved.change, estates)
             }
             // A copy that the start had no room for holds nothing up.
             Err(_) if self.disk.has_carried_out(&unsaved.change) => {

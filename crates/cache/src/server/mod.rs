@@ -196,7 +196,7 @@ impl Server {
         let (saves, save_queue) = mpsc::channel();
         let (snapshots, snapshot_queue) = mpsc::channel();
         let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
-        let queues = Queues { saves, snapshots, retired };
+        let queues = Queues { saves, snapshots: snapshots.clone(), retired };
         let links = Links::new(own_server, &self.client, &shared)?;
         // All are made before any runs, so that each knows what memory the others take.
         let engines = Vec::from_iter((0..shared.inboxes.len()).map(|number| {
@@ -210,7 +210,7 @@ impl Server {
         let worker = Worker { shared: Arc::clone(&shared), disk };
         let [flusher, snapshotter, tidier] = [(); 3].map(|()| worker.clone());
         self.spawn("store-timers", move || shared.driver.keep_time(|| shared.is_stopping()))?;
-        self.spawn("store-log", move || flusher.flush_log(&save_queue, &host))?;
+        self.spawn("store-log", move || flusher.flush_log(&save_queue, &snapshots, &host))?;
         self.spawn("store-snapshots", move || snapshotter.write_snapshots(&snapshot_queue))?;
         self.spawn("store-tidy", move || tidier.tidy(&retired_queue))
     }

@@ -13,10 +13,11 @@ use oncue_store::{
 };
 
 use super::answers::{Ushers, Waiter};
+use super::inbox::Farewell;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::workers::Retired;
+use super::workers::{Retired, SnapshotWork};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const OUTGROWN_MAX: usize = 16;
@@ -25,7 +26,7 @@ const OUTGROWN_MAX: usize = 16;
 #[derive(Clone)]
 pub(super) struct Queues {
     pub(super) saves: Sender<Vec<(usize, Save)>>,
-    pub(super) snapshots: Sender<(usize, Box<Snapshot>)>,
+    pub(super) snapshots: Sender<SnapshotWork>,
     pub(super) retired: SyncSender<Retired>,
 }
 
@@ -42,7 +43,7 @@ pub(super) struct Outlets {
     pub(super) shared: Arc<Shared>,
     pub(super) queues: Queues,
     /// For each replica that is leaving, what to drop once the disk has finished its work.
-    pub(super) farewells: BTreeMap<usize, Sender<()>>,
+    pub(super) farewells: BTreeMap<usize, Farewell>,
     pub(super) ushers: Ushers,
     published: BTreeMap<usize, Published>,
     /// Views that later writes have replaced.
@@ -164,7 +165,7 @@ impl Surroundings for Outlets {
 
     fn save_snapshot(&mut self, slot: usize, snapshot: Box<Snapshot>) {
         self.shared.slot(slot).is_saving_snapshot.store(true, Ordering::Relaxed);
-        drop(self.queues.snapshots.send((slot, snapshot)));
+        drop(self.queues.snapshots.send(SnapshotWork::Save(slot, snapshot)));
     }
 
     fn answer(&mut self, answers: impl Iterator<Item = (Waiter, Answer)>) {

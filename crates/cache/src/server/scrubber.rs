@@ -63,14 +63,28 @@ impl Scrubber {
     }
 
     /// Snapshots take the place of the entries so far, so that the new log needs none of the
-    /// damaged ones, and so that it is small, since no flush is made while it is copied.
+    /// damaged ones, and so that it is small, since no flush is made while it is copied. What is
+    /// not known to be committed cannot be in one, and is saved again from memory.
     fn mend_log(&self) -> io::Result<()> {
         for (slot, shard_id) in self.held() {
             let applied = self.shared.slot(slot).status.load().as_ref().map_or(0, |it| it.applied);
             let first = || self.disk.log.first_index(shard_id);
             self.save_snapshot(slot, || first().is_none_or(|first| first > applied))?;
+            self.mend_entries(slot, shard_id)?;
         }
         self.disk.rebuild_log()
+    }
+
+    fn mend_entries(&self, slot: usize, shard_id: u64) -> io::Result<()> {
+        let is_damaged = || self.disk.log.replay(shard_id, drop).is_err();
+        if is_damaged() {
+            self.shared.order(Order::SaveEntriesAgain { slot });
+            let asked_at = Instant::now();
+            while is_damaged() && asked_at.elapsed() < UNREADY_WAIT {
+                self.sleep(POLL_INTERVAL)?;
+            }
+        }
+        Ok(())
     }
 
     /// Asks a replica for a snapshot, and waits for `is_done` for as long as one may still come.

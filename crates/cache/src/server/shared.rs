@@ -239,6 +239,7 @@ impl Shared {
             Order::Join(ref holding, _) => leave((self.place(holding), order)),
             Order::Leave { slot, .. }
             | Order::SaveSnapshot { slot }
+            | Order::SaveEntriesAgain { slot }
             | Order::Saved { slot, .. }
             | Order::SnapshotSaved { slot, .. } => leave((self.engine_of(slot), order)),
             #[cfg(test)]

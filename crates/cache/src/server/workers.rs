@@ -2,14 +2,15 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use oncue::Messenger;
-use oncue_store::{Replica, Save, Snapshot, Table, View};
+use oncue_store::{Estate, Replica, Save, Snapshot, Table, View};
 
 use super::disk::Disk;
 use super::fatal::exit_if_disk_failed;
@@ -36,6 +37,14 @@ pub(super) enum Retired {
     Replica(Box<Replica>),
 }
 
+/// What the thread that writes snapshots is asked for.
+pub(super) enum SnapshotWork {
+    /// That of the replica in this slot.
+    Save(usize, Box<Snapshot>),
+    /// That of a copy which has just been set aside, if it needs one.
+    Mend(PathBuf, Box<Estate>),
+}
+
 /// What each of those threads is given.
 #[derive(Clone)]
 pub(super) struct Worker {
@@ -45,7 +54,12 @@ pub(super) struct Worker {
 
 impl Worker {
     /// One flush covers the saves of every shard that came during the last.
-    pub(super) fn flush_log(self, queue: &Receiver<Vec<(usize, Save)>>, host: &Messenger) {
+    pub(super) fn flush_log(
+        self,
+        queue: &Receiver<Vec<(usize, Save)>>,
+        snapshots: &Sender<SnapshotWork>,
+        host: &Messenger,
+    ) {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
@@ -59,11 +73,18 @@ impl Worker {
                 bytes += entry_bytes(&more);
                 saves.extend(more);
             }
+            for (slot, save) in saves.iter_mut().filter(|(_, save)| save.sets_aside) {
+                let id = self.shared.slot(*slot).id;
+                let Some(copy) = self.insist(|| self.disk.set_replica_aside(id, false)) else {
+                    return;
+                };
+                if let Some(estate) = save.estate.take() {
+                    drop(snapshots.send(SnapshotWork::Mend(copy, estate)));
+                }
+            }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
-            let mut given_up = by_id.clone().filter(|(_, save)| save.sets_aside);
-            if !given_up.all(|(id, _)| self.insist(|| self.disk.set_replica_aside(id, false)))
-                || !self.insist(|| self.disk.log.write(by_id.clone()))
-                || !self.insist(|| self.disk.secure_end())
+            if self.insist(|| self.disk.log.write(by_id.clone())).is_none()
+                || self.insist(|| self.disk.secure_end()).is_none()
             {
                 return;
             }
@@ -74,50 +95,59 @@ impl Worker {
     }
 
     /// A save cannot be skipped, so a full disk is waited out. The replicas notice the wait, and
-    /// refuse writes or hand over the lead. Returns false if the server stops first.
-    fn insist(&self, write: impl Fn() -> std::io::Result<()>) -> bool {
+    /// refuse writes or hand over the lead. Returns `None` if the server stops first.
+    fn insist<T>(&self, write: impl Fn() -> std::io::Result<T>) -> Option<T> {
         let blocked_from_ns = &self.shared.log_blocked_from_ns;
         blocked_from_ns.store((oncue::now() + WRITE_TIME_MAX).as_nanos(), Ordering::Relaxed);
         loop {
-            let Err(error) = write() else {
-                blocked_from_ns.store(u64::MAX, Ordering::Relaxed);
-                return true;
+            let error = match write() {
+                Ok(written) => {
+                    blocked_from_ns.store(u64::MAX, Ordering::Relaxed);
+                    return Some(written);
+                }
+                Err(error) => error,
             };
             exit_if_disk_failed(&error);
             if blocked_from_ns.swap(0, Ordering::Relaxed) != 0 {
                 tracing::warn!("cannot write the log, and will keep trying: {error}");
             }
             if self.shared.is_stopping() {
-                return false;
+                return None;
             }
             thread::sleep(WRITE_RETRY);
         }
     }
 
     /// It keeps its share of a crowded CPU, since writes and catching up both wait for it.
-    pub(super) fn write_snapshots(self, queue: &Receiver<(usize, Box<Snapshot>)>) {
-        while let Ok((slot, snapshot)) = queue.recv() {
-            let Slot { id, chunks_written, is_saving_snapshot, .. } = &*self.shared.slot(slot);
-            let is_urgent = || {
-                self.shared.disk_verdict.load().is_urgent || !self.shared.slot(slot).is_readable()
-            };
-            let working_since = Cell::new(Instant::now());
-            let is_called_off = || {
-                if !is_urgent() {
-                    rest_if_due(&working_since);
-                }
-                chunks_written.fetch_add(1, Ordering::Relaxed);
-                self.shared.is_stopping()
-            };
-            let result = self.disk.save_snapshot(*id, *snapshot, is_called_off, is_urgent);
-            chunks_written.store(0, Ordering::Relaxed);
-            is_saving_snapshot.store(false, Ordering::Relaxed);
-            let is_saved = result
-                .inspect_err(exit_if_disk_failed)
-                .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
-                .is_ok();
-            self.shared.order(Order::SnapshotSaved { slot, is_saved });
+    pub(super) fn write_snapshots(self, queue: &Receiver<SnapshotWork>) {
+        for work in queue {
+            match work {
+                SnapshotWork::Save(slot, snapshot) => self.write_snapshot(slot, *snapshot),
+                SnapshotWork::Mend(copy, estate) => self.disk.mend_copy(&copy, *estate),
+            }
         }
+    }
+
+    fn write_snapshot(&self, slot: usize, snapshot: Snapshot) {
+        let Slot { id, chunks_written, is_saving_snapshot, .. } = &*self.shared.slot(slot);
+        let is_urgent =
+            || self.shared.disk_verdict.load().is_urgent || !self.shared.slot(slot).is_readable();
+        let working_since = Cell::new(Instant::now());
+        let is_called_off = || {
+            if !is_urgent() {
+                rest_if_due(&working_since);
+            }
+            chunks_written.fetch_add(1, Ordering::Relaxed);
+            self.shared.is_stopping()
+        };
+        let result = self.disk.save_snapshot(*id, snapshot, is_called_off, is_urgent);
+        chunks_written.store(0, Ordering::Relaxed);
+        is_saving_snapshot.store(false, Ordering::Relaxed);
+        let is_saved = result
+            .inspect_err(exit_if_disk_failed)
+            .inspect_err(|error| tracing::warn!("cannot write a snapshot: {error}"))
+            .is_ok();
+        self.shared.order(Order::SnapshotSaved { slot, is_saved });
     }
 
     /// Frees old views: the last reader of one could otherwise be left to free a whole table, on a

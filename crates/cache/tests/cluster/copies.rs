@@ -78,7 +78,6 @@ fn a_scrub_mends_the_log_of_a_replica_that_waits_for_its_admission() {
 }
 
 #[test]
-#[ignore = "known bug: rot-stays-in-a-waiting-replicas-last-write"]
 fn a_scrub_mends_the_last_write_of_a_replica_that_waits_for_its_admission() {
     mend_while_waiting(0, b"later");
 }
@@ -121,6 +120,36 @@ fn export(path: &Path, cache: &str) -> (BTreeMap<Vec<u8>, Vec<u8>>, bool) {
     (export.into_values().map(|(key, value)| (key, value.bytes)).collect(), is_whole)
 }
 
+/// Those of the snapshot and of the log.
+fn lose_starts(cluster: &mut Cluster) {
+    cluster.stop(0);
+    for snapshot in files(cluster.folder(0).join("snapshots"), "") {
+        File::options().write(true).open(snapshot).unwrap().write_all_at(&[0xaa; 4], 24).unwrap();
+    }
+    // As a purge would, so that only the snapshot has most keys.
+    fs::remove_file(&files(cluster.folder(0).join("log"), "raftlog")[0]).unwrap();
+}
+
+#[test]
+fn a_refused_add_does_not_take_the_place_of_a_salvaged_value() {
+    let mut cluster = filled(|_| {});
+    let add = |key, bytes: &str| {
+        let value = oncue_cache::Value { bytes: bytes.into(), ..Default::default() };
+        write(&cluster.session(), Write::new(format!("k{key}"), Change::Add(value)));
+    };
+    (0..20).for_each(|key| add(key, "refused"));
+    write(&cluster.session(), Write::delete("k5"));
+    add(5, "stored");
+    lose_starts(&mut cluster);
+    let mut keys = BTreeMap::new();
+    for (key, value) in Export::read(&cluster.folder(0), Some("test")).unwrap().into_values() {
+        assert!(value.bytes != b"refused" || !keys.contains_key(&key), "{key:?}");
+        keys.insert(key, value.bytes);
+    }
+    assert!(keys.values().filter(|it| it.len() == 900_000).count() >= 10);
+    assert!(keys[&b"k5"[..]] == b"stored");
+}
+
 #[test]
 fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
     const LIFE: Duration = Duration::from_secs(1000);
@@ -132,12 +161,7 @@ fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
     wait_until("it has a snapshot", || !files(cluster.folder(0).join("snapshots"), "").is_empty());
     write(&cluster.session(), Write::delete("late"));
     std::thread::sleep(Duration::from_millis(200));
-    cluster.stop(0);
-    for snapshot in files(cluster.folder(0).join("snapshots"), "") {
-        File::options().write(true).open(snapshot).unwrap().write_all_at(&[0xaa; 4], 24).unwrap();
-    }
-    // As a purge would, so that only the snapshot has most keys.
-    fs::remove_file(&files(cluster.folder(0).join("log"), "raftlog")[0]).unwrap();
+    lose_starts(&mut cluster);
     let (keys, is_whole) = export(&cluster.folder(0), "test");
     assert!(!is_whole && keys.len() >= 10, "{}", keys.len());
     let mut values = Export::read(&cluster.folder(0), Some("test")).unwrap().into_values();

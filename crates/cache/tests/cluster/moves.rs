@@ -226,7 +226,6 @@ fn a_leaver_keeps_what_may_be_the_last_copy() {
 }
 
 #[test]
-#[ignore = "known bug: a-copy-is-made-from-a-rotten-snapshot"]
 fn a_running_leaver_keeps_the_keys_that_its_snapshot_has_lost() {
     let mut cluster = Cluster::new(4, 1);
     let (session, snapshots) = (cluster.session(), cluster.folder(0).join("snapshots"));

@@ -20,8 +20,8 @@ pub(super) fn run(path: &Path, cache: Option<&str>, memory_dir: &Path) -> Result
     output.flush()?;
     ensure!(
         gaps.is_empty(),
-        "{}. All that could be read was printed, but keys may be missing or out of date, so \
-         compare it with the other copies",
+        "{}. All that could be read was printed, but keys may be missing or out of date. A write \
+         such as `add` may also count though it was refused, so compare it with the other copies",
         gaps.join("; ")
     );
     Ok(())

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use nix::sys::signal::Signal::SIGKILL;
 use oncue::{Config, Host, Secret};
 use oncue_cache::{CacheEntry, Class, Epoch, NewEpoch, ServerState, ShardMap, admin};
 use oncue_fleet::steward::Survey;
@@ -10,16 +9,7 @@ use oncue_fleet::{MapSource, edits};
 use oncue_testing::wait_until;
 use pollster::block_on;
 
-use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
-
-fn run(cluster: &Cluster, words: &str) -> std::process::Output {
-    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
-}
-
-fn kill(pid: u32) {
-    signal(pid, SIGKILL);
-    wait_until("it is gone", || is_gone(pid));
-}
+use crate::support::{Cluster, kill, printed, respawn, run};
 
 /// Leaves `added` as a command does that ends once the first of two shards has formed.
 fn add_half(cluster: &Cluster, class: Class) -> ShardMap {

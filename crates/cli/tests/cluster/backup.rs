@@ -1,6 +1,7 @@
 //! Backups of a running cluster, restored into another.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
@@ -12,17 +13,9 @@ use nix::sys::signal::Signal::SIGKILL;
 use oncue_testing::{Need, require, wait_until};
 use pollster::block_on;
 
-use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
-
-fn run(cluster: &Cluster, words: &str) -> std::process::Output {
-    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
-}
-
-#[track_caller]
-fn expect_refusal(output: std::process::Output, words: &str) {
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && said.contains(words), "{said}");
-}
+use crate::support::{
+    Cluster, expect_refusal, kill, oncue, printed, respawn, run, run_with_map, signal,
+};
 
 #[test]
 fn a_backup_restores_every_kind_of_key_into_a_cluster_of_another_size() {
@@ -202,8 +195,7 @@ fn a_cluster_that_is_nearly_full_of_small_keys_takes_its_own_backup() {
     let (get, values) = cluster.connect(0).fill(1);
     cluster.connect(0).fill(18_000);
     let server = &cluster.nodes.servers[0];
-    signal(server.pid, SIGKILL);
-    wait_until("it is gone", || is_gone(server.pid));
+    kill(server.pid);
     let _server = respawn(&[&server.command[..], &["--memory-limit-mib=1".into()]].concat());
     printed(run(&cluster, &format!("backup {path}")));
     let said = printed(run(&cluster, &format!("restore {path} --replace")));
@@ -276,10 +268,6 @@ fn no_keys_are_replaced_while_it_is_unknown_who_must_hold_the_new_ones() {
     let path = folder.path().join("backup").display().to_string();
     let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "4", "--shards", "1"]);
     let (restore, servers) = (format!("restore {path} --replace"), &cluster.nodes.servers);
-    let kill = |pid| {
-        signal(pid, SIGKILL);
-        wait_until("it is gone", || is_gone(pid));
-    };
     printed(run(&cluster, &format!("backup {path}")));
     let (get, values) = cluster.connect(0).fill(10);
     // The shard has nowhere to go, so the drain lasts.
@@ -321,4 +309,54 @@ fn a_part_of_a_scan_that_comes_too_late_to_be_dated_is_read_again() {
         scan.is_done()
     });
     assert_eq!(keys, 1);
+}
+
+#[test]
+fn a_restore_heeds_a_drain_that_began_after_it_first_read_the_map() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "4", "--shards", "1"]);
+    let [path, pipe] = ["backup", "pipe"].map(|it| folder.path().join(it).display().to_string());
+    printed(run(&cluster, &format!("backup {path}")));
+    let (get, values) = cluster.connect(0).fill(10);
+    let before = fs::read(&cluster.map).unwrap();
+    // The shard has nowhere to go, so the drain lasts.
+    kill(cluster.nodes.servers[3].pid);
+    printed(run(&cluster, "cluster drain s0 --no-wait"));
+    nix::unistd::mkfifo(&*pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    std::thread::scope(|scope| {
+        let restore = scope.spawn(|| run_with_map(&format!("restore {path} --replace"), &pipe));
+        // Only the first reading has the pipe, and so the map from before the drain.
+        let mut first = fs::File::options().write(true).open(&pipe).unwrap();
+        fs::remove_file(&pipe).and_then(|()| fs::copy(&cluster.map, &pipe)).unwrap();
+        first.write_all(&before).unwrap();
+        drop(first);
+        expect_refusal(restore.join().unwrap(), "shards are moving");
+    });
+    cluster.connect(0).expect(&get, &values);
+}
+
+#[test]
+#[ignore = "known bug: a-restore-reserves-no-room"]
+fn a_restore_that_has_deleted_the_keys_has_room_for_its_own() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let [folder, small] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (path, disk) =
+        (folder.path().join("backup").display().to_string(), SmallDisk(small.path()));
+    disk.mount("size=300m,mode=700");
+    let cluster = Cluster::start(disk.0, &["--servers", "1", "--shards", "1"]);
+    fill_mib(&cluster, 10);
+    printed(run(&cluster, &format!("backup {path}")));
+    let mut client = cluster.connect(0);
+    client.fill(1);
+    std::thread::scope(|scope| {
+        let restore =
+            scope.spawn(|| run(&cluster, &format!("restore {path} --replace --rate-mib 1")));
+        wait_until("it has deleted the keys", || client.first_line("mg k0\r\n") == "EN\r\n");
+        let free = nix::sys::statvfs::statvfs(disk.0).unwrap();
+        let bytes = free.blocks_available() * free.fragment_size() - (16 << 20);
+        fs::write(disk.0.join("another's"), vec![1; bytes as usize]).unwrap();
+        printed(restore.join().unwrap());
+    });
 }

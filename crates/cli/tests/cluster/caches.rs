@@ -3,17 +3,15 @@
 use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use oncue_rig::Process;
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, Memcached, ONCUE, is_gone, oncue, printed, respawn, signal};
+use crate::support::{
+    Cluster, Memcached, ONCUE, is_gone, kill, oncue, printed, respawn, run, signal,
+};
 
 const FULL: &str = "SERVER_ERROR out of memory storing object";
-
-fn run(cluster: &Cluster, words: &str) -> std::process::Output {
-    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
-}
 
 /// A cache's keys, mebibytes and evictions.
 fn listed(cluster: &Cluster, cache: &str) -> [u64; 3] {
@@ -36,11 +34,6 @@ fn load(client: &mut Memcached, keys: std::ops::Range<usize>) -> Vec<String> {
     keys.chunks(100)
         .flat_map(|it| client.until_no_op(&String::from_iter(it.iter().map(set))))
         .collect()
-}
-
-fn kill(pid: u32) {
-    signal(pid, SIGKILL);
-    wait_until("it is gone", || is_gone(pid));
 }
 
 #[test]

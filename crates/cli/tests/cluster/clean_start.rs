@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use oncue::{Config, Failure, Host, Method, Service};
+use oncue_cache::{ServerEntry, ServerState, ShardMap};
 use oncue_operate::Operator;
 use oncue_rig::{Launch, Scratch};
 use oncue_testing::{is_in_own_process, wait_until};
 
-use crate::support::{ONCUE, http, oncue, printed, signal};
+use crate::support::{ONCUE, http, oncue, printed, run_with_map, signal};
 
 /// As in `docs/operating.md`: the servers one by one, and then the founding.
 #[test]
@@ -38,6 +39,39 @@ fn a_cluster_that_is_started_by_hand_logs_no_warning() {
     // A loaded machine can have real problems later, such as a slow disk.
     assert!(!log().contains("WARN"), "{}", log());
     run(format!("cluster found --map {dir}/map.toml"));
+}
+
+/// Otherwise it counts as having lost its records, once it is added and becomes a recorder.
+#[test]
+fn a_spare_server_is_told_that_its_cluster_is_new() {
+    let (folder, memory) = (Scratch::new().unwrap(), Scratch::in_memory().unwrap());
+    let [dir, memory_dir] = [&folder, &memory].map(|it| it.path().display().to_string());
+    let ip = [127, rand::random_range(1..255), rand::random(), 1];
+    let server = |it: u16| ServerEntry::new(format!("s{it}"), (ip, 7400 + it).into());
+    let (mut map, path) = (ShardMap::spread(vec![server(0)], &["a"], 1), format!("{dir}/map.toml"));
+    map.servers.push(ServerEntry { state: ServerState::Draining, ..server(1) });
+    map.save(path.as_ref()).unwrap();
+    printed(oncue(&["secret", "new", &format!("{dir}/secret")]));
+    let _servers = [0, 1].map(|number| {
+        let address = SocketAddr::from((ip, 7480 + number));
+        let words = format!(
+            "serve --map {path} --name s{number} --data-dir {dir}/s{number} \
+             --memory-dir {memory_dir} --http {address} --core-wait-max-ms=5000"
+        );
+        let server = Launch::new(ONCUE).args(words.split(' ')).spawn().unwrap();
+        wait_until("it runs", || http(address, "/healthz").contains("200 OK"));
+        server
+    });
+    wait_until("both answer", || {
+        let secret = oncue::Secret::load(format!("{dir}/secret")).unwrap();
+        let host = Host::bind(Config { secret, ..Config::new((ip, 0).into()) }).unwrap();
+        let host = host.start().unwrap();
+        oncue_fleet::steward::Survey::take(&host.client(), &map).servers.len() == 2
+    });
+    let loss = folder.path().join("s1/records-lost");
+    assert!(loss.exists());
+    printed(run_with_map("cluster found", &path));
+    assert!(!loss.exists());
 }
 
 /// It signals its own process, so it runs itself again, alone.

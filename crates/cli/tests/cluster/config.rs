@@ -1,7 +1,7 @@
 //! One server, run from a file as systemd would.
 
-use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::path::PathBuf;
+use std::process::Command;
 
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Network, Process, Role, Scratch, usable_cores};
@@ -9,14 +9,10 @@ use oncue_testing::wait_until;
 use serde_json::Value;
 
 use crate::errors::assert_advises;
-use crate::support::{ONCUE, http, oncue, printed, signal};
+use crate::support::{ONCUE, http, oncue, printed, run_with_map, signal};
 
 /// Settings for a server that shares a loaded machine.
 const PATIENT: &str = "core_wait_max_ms = 5000";
-
-fn run(words: &str, map: &Path) -> Output {
-    oncue(&Vec::from_iter(words.split(' ').chain(["--map", map.to_str().unwrap()])))
-}
 
 /// The shipped example, with only its folder and its addresses changed, and `more` keys.
 fn install(folder: &Scratch, network: &Network, more: &str) -> String {
@@ -79,20 +75,22 @@ fn no_write_is_saved_while_the_installed_map_could_found_the_cluster_again() {
     let [installed, own] = ["map.toml", "own.toml"].map(|name| folder.path().join(name));
     std::fs::copy(&installed, &own).unwrap();
     let server = serve(&file, &network, &memory);
-    printed(run("cluster found", &own));
+    printed(run_with_map("cluster found", &own));
     wait_until("it asks for the founded map", || {
-        assert!(!run("set k v", &own).status.success(), "a write was saved");
-        let status = String::from_utf8(run("shard status", &own).stdout).unwrap();
+        assert!(!run_with_map("set k v", &own).status.success(), "a write was saved");
+        let status = String::from_utf8(run_with_map("shard status", &own).stdout).unwrap();
         status.contains("term 1") && status.contains("from before the founding")
     });
-    assert!(!run("set k v", &own).status.success() && !readiness(&network).contains(" 200 "));
+    assert!(
+        !run_with_map("set k v", &own).status.success() && !readiness(&network).contains(" 200 ")
+    );
 
     std::fs::copy(&own, &installed).unwrap();
-    wait_until("it saves", || run("set k v", &own).status.success());
+    wait_until("it saves", || run_with_map("set k v", &own).status.success());
     drop(server);
     std::fs::remove_dir_all(folder.path().join("data")).unwrap();
     let _server = serve(&file, &network, &memory);
-    let complaint = String::from_utf8(run("cluster found", &installed).stderr).unwrap();
+    let complaint = String::from_utf8(run_with_map("cluster found", &installed).stderr).unwrap();
     assert!(complaint.contains("were founded before"), "{complaint}");
 }
 
@@ -105,14 +103,14 @@ fn founding_against_a_server_with_another_map_changes_nothing() {
     printed(oncue(&["config", "map", own.to_str().unwrap(), &entry]));
     let (server, before) =
         (serve(&file, &network, &memory), std::fs::read_to_string(&own).unwrap());
-    assert!(!run("cluster found --wait-seconds 1", &own).status.success());
+    assert!(!run_with_map("cluster found --wait-seconds 1", &own).status.success());
     assert_eq!(std::fs::read_to_string(&own).unwrap(), before);
 
     drop(server);
     std::fs::remove_dir_all(folder.path().join("data")).unwrap();
     std::fs::copy(&own, &installed).unwrap();
     let _server = serve(&file, &network, &memory);
-    assert!(printed(run("cluster found", &own)).contains("founded 10 of 10"));
+    assert!(printed(run_with_map("cluster found", &own)).contains("founded 10 of 10"));
 }
 
 #[test]

@@ -9,12 +9,7 @@ use nix::sys::signal::Signal;
 use oncue_rig::{Scratch, ServerEntry};
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, SHARDS, is_gone, oncue, respawn, signal};
-
-fn kill(server: &ServerEntry) {
-    signal(server.pid, Signal::SIGKILL);
-    wait_until("it is gone", || is_gone(server.pid));
-}
+use crate::support::{Cluster, SHARDS, kill, oncue, respawn};
 
 fn is_ready(cluster: &Cluster, server: usize) -> bool {
     cluster.http(server, "/ready").starts_with("HTTP/1.0 200")
@@ -41,11 +36,11 @@ fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     let [first, second, behind] = &cluster.nodes.servers[..] else { unreachable!() };
-    kill(behind);
+    kill(behind.pid);
     let mut client = cluster.connect(0);
     wait_until("it is saved", || client.first_line("set precious 0 0 1\r\nx\r\n") == "STORED\r\n");
     let (get_all, values) = client.fill(30);
-    [first, second].into_iter().for_each(kill);
+    [first, second].into_iter().for_each(|server| kill(server.pid));
     let backup = folder.path().join("backup");
     assert!(
         Command::new("cp").arg("-r").args([&first.data_dir, &backup]).status().unwrap().success()
@@ -93,7 +88,7 @@ fn the_loss_of_a_write_that_was_only_just_acknowledged_is_noticed() {
     let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
     let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
     client.expect("set precious 0 0 1\r\nx\r\n", "STORED\r\n");
-    kill(server);
+    kill(server.pid);
     let path = files(server, "log").pop().unwrap();
     let bytes = fs::read(&path).unwrap();
     let at = bytes.windows(8).position(|word| word == b"precious").unwrap();
@@ -126,7 +121,7 @@ fn rot_in_the_open_log_file_destroys_no_sound_write_after_it() {
     let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
     client.expect("set rotten 0 0 1\r\nx\r\n", "STORED\r\n");
     client.expect("set precious 0 0 1\r\nx\r\n", "STORED\r\n");
-    kill(server);
+    kill(server.pid);
     let (path, damaged) = (files(server, "log").pop().unwrap(), server.data_dir.join("damaged"));
     let sound = fs::read(&path).unwrap();
     let start = || {
@@ -166,7 +161,7 @@ fn snapshots_that_have_changed_places_are_set_aside_and_replaced() {
         client.first_line(&format!("set large{} 0 0 1000000\r\n{value}\r\n", keys.next().unwrap()));
         files(server, "snapshots").len() >= 2
     });
-    kill(server);
+    kill(server.pid);
     let paths = files(server, "snapshots");
     swap(&paths[0], &paths[1]);
     let _restarted = respawn(&server.command);
@@ -194,7 +189,7 @@ fn a_scrub_mends_a_snapshot_and_a_needed_entry_and_a_start_removes_drafts() {
         client.first_line(&large);
         !files(server, "snapshots").is_empty()
     });
-    kill(server);
+    kill(server.pid);
     let draft = server.data_dir.join("snapshots/0123456789abcdef.new");
     fs::write(&draft, "half").unwrap();
     let mut scrubbing =
@@ -224,7 +219,7 @@ fn a_scrub_mends_a_snapshot_and_a_needed_entry_and_a_start_removes_drafts() {
     assert!(count("damage_found") == 2.0 && count("read_bytes") > 1e6 && is_ready(&cluster, 0));
 
     // Alone, it can have nothing but what its own disk holds.
-    cluster.nodes.servers[1..].iter().for_each(kill);
+    cluster.nodes.servers[1..].iter().for_each(|server| kill(server.pid));
     scrubbing.restart().unwrap();
     wait_until("it has loaded", || cluster.http(0, "/ready").contains("32 keys"));
     assert!(!cluster.http(0, "/ready").contains("damaged"));
@@ -246,7 +241,7 @@ fn a_folder_of_another_format_is_an_error_and_is_left_alone() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     let server = &cluster.nodes.servers[0];
-    kill(server);
+    kill(server.pid);
     let stamp = "oncue format 0000000008 flushes 00000000000000000000 crc32 4f4bd484\n";
     fs::write(server.data_dir.join("stamp"), stamp).unwrap();
     let (log, contents) = (files(server, "log").pop().unwrap(), [7; 1000]);

@@ -93,7 +93,7 @@ impl Story {
     }
 
     fn run(&self, words: &str) -> Output {
-        oncue(&Vec::from_iter(words.split(' ').chain(["--map", &self.cluster.map])))
+        crate::support::run(&self.cluster, words)
     }
 
     #[track_caller]

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use nix::sys::signal::Signal::SIGTERM;
 use oncue_rig::Scratch;
 
-use crate::support::{Cluster, oncue, printed};
+use crate::support::{Cluster, oncue, printed, rot};
 
 #[test]
 fn binary_keys_of_any_length_come_back_with_their_flags_and_expiry() {
@@ -26,4 +26,17 @@ fn binary_keys_of_any_length_come_back_with_their_flags_and_expiry() {
         let seconds: u32 = reply.trim_start_matches("HD t").trim_end().parse().unwrap();
         assert!((800..=1010).contains(&seconds), "{reply}");
     }
+}
+
+#[test]
+#[ignore = "known bug: an-export-prints-a-refused-add"]
+fn a_damaged_log_gives_no_value_that_the_cache_never_had() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    cluster.connect(0).expect("set lock 0 0 6\r\nrotten\r\n", "STORED\r\n");
+    cluster.connect(0).expect("add lock 0 0 5\r\nrival\r\n", "NOT_STORED\r\n");
+    cluster.stop(SIGTERM);
+    let data = cluster.nodes.servers[0].data_dir.to_str().unwrap();
+    rot(format!("{data}/log/0000000000000001.raftlog"), "rotten");
+    assert!(!String::from_utf8_lossy(&oncue(&["shard", "export", data]).stdout).contains("rival"));
 }

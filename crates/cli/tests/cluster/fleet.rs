@@ -4,16 +4,15 @@ use std::net::UdpSocket;
 use std::path::Path;
 use std::process::Output;
 
-use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use nix::sys::signal::Signal::SIGTERM;
 use oncue_cache::CacheEntry;
 use oncue_rig::{Disk, DiskState, Launch, Process};
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, ONCUE, SHARDS, http, is_gone, oncue, printed, respawn, signal};
+use crate::support::{Cluster, ONCUE, SHARDS, http, kill, oncue, printed, respawn};
 
 fn run(cluster: &Cluster, words: &str) -> Output {
-    let words = ["cluster"].into_iter().chain(words.split(' ')).chain(["--map", &cluster.map]);
-    oncue(&words.collect::<Vec<_>>())
+    crate::support::run(cluster, &format!("cluster {words}"))
 }
 
 /// Server `number` shares the address of `s0`, at ports of its own.
@@ -35,11 +34,6 @@ fn launch_with(cluster: &Cluster, number: u16, map: &str) -> Launch {
         .args(["serve", "--log-level=warn", "--core-wait-max-ms=5000", "--map", map])
         .args(["--name", &name, "--http", &format!("{ip}:{}", 7600 + number), "--data-dir"])
         .args([Path::new(&cluster.map).with_file_name(&name)])
-}
-
-fn kill(pid: u32) {
-    signal(pid, SIGKILL);
-    wait_until("it is gone", || is_gone(pid));
 }
 
 /// Waits until the status has a line that starts with `words`, and every shard is whole.

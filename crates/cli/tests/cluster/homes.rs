@@ -1,14 +1,16 @@
 //! A map that changes its etcd, and an etcd that is behind the servers.
 
+use std::net::IpAddr;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::Duration;
 
 use oncue::{Config, Host, Secret};
 use oncue_cache::{EtcdEntry, ShardMap};
 use oncue_fleet::MapSource;
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, oncue, printed};
+use crate::support::{Cluster, printed, run_with_map};
 
 /// A cluster whose one shard has moved to `s3`.
 struct Story {
@@ -31,10 +33,7 @@ impl Story {
     }
 
     fn run(&self, file: &str, words: &str) -> Output {
-        let path = self.folder.path().join(file).display().to_string();
-        oncue(&Vec::from_iter(
-            ["cluster"].into_iter().chain(words.split(' ')).chain(["--map", &path]),
-        ))
+        run_with_map(&format!("cluster {words}"), self.folder.path().join(file))
     }
 
     fn refuses(&self, file: &str, words: &str, advice: &str) -> bool {
@@ -127,23 +126,45 @@ fn no_command_believes_an_etcd_or_a_copy_that_is_behind_the_servers() {
     }
 }
 
+impl Story {
+    /// Its etcd has lost the map. Returns its host, and a way to ask whether that is still so.
+    fn start_old_steward(&self) -> (Host, impl Fn() -> bool) {
+        let source = self.store_astray(self.old.version);
+        source.refresh().unwrap();
+        let key = source.latest().etcd.clone().unwrap().key;
+        let etcdctl = move |verb| {
+            let words = ["--endpoints", &self.url, verb, &key];
+            printed(Command::new("etcdctl").args(words).output().unwrap())
+        };
+        etcdctl("del");
+        let secret = Secret::follow(self.folder.path().join("secret")).unwrap();
+        let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
+        let host = Host::bind(config).unwrap().start().unwrap();
+        oncue_fleet::steward::start(source.clone(), host.client(), "s0".into()).unwrap();
+        wait_until("it has looked at etcd", || source.etcd_lag().is_some());
+        (host, move || etcdctl("get").is_empty())
+    }
+}
+
 #[test]
 fn a_steward_with_an_old_map_does_not_refill_etcd() {
     let Some(story) = Story::begin() else { return };
-    let source = story.store_astray(story.old.version);
-    source.refresh().unwrap();
-    let key = source.latest().etcd.clone().unwrap().key;
-    let etcdctl = |verb| {
-        printed(
-            Command::new("etcdctl").args(["--endpoints", &story.url, verb, &key]).output().unwrap(),
-        )
-    };
-    etcdctl("del");
-    let secret = Secret::follow(story.folder.path().join("secret")).unwrap();
-    let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
-    let host = Host::bind(config).unwrap().start().unwrap();
-    oncue_fleet::steward::start(source.clone(), host.client(), "s0".into()).unwrap();
-    wait_until("it has looked at etcd", || source.etcd_lag().is_some());
+    let (_host, is_empty) = story.start_old_steward();
     // A refill would follow at once.
-    (0..20).for_each(|_| assert_eq!(etcdctl("get"), ""));
+    assert!((0..20).all(|_| is_empty()));
+}
+
+#[test]
+fn a_steward_that_finds_a_later_map_at_a_new_address_does_not_refill_etcd() {
+    let Some(mut story) = Story::begin() else { return };
+    for (server, last) in story.old.servers.iter_mut().zip(200..) {
+        let IpAddr::V4(ip) = server.address.ip() else { unreachable!() };
+        let [first, second, third, _] = ip.octets();
+        server.host = Some(ip.to_string());
+        server.address.set_ip([first, second, third, last].into());
+    }
+    let (_host, is_empty) = story.start_old_steward();
+    // By then it has stopped waiting for silent servers.
+    std::thread::sleep(Duration::from_secs(10));
+    assert!(is_empty());
 }

@@ -5,21 +5,19 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use nix::sys::signal::Signal::SIGKILL;
 use oncue::{Config, Host, Secret};
 use oncue_cache::{Epoch, RosterEntry, ShardMap, admin};
 use oncue_fleet::steward::Survey;
 use oncue_rig::{Launch, Process, Scratch};
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, ONCUE, http, is_gone, oncue, printed, respawn, signal};
+use crate::support::{Cluster, ONCUE, http, kill, oncue, printed, respawn};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
 fn kill_servers(cluster: &Cluster, count: usize) {
     for server in cluster.nodes.servers.iter().rev().take(count) {
-        signal(server.pid, SIGKILL);
-        wait_until("it is gone", || is_gone(server.pid));
+        kill(server.pid);
     }
 }
 

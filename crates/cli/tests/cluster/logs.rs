@@ -10,7 +10,7 @@ use oncue::{Rotation, Secret};
 use oncue_rig::{Launch, Scratch};
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, ONCUE, is_gone, oncue, printed, signal};
+use crate::support::{Cluster, ONCUE, kill, oncue, printed, signal};
 
 /// A wrong secret is logged by a core, a rotation by the secret's thread, and a drain by its own.
 fn a_host_rotates_serves_and_drains(log: &str, once_started: impl FnOnce()) {
@@ -64,8 +64,7 @@ fn a_server_starts_with_a_full_log_and_counts_the_lines_that_it_drops() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     let server = &cluster.nodes.servers[0];
-    signal(server.pid, Signal::SIGKILL);
-    wait_until("it is gone", || is_gone(server.pid));
+    kill(server.pid);
     let words = server.command[1..].iter().filter(|it| !it.starts_with("--log-level="));
     let launch = Launch::new(&server.command[0]).args(words).args(["--log-level=info"]);
     let mut again = launch.log_to("/dev/full").spawn().unwrap();

@@ -1,10 +1,10 @@
 //! A server's process takes under three times its memory limit.
 
-use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use oncue_rig::Process;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, Memcached, is_gone, respawn, signal};
+use crate::support::{Cluster, Memcached, kill, respawn, signal};
 
 const LIMIT_MIB: u64 = 80;
 
@@ -16,8 +16,7 @@ pub(crate) fn resident_mib(pid: u32) -> u64 {
 
 fn limit_first_server(cluster: &Cluster) -> Process {
     let server = &cluster.nodes.servers[0];
-    signal(server.pid, SIGKILL);
-    wait_until("it is gone", || is_gone(server.pid));
+    kill(server.pid);
     let limit = format!("--memory-limit-mib={LIMIT_MIB}");
     let process = respawn(&[&server.command[..], &[limit]].concat());
     wait_until("it is ready", || cluster.http(0, "/ready").contains("200 OK"));

@@ -1,29 +1,14 @@
 //! Commands that cannot do their work say why, and change nothing.
 
 use std::fs::{self, File};
-use std::process::{Command, Output};
+use std::process::Command;
 
-use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use nix::sys::signal::Signal::SIGTERM;
 use oncue_faults::Volume;
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, ONCUE, is_gone, oncue, printed, respawn, signal};
-
-fn run(cluster: &Cluster, words: &str) -> Output {
-    oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])))
-}
-
-#[track_caller]
-fn expect_refusal(output: Output, words: &str) {
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && said.contains(words), "{output:?}");
-}
-
-fn kill(cluster: &Cluster, server: usize) {
-    signal(cluster.nodes.servers[server].pid, SIGKILL);
-    wait_until("it is gone", || is_gone(cluster.nodes.servers[server].pid));
-}
+use crate::support::{Cluster, ONCUE, expect_refusal, kill, oncue, printed, respawn, run};
 
 /// With the flag that names a credential which may only read.
 fn start_with_reader(folder: &Scratch) -> (Cluster, String) {
@@ -43,7 +28,7 @@ fn a_reader_adds_no_cache_and_begins_no_epoch_in_the_map() {
     let before = fs::read_to_string(&cluster.map).unwrap();
     expect_refusal(run(&cluster, &format!("cluster can-stop s0 {reader}")), "`admin`");
     expect_refusal(run(&cluster, &format!("cache add added {reader}")), "`admin`");
-    (1..3).for_each(|server| kill(&cluster, server));
+    (1..3).for_each(|server| kill(cluster.nodes.servers[server].pid));
     let _stand_ins = Vec::from_iter(cluster.nodes.servers[1..].iter().map(|server| {
         fs::remove_dir_all(&server.data_dir).unwrap();
         cluster.reboot(server)
@@ -110,11 +95,10 @@ fn the_export_of_a_volatile_cache_says_that_it_is_not_on_disk() {
 }
 
 #[test]
-#[ignore = "known bug: a-full-memory-refuses-its-own-backup"]
 fn a_server_at_its_memory_limit_takes_its_own_backup() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
-    kill(&cluster, 0);
+    kill(cluster.nodes.servers[0].pid);
     let limit = "--memory-limit-mib=16".to_string();
     let _server = respawn(&[&cluster.nodes.servers[0].command[..], &[limit]].concat());
     let (mut client, value) = (cluster.connect(0), "v".repeat(1_000_000));
@@ -125,4 +109,19 @@ fn a_server_at_its_memory_limit_takes_its_own_backup() {
     let file = folder.path().join("backup").display().to_string();
     printed(run(&cluster, &format!("backup {file}")));
     printed(run(&cluster, &format!("restore {file} --replace")));
+}
+
+#[test]
+fn a_mistyped_name_is_not_replaced_though_a_finished_replacement_may_be_repeated() {
+    let flags = ["--servers", "4", "--shards", "1", "--etcd"];
+    for flags in [&flags[..4]].into_iter().chain(require(Need::Etcd).then_some(&flags[..])) {
+        let folder = Scratch::new().unwrap();
+        let cluster = Cluster::start(folder.path(), flags);
+        let heir = cluster.nodes.servers[3].udp;
+        let replace = |old| run(&cluster, &format!("cluster replace {old} s3={heir}"));
+        for _ in 0..2 {
+            expect_refusal(replace("so"), "the map has no server so");
+            printed(replace("s0"));
+        }
+    }
 }

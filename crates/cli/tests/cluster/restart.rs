@@ -7,7 +7,7 @@ use nix::sys::signal::Signal;
 use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, is_gone, respawn, signal};
+use crate::support::{Cluster, is_gone, kill, respawn, signal};
 
 #[test]
 fn a_rolling_restart_under_load_fails_no_call() {
@@ -56,8 +56,7 @@ fn a_server_hands_over_the_lead_before_it_stops() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
     let [leaver, _, third] = &cluster.nodes.servers[..] else { panic!("there are three") };
-    signal(third.pid, Signal::SIGKILL);
-    wait_until("the third is dead", || is_gone(third.pid));
+    kill(third.pid);
     cluster.connect(0).fill(50);
     let mut term = 0;
     wait_until("the first leads", || {

@@ -4,11 +4,10 @@ use std::fs;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use nix::sys::signal::Signal::SIGKILL;
 use oncue_rig::Launch;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, is_gone, signal};
+use crate::support::{Cluster, kill};
 
 /// A plain file stands in for the kernel's log.
 #[test]
@@ -17,8 +16,7 @@ fn a_restored_server_exits_under_load_and_rejoins_with_no_saved_write_lost() {
     let cluster = Cluster::start(&folder.path().join("cluster"), &[]);
     let (server, log) = (&cluster.nodes.servers[0], folder.path().join("kmsg"));
     let await_ready = || wait_until("it is ready", || cluster.http(0, "/ready").contains("200 OK"));
-    signal(server.pid, SIGKILL);
-    wait_until("it is gone", || is_gone(server.pid));
+    kill(server.pid);
     fs::write(&log, "").unwrap();
     let launch = Launch::new("env").args([format!("ONCUE_DEVICES={}", folder.path().display())]);
     let mut process = launch.args(&server.command).spawn().unwrap();

@@ -11,7 +11,7 @@ use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
 use crate::errors::assert_advises;
-use crate::support::{Cluster, is_gone, oncue, printed, respawn, signal};
+use crate::support::{Cluster, is_gone, kill, oncue, printed, respawn, signal};
 
 #[test]
 fn a_secret_may_begin_with_a_byte_order_mark() {
@@ -98,8 +98,7 @@ fn a_wrong_secret_is_told_from_a_dead_server_and_draws_no_advice_to_drain() {
     }
 
     // One dead server among them does not make the others' silence mean more.
-    signal(cluster.nodes.servers[2].pid, Signal::SIGKILL);
-    wait_until("it is dead", || is_gone(cluster.nodes.servers[2].pid));
+    kill(cluster.nodes.servers[2].pid);
     assert!(!complaint(&commands[0]).contains("drain"));
     cluster.stop(Signal::SIGTERM);
     for text in commands.iter().map(complaint) {

@@ -1,10 +1,9 @@
 //! `oncue shard`.
 
-use nix::sys::signal::Signal;
 use oncue_cache::ShardMap;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, SHARDS, is_gone, oncue, respawn, signal};
+use crate::support::{Cluster, SHARDS, kill, oncue, respawn};
 
 #[test]
 fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
@@ -36,8 +35,7 @@ fn a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted() {
 
     // Two servers die. One stays dead, and the other comes back with nothing.
     for server in &cluster.nodes.servers[..2] {
-        signal(server.pid, Signal::SIGKILL);
-        wait_until("it is gone", || is_gone(server.pid));
+        kill(server.pid);
     }
     wait_until("one replica is too few to trust", || {
         let (is_done, text) = shard(&["trust", "default/0", "--server", "s2", "--force"]);

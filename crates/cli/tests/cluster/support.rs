@@ -2,11 +2,12 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Command, ExitStatus, Output};
 use std::time::Duration;
 
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use oncue_cache::ShardMap;
 use oncue_rig::{ClusterFile, Launch, Process, Scratch, ServerEntry};
@@ -19,6 +20,20 @@ pub(crate) fn oncue(arguments: &[&str]) -> Output {
     Command::new(ONCUE).args(arguments).output().unwrap()
 }
 
+pub(crate) fn run(cluster: &Cluster, words: &str) -> Output {
+    run_with_map(words, &cluster.map)
+}
+
+pub(crate) fn run_with_map(words: &str, map: impl AsRef<Path>) -> Output {
+    oncue(&Vec::from_iter(words.split(' ').chain(["--map", map.as_ref().to_str().unwrap()])))
+}
+
+#[track_caller]
+pub(crate) fn expect_refusal(output: Output, words: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(words), "{output:?}");
+}
+
 /// What a command that must succeed printed.
 #[track_caller]
 pub(crate) fn printed(output: Output) -> String {
@@ -29,7 +44,13 @@ pub(crate) fn printed(output: Output) -> String {
 }
 
 pub(crate) fn signal(pid: u32, signal: Signal) {
-    kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
+    nix::sys::signal::kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
+}
+
+/// Returns once its ports are free.
+pub(crate) fn kill(pid: u32) {
+    signal(pid, Signal::SIGKILL);
+    oncue_testing::wait_until("it is gone", || is_gone(pid));
 }
 
 /// A zombie counts as gone, since reaping an orphan is up to the machine, but only once its other
@@ -47,6 +68,14 @@ pub(crate) fn is_frozen(pid: u32) -> bool {
         let status = std::fs::read_to_string(thread.path().join("status"));
         status.is_ok_and(|status| status.contains("State:\tT"))
     })
+}
+
+/// Harms the first place in the file that has these words.
+pub(crate) fn rot(path: impl AsRef<Path>, words: &str) {
+    let bytes = std::fs::read(&path).unwrap();
+    let at = bytes.windows(words.len()).position(|it| it == words.as_bytes()).unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[!bytes[at]], at as u64).unwrap();
 }
 
 pub(crate) fn respawn(command: &[String]) -> Process {

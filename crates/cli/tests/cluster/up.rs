@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use oncue_rig::{Disk, DiskState, Scratch};
 use oncue_testing::{Need, require, wait_until};
 
-use crate::support::{Cluster, ONCUE, is_gone, oncue, printed, respawn, signal};
+use crate::support::{Cluster, ONCUE, is_gone, kill, oncue, printed, respawn, signal};
 
 #[test]
 fn data_outlasts_a_run_and_no_process_does() {
@@ -45,8 +45,7 @@ fn all_that_a_cluster_keeps_on_disk_is_closed_to_other_users() {
 
     let server = &cluster.nodes.servers[0];
     fs::set_permissions(&server.data_dir, Permissions::from_mode(0o755)).unwrap();
-    signal(server.pid, Signal::SIGKILL);
-    wait_until("it has died", || is_gone(server.pid));
+    kill(server.pid);
     let _server = respawn(&server.command);
     let mode = || fs::metadata(&server.data_dir).unwrap().mode() & 0o777;
     wait_until("it has closed its folder", || mode() == 0o700);

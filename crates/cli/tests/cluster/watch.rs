@@ -1,17 +1,15 @@
 //! `oncue top` and `oncue verify`, on a cluster that loses a server.
 
-use nix::sys::signal::Signal;
 use oncue_rig::Scratch;
 use oncue_testing::wait_until;
 
-use crate::support::{Cluster, is_gone, oncue, printed, signal};
+use crate::support::{Cluster, kill, oncue, printed};
 
 #[test]
 fn top_shows_the_load_of_verify_and_a_dead_server() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
-    signal(cluster.nodes.servers[2].pid, Signal::SIGKILL);
-    wait_until("it is dead", || is_gone(cluster.nodes.servers[2].pid));
+    kill(cluster.nodes.servers[2].pid);
     let verify = ["verify", "--seconds=1", "--timeout-ms=5000", "--map", &cluster.map];
     let file = folder.path().join("cluster.json");
     let top = ["top", "--interval-ms=1000", "--cluster", file.to_str().unwrap()];

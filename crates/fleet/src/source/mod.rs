@@ -4,6 +4,7 @@
 mod etcd;
 mod file;
 mod follow;
+mod heirs;
 mod lineage;
 mod moving;
 mod reached;

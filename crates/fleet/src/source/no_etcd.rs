@@ -60,6 +60,14 @@ impl Etcd {
         match self.never {}
     }
 
+    pub(super) fn note_replacement(&self, _: &str) -> Result<(), Error> {
+        match self.never {}
+    }
+
+    pub(super) fn has_replacement(&self, _: &str) -> Result<bool, Error> {
+        match self.never {}
+    }
+
     pub(super) fn watch(
         &self,
         _: Stored,

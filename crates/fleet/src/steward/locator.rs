@@ -53,28 +53,33 @@ impl Locator {
 }
 
 /// Those of these servers whose names point to an address that is free, or at which they answer.
-pub(super) fn find(client: &Client, map: &ShardMap, silent: &[ServerEntry]) -> Vec<ServerEntry> {
+/// Also returns the version of the latest map that any of them has.
+pub(super) fn find(
+    client: &Client,
+    map: &ShardMap,
+    silent: &[ServerEntry],
+) -> (Vec<ServerEntry>, u64) {
     let found = hosts::look_up(silent);
-    let moved = silent.iter().filter_map(|server| {
+    let mut moved = Vec::from_iter(silent.iter().filter_map(|server| {
         Some(ServerEntry { address: hosts::new_address(&found, server)?, ..server.clone() })
-    });
-    let (contenders, mut free): (Vec<_>, Vec<_>) =
-        moved.partition(|server| map.servers.iter().any(|it| it.address == server.address));
-    free.extend(answering(client, map, contenders));
-    free
+    }));
+    let survey = ask(client, map, &moved);
+    let is_free = |server: &ServerEntry| map.servers.iter().all(|it| it.address != server.address);
+    moved.retain(|server| is_free(server) || survey.hears(&server.name));
+    (moved, survey.latest_version())
 }
 
 /// Settles which server has an address, among the names that this process looks up for itself.
 pub(super) fn settle_contests(client: &Client, source: &MapSource) {
-    for server in answering(client, &source.latest(), source.contenders()) {
-        source.change_hosts(|hosts| hosts.note_arrival(&server));
+    let contenders = source.contenders();
+    let survey = ask(client, &source.latest(), &contenders);
+    for server in contenders.iter().filter(|server| survey.hears(&server.name)) {
+        source.change_hosts(|hosts| hosts.note_arrival(server));
     }
 }
 
-fn answering(client: &Client, map: &ShardMap, mut servers: Vec<ServerEntry>) -> Vec<ServerEntry> {
-    let survey = block_on(Survey::ask(client, map, &Vec::from_iter(&servers), CALL_TIME));
-    servers.retain(|server| survey.hears(&server.name));
-    servers
+fn ask(client: &Client, map: &ShardMap, servers: &[ServerEntry]) -> Survey {
+    block_on(Survey::ask(client, map, &Vec::from_iter(servers), CALL_TIME))
 }
 
 #[cfg(test)]

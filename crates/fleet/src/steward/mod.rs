@@ -21,6 +21,7 @@ mod traffic;
 mod unfounded;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::sync_channel;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -52,8 +53,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const SET_BACK_PATIENCE: Duration = Duration::from_secs(30);
 /// For this long after it has seen that the others read its file, a steward may change it.
 const SHARING_TRUST: Duration = Duration::from_secs(5);
-/// A steward that hears only a minority may be coming back from a cut, with an old map. It listens
-/// for the others for this long before it refills etcd.
+/// Any server that a steward does not hear may have a later map. It listens for them, and looks for
+/// them at new addresses, for this long before it refills etcd.
 const REFILL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The servers that act as [stewards](ShardMap::stewards).
@@ -71,7 +72,12 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
     let mut steward = Steward::new(source.clone(), Instant::now());
     if source.latest().etcd.is_some() {
         let (source, client) = (source.clone(), client.clone());
-        let (locator, work) = Locator::new(move |it| locator::find(&client, &source.latest(), &it));
+        let version = Arc::clone(&steward.version_elsewhere);
+        let (locator, work) = Locator::new(move |silent| {
+            let (moved, latest_version) = locator::find(&client, &source.latest(), &silent);
+            version.fetch_max(latest_version, Ordering::Release);
+            moved
+        });
         spawn("locator", work)?;
         steward.locator = Some(locator);
     }
@@ -119,15 +125,21 @@ fn is_on_duty(map: &ShardMap, name: &str) -> bool {
 /// Servers take only a later map than their own, so an old one in etcd would reach none of them,
 /// and yet be believed by commands and by whoever starts with an old copy.
 fn check_refill(own: &ShardMap, survey: &Survey, waited: Duration) -> Result<(), Error> {
-    let problem = if survey.latest_version() > own.version {
-        "a server has a later one than this steward; if that lasts, run `oncue cluster use-etcd` on \
-         the latest `last.toml`"
-    } else if 2 * survey.servers.len() <= own.servers.len() && waited < REFILL_PATIENCE {
-        "this steward waits a moment to hear from more servers"
-    } else {
-        return Ok(());
-    };
-    Err(crate::invalid(format!("etcd lacks the map, and {problem}")))
+    check_latest(own, survey.latest_version())?;
+    if survey.servers.len() < own.servers.len() && waited < REFILL_PATIENCE {
+        return Err(no_refill("this steward waits a moment to hear from more servers"));
+    }
+    Ok(())
+}
+
+fn check_latest(own: &ShardMap, seen_version: u64) -> Result<(), Error> {
+    let problem = "a server has a later one than this steward; if that lasts, run `oncue cluster \
+                   use-etcd` on the latest `last.toml`";
+    if seen_version > own.version { Err(no_refill(problem)) } else { Ok(()) }
+}
+
+fn no_refill(problem: &str) -> Error {
+    crate::invalid(format!("etcd lacks the map, and {problem}"))
 }
 
 struct Steward {
@@ -135,6 +147,8 @@ struct Steward {
     ages: Ages,
     /// Only for a map in etcd.
     locator: Option<Locator>,
+    /// The latest map of the silent servers that it has found at new addresses.
+    version_elsewhere: Arc<AtomicU64>,
     checked_at: Instant,
     /// The map's caches, and since when they have been so.
     caches: (Vec<CacheEntry>, Instant),
@@ -153,6 +167,7 @@ impl Steward {
             source,
             ages,
             locator: None,
+            version_elsewhere: Arc::default(),
             checked_at: now,
             caches: (Vec::new(), now),
             set_back_at: None,
@@ -196,7 +211,8 @@ impl Steward {
             if self.source.etcd_lag().is_some() {
                 // `now` is from before the wait for etcd.
                 let since = lacking_since.unwrap_or_else(Instant::now);
-                check_refill(latest, survey, now - since)
+                check_latest(latest, self.version_elsewhere.load(Ordering::Acquire))
+                    .and_then(|()| check_refill(latest, survey, now - since))
                     .inspect_err(|_| self.lacking_since = Some(since))?;
             }
             // Otherwise another steward has just taken this step, or the wishes have changed.

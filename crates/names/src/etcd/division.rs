@@ -5,9 +5,9 @@
 //! to reach etcd by the time that another differs.
 //!
 //! Two things that etcd says cannot be taken at their word. It may have lost the key, so one that
-//! is made anew is *on trial*, and gives way to any that a host remembers as whole. And a
-//! host's key outlives it, so a change begins with a *roll call*, which the waiting hosts answer by
-//! writing their keys again.
+//! is made anew is *on trial*, and gives way to any that a host remembers as whole. Of two trials,
+//! the earlier stands, since etcd may also have been restored. And a host's key outlives it, so a
+//! change begins with a *roll call*, which the waiting hosts answer by writing their keys again.
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -39,6 +39,9 @@ struct Record {
     agreed: Agreed,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_roll_call: bool,
+    /// When its trial began, as a Unix time. An earlier release leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    trial_ms: Option<u64>,
 }
 
 fn record(pair: &KeyValue) -> Option<Record> {
@@ -155,6 +158,8 @@ pub(super) enum Occasion {
 pub(super) struct Division {
     /// What the key last said, to put back if etcd loses it or goes back in time.
     agreed: Option<Agreed>,
+    /// When that division's trial began, as this host first heard.
+    trial_ms: Option<u64>,
     /// That division is on trial, and this host has never seen it whole.
     is_unfinished: bool,
     /// Since when that division has had a gap while another was whole.
@@ -222,7 +227,10 @@ impl Division {
             let next = self.plan(Instant::now(), &pairs, own, occasion);
             let is_waiting = self.is_other_than(own) || self.is_unfinished;
             self.look_at = is_waiting.then(|| Instant::now() + listing_delay(pairs.len()));
-            let Some(next) = next else { return Ok(()) };
+            let Some(mut next) = next else { return Ok(()) };
+            if self.agreed.is_none() {
+                next.trial_ms = Some(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+            }
             let revision =
                 pairs.iter().find(|it| is_named(it, KEY)).map_or(0, |it| it.mod_revision);
             let unchanged = Compare::written_at(&key, revision);
@@ -236,6 +244,7 @@ impl Division {
             if client.txn(Txn::new([unchanged], writes)).await?.has_succeeded {
                 self.is_unfinished |= self.agreed.is_none();
                 (self.agreed, self.behind_since) = (Some(next.agreed), None);
+                self.trial_ms = next.trial_ms;
             }
         }
     }
@@ -264,19 +273,32 @@ impl Division {
             // Whoever made it has found that the old hosts get no more time.
             occasion = Occasion::Change { replaced: found.map(|it| it.count) };
         }
+        let trial_ms = pairs.iter().find_map(record).and_then(|it| it.trial_ms);
+        let are_rival_trials = found
+            .zip(self.agreed)
+            .is_some_and(|(it, known)| it != known && it.changes == 0 && known.changes == 0);
+        // No newcomer has made that key, so etcd is restored. One without a date is from before the
+        // hosts were upgraded.
+        if are_rival_trials && trial_ms < self.trial_ms {
+            self.agreed = None;
+        }
+        let known = self.agreed;
         let next = self.next(now, (&listing, found), own, occasion);
+        if self.agreed != known {
+            self.trial_ms = trial_ms;
+        }
         let trusted = found.filter(|_| found == self.agreed);
         let is_on_trial = trusted == Some(Agreed { count: own, changes: 0 });
         self.whole_since = (is_on_trial && whole_counts(&listing).contains(&own))
             .then(|| self.whole_since.unwrap_or(now));
         let agreed = match (next, trusted, self.roll_call) {
-            (Some(_), Some(agreed), None) => return Some(Record { agreed, is_roll_call: true }),
+            (Some(_), Some(agreed), None) => return Some(self.record_of(agreed, true)),
             (Some(next), Some(agreed), Some(revision)) => {
                 let count = *whole_counts(&listed_after(pairs, revision)).last()?;
                 let time = ANSWER_TIME * 2_u32.saturating_pow(self.repeats);
                 if self.called_after.is_none_or(|after| now - after > time) {
                     self.repeats += 1;
-                    return Some(Record { agreed, is_roll_call: true });
+                    return Some(self.record_of(agreed, true));
                 }
                 Agreed { count, ..next }
             }
@@ -287,7 +309,11 @@ impl Division {
             }
             _ => next?,
         };
-        Some(Record { agreed, is_roll_call: false })
+        Some(self.record_of(agreed, false))
+    }
+
+    fn record_of(self, agreed: Agreed, is_roll_call: bool) -> Record {
+        Record { agreed, is_roll_call, trial_ms: self.trial_ms.filter(|_| agreed.changes == 0) }
     }
 
     /// What the key should say instead, if every host that is listed lives.
@@ -448,7 +474,7 @@ mod tests {
     type Host = (usize, std::ops::Range<usize>, i64);
 
     fn settled(count: usize, changes: u32) -> Option<Record> {
-        Some(Record { agreed: Agreed { count, changes }, is_roll_call: false })
+        Some(Record { agreed: Agreed { count, changes }, is_roll_call: false, trial_ms: None })
     }
 
     #[test]
@@ -463,6 +489,33 @@ mod tests {
         };
         assert_eq!(after_restore(1), (None, agreed(2, 0)));
         assert_eq!(after_restore(4).0, settled(4, 1));
+    }
+
+    /// What a host writes, and which number it uses, if it remembers a trial of 4 shards and finds
+    /// one of 2. Each is its date, and how many of its shards were served.
+    fn meet(known: (u64, usize), found: (Option<u64>, usize)) -> (Option<Record>, Option<Agreed>) {
+        let trial = |count, trial_ms| settled(count, 0).map(|it| Record { trial_ms, ..it });
+        let (mut host, now, own) = (Division::default(), Instant::now(), trial(4, Some(known.0)));
+        host.plan(now, &keys(own, 1, &[(4, 0..known.1, 2)]), 4, Occasion::Routine);
+        assert_eq!(host.plan(now, &[], 4, Occasion::Returning), own, "it puts its date back");
+        let pairs = keys(trial(2, found.0), 1, &[(2, 0..found.1, 2), (4, 0..1, 3)]);
+        (host.plan(now, &pairs, 4, Occasion::Returning), host.agreed)
+    }
+
+    #[test]
+    fn of_two_trials_the_earlier_stands() {
+        for (known, found) in [(1, 1), (4, 1), (4, 2)] {
+            for date in [Some(4), None] {
+                assert_eq!(meet((5, known), (date, found)), (None, agreed(2, 0)));
+            }
+            assert_eq!(meet((5, known), (Some(6), found)).0, settled(4, 1));
+        }
+    }
+
+    #[test]
+    #[ignore = "known bug: a-wrong-clock-revives-an-old-division"]
+    fn a_trial_whose_clock_was_behind_overrules_no_restored_one() {
+        assert_eq!(meet((3, 4), (Some(4), 2)).0, None);
     }
 
     #[test]

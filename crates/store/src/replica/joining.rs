@@ -138,7 +138,11 @@ impl Replica {
         if self.is_volatile() {
             self.remember_move();
         }
-        let (has_data, is_replaced) = (self.log_end().index > 0, snapshot.is_some());
+        let has_data = self.log_end().index > 0;
+        let keeps_copy = has_data && snapshot.is_none();
+        if keeps_copy {
+            self.take_estate();
+        }
         let promises = Promises {
             term: self.term(),
             vote: self.node.raft.vote,
@@ -152,7 +156,7 @@ impl Replica {
             Recovery::new(self.settings.clone(), Some(promises.entering(epoch)), snapshot);
         let start_id = self.life.incarnation.next_start_id();
         let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
-        self.saving = old.saving.start_over(has_data, has_data && !is_replaced);
+        self.saving = old.saving.start_over(has_data, keeps_copy);
         (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
         (self.intake, self.headroom, self.garbage) = (old.intake, old.headroom, old.garbage);
         (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);

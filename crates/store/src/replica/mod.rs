@@ -49,6 +49,7 @@ mod confirmation;
 mod doubts;
 mod echoes;
 mod epoch;
+mod estate;
 mod eviction;
 mod exchange;
 mod export;
@@ -94,13 +95,14 @@ use std::collections::VecDeque;
 
 pub(crate) use admission::{Admissions, Admitted, Seated};
 pub use epoch::{NewEpoch, ReplicaChanged};
+pub use estate::Estate;
 pub use headroom::Headroom;
 pub use inspection::Glance;
 pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
 pub use settings::{Limits, Room, Settings};
-pub use space::Intake;
+pub use space::{Intake, RESTORE_EXCESS_BYTES};
 pub(crate) use spans::ENTRIES_APART;
 pub use status::{Problem, Status};
 pub use warrant::{WARRANT_WAIT, WarrantNeed};
@@ -151,6 +153,8 @@ pub struct Replica {
     reserve_open_until: Time,
     headroom: Headroom,
     quota_bytes: u64,
+    /// The least that its keys have taken since its servers last had memory to spare.
+    bytes_when_filled: u64,
     volatile: Option<Box<volatile::Volatile>>,
     stopping: bool,
     is_server_catching_up: bool,
@@ -218,6 +222,7 @@ impl Replica {
             reserve_open_until: now,
             headroom: Headroom::default(),
             quota_bytes: u64::MAX,
+            bytes_when_filled: u64::MAX,
             volatile,
             stopping: false,
             is_server_catching_up: false,
@@ -253,6 +258,7 @@ impl Replica {
     /// Tells the replica whether its host can take more.
     pub fn set_room(&mut self, room: Room) {
         self.room = if self.is_volatile() { self.room } else { room };
+        self.note_filling();
     }
 
     /// Does only the part of [`Replica::advance`] that other replicas and the disk wait for. A host

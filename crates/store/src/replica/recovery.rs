@@ -141,6 +141,8 @@ pub struct Save {
     pub number: u64,
     /// First, keep a copy of the snapshot and the log, which may hold the last copy of a write.
     pub sets_aside: bool,
+    /// What that copy should amount to, unless the replica has only just read it from the disk.
+    pub estate: Option<Box<super::Estate>>,
     /// Then remove every entry.
     pub clear: bool,
     /// Then add these, in place of any at or after the index of the first.
@@ -164,7 +166,15 @@ impl Save {
             ..Promises::default()
         };
         let entries = Vec::new();
-        Self { number: 0, sets_aside: false, clear: false, entries, compact_before: None, promises }
+        Self {
+            number: 0,
+            sets_aside: false,
+            estate: None,
+            clear: false,
+            entries,
+            compact_before: None,
+            promises,
+        }
     }
 }
 
@@ -290,6 +300,7 @@ impl Recovery {
         Some(Save {
             number: 0,
             sets_aside: true,
+            estate: None,
             clear: false,
             entries,
             compact_before: None,

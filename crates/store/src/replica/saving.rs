@@ -14,7 +14,7 @@ use super::exchange::Letter;
 use super::log::entry_bytes;
 use super::message::{Body, Kind, RaftMessage};
 use super::settings::FLUSH_STALL;
-use super::{Output, Promises, Recovery, Replica, Room, Save};
+use super::{Estate, Output, Promises, Recovery, Replica, Room, Save};
 use crate::{Epoch, Snapshot, Time};
 
 /// Once a flush has taken this long, no more entries are accepted, which bounds what waits for the
@@ -62,6 +62,9 @@ pub(super) struct Saving {
     /// A save is needed even if the library has nothing to save.
     needed: bool,
     sets_aside: bool,
+    estate: Option<Box<Estate>>,
+    /// The next save has every entry that is not applied, and not only the new ones.
+    repeats_entries: bool,
     pub(super) clear: bool,
     compact_before: Option<u64>,
     then: Vec<AfterFlush>,
@@ -90,11 +93,11 @@ impl Saving {
 
     /// Clears any log, and makes sure that nothing comes of the host's work that is under way.
     pub(super) fn start_over(self, has_log: bool, keeps_copy: bool) -> Self {
-        let Self { last_number, sets_aside, clear, .. } = self;
+        let Self { last_number, sets_aside, estate, clear, .. } = self;
         let (sets_aside, clear) = (sets_aside || keeps_copy, clear || has_log);
         let snapshot_job = self.snapshot_job.map(|_| SnapshotJob::Void);
         let flushed = Promises { roster: self.flushed.roster, ..Promises::default() };
-        Self { last_number, snapshot_job, sets_aside, clear, flushed, ..Self::default() }
+        Self { last_number, snapshot_job, sets_aside, estate, clear, flushed, ..Self::default() }
     }
 }
 
@@ -150,6 +153,11 @@ impl Replica {
         self.saving.is_snapshot_wanted = true;
     }
 
+    /// Saves the entries again that no snapshot can cover yet, in case they have rotted on disk.
+    pub fn save_entries_again(&mut self) {
+        (self.saving.repeats_entries, self.saving.needed) = (true, true);
+    }
+
     /// Saves the promises, even if nothing that is binding has changed.
     pub(super) fn save_promises(&mut self) {
         self.saving.needed = true;
@@ -192,7 +200,13 @@ impl Replica {
     /// Has the host keep a copy of the data, which stays in use.
     pub(super) fn set_aside(&mut self) {
         self.saving.sets_aside = true;
+        self.take_estate();
         self.save_then(AfterFlush::SetAside(self.state.summary.index));
+    }
+
+    /// For the copy that the next save keeps.
+    pub(super) fn take_estate(&mut self) {
+        self.saving.estate = self.estate();
     }
 
     /// Carries out everything that the library has decided.
@@ -251,7 +265,11 @@ impl Replica {
         }
     }
 
-    fn save(&mut self, entries: Vec<Entry>) {
+    fn save(&mut self, mut entries: Vec<Entry>) {
+        if std::mem::take(&mut self.saving.repeats_entries) {
+            // The new ones are among them, since none is applied before it is handed over.
+            entries = self.unapplied();
+        }
         let hard_state = self.node.raft.hard_state();
         self.promises.last_index = self.node.store().last();
         (self.promises.date, self.promises.starts) = (self.date(), self.starts_to_save());
@@ -264,6 +282,7 @@ impl Replica {
         let mut save = Save {
             number,
             sets_aside: std::mem::take(&mut saving.sets_aside),
+            estate: saving.estate.take(),
             clear: std::mem::take(&mut saving.clear),
             entries,
             compact_before: saving.compact_before.take(),

@@ -15,6 +15,9 @@ use crate::{Change, Refusal, Write};
 
 /// A leader whose disk fills all at once has handed over within this, if any peer can take over.
 const HANDING_OVER_TIME: Duration = Duration::from_millis(600);
+/// A full server has more than its memory limit, so its backup would not fit in that. A restore may
+/// add this much to a shard after one of its servers has filled.
+pub const RESTORE_EXCESS_BYTES: u64 = 8 << 20;
 
 /// Which entries a replica's disk can take, besides whether it has [`Room`](super::Room).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,12 +123,24 @@ impl Replica {
         self.room.memory && peers.all(|peer| peer.room.memory || is_left_out(peer))
     }
 
+    pub(super) fn note_filling(&mut self) {
+        let bytes_max = if self.have_servers_memory() { u64::MAX } else { self.bytes_when_filled };
+        self.bytes_when_filled = self.memory_bytes().min(bytes_max);
+    }
+
+    /// The headroom bounds the excess of many shards together.
+    fn has_memory_for_restore(&self) -> bool {
+        let excess_bytes = self.memory_bytes().saturating_sub(self.bytes_when_filled);
+        let may_exceed = !self.is_volatile() && !self.headroom.is_overdrawn;
+        self.have_servers_memory() || may_exceed && excess_bytes < RESTORE_EXCESS_BYTES
+    }
+
     /// As leader, whether the shard's disks and memory can take these writes.
     pub(super) fn check_room(&self, writes: &[Write]) -> Result<(), Refusal> {
         let lacks_space = self.lacks_space();
         // A full shard has more than its quota, so its backup would not fit in that.
         let restores = || writes.iter().all(|it| matches!(it.change, Change::Restore(_)));
-        let has_memory = self.has_memory_room() || restores() && self.have_servers_memory();
+        let has_memory = self.has_memory_room() || restores() && self.has_memory_for_restore();
         let is_full = lacks_space || !has_memory;
         if !is_full && self.has_disk_room() && !self.is_eviction_behind() {
             return Ok(());

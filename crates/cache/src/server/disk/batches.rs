@@ -138,6 +138,7 @@ mod tests {
         let save = Save {
             number: 1,
             sets_aside: false,
+            estate: None,
             clear: false,
             entries,
             compact_before: None,

@@ -204,16 +204,30 @@ impl Export {
     }
 
     fn replay(&mut self, shard_id: u64, mut snapshot: Option<Snapshot>, log: ShardLog) {
+        let remains = snapshot.take_if(|it| it.lacks_start() && log.promises.is_some());
         // The log could repeat its writes, so its keys are given first, and apart.
-        if let Some(remains) = snapshot.take_if(|it| it.lacks_start() && log.promises.is_some()) {
+        let remains = remains.map(|remains| {
             let mut dated = ShardLog::default();
             dated.promises = log.promises.map(|it| it.only_date());
-            self.recover(shard_id, Some(remains), dated);
+            (self.recover(shard_id, Some(remains), dated).0, log.entries.clone())
+        });
+        let (mut recovery, is_whole) = self.recover(shard_id, snapshot, log);
+        if let Some((remains, entries)) = remains {
+            if !is_whole {
+                recovery.yield_to(&remains, &entries);
+            }
+            self.shards.push(remains);
         }
-        self.recover(shard_id, snapshot, log);
+        self.shards.push(recovery);
     }
 
-    fn recover(&mut self, shard_id: u64, snapshot: Option<Snapshot>, log: ShardLog) {
+    /// Also says whether no entry was missing.
+    fn recover(
+        &mut self,
+        shard_id: u64,
+        snapshot: Option<Snapshot>,
+        log: ShardLog,
+    ) -> (Recovery, bool) {
         let (initial, limits) = (Table::new(rand::random()), Limits::default());
         let (member, roster) = Default::default();
         let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
@@ -222,7 +236,7 @@ impl Export {
             self.gaps.push(format!("some of the log of the shard {shard_id:016x} is missing"));
         }
         self.lost += usize::from(recovery.had_lost_data(self.seats.get(&shard_id).copied()));
-        self.shards.push(recovery);
+        (recovery, is_whole)
     }
 }
 

@@ -5,12 +5,17 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use super::export::shard_of;
-use super::folder::dated;
+use oncue_store::Estate;
+
+use super::device::DeviceReader;
+use super::export::{Export, shard_of};
+use super::folder::{dated, snapshot_path};
 use super::log::Log;
 use super::open::Disk;
+use super::scrub::is_damaged;
+use super::snapshots;
 
 const FOLDER: &str = "set-aside";
 const DRAFT: &str = "draft";
@@ -29,11 +34,12 @@ impl Disk {
     }
 
     /// Keeps a copy of a replica's snapshot and log, since they may hold the last copy of a write.
+    /// Returns its folder.
     pub(in crate::server) fn set_replica_aside(
         &self,
         shard_id: u64,
         has_left: bool,
-    ) -> io::Result<()> {
+    ) -> io::Result<PathBuf> {
         let (parent, name) = (self.folder.join(FOLDER), format!("{shard_id:016x}"));
         let (draft, snapshot) = (parent.join(DRAFT), self.snapshot_path(shard_id));
         let _guard = self.setting_aside.lock();
@@ -56,6 +62,32 @@ impl Disk {
         fs::rename(&draft, &aside)?;
         tracing::warn!("a replica gives up its data, and a copy is kept in {}", aside.display());
         let folders = [&aside.join("snapshots"), &aside, &parent, &self.folder];
-        folders.into_iter().try_for_each(|folder| File::open(folder)?.sync_all())
+        folders.into_iter().try_for_each(|folder| File::open(folder)?.sync_all())?;
+        Ok(aside)
+    }
+
+    /// Gives a copy what its replica had in memory, if the disk has lost any of that. It reads the
+    /// whole copy, so it is not for the thread that flushes the log.
+    pub(in crate::server) fn mend_copy(&self, copy: &Path, estate: Estate) {
+        if let Err(error) = self.try_mend_copy(copy, estate) {
+            tracing::warn!("cannot check or mend {}, so it may lack keys: {error}", copy.display());
+        }
+    }
+
+    fn try_mend_copy(&self, copy: &Path, estate: Estate) -> io::Result<()> {
+        let shard_id = shard_of(copy).expect("it is named after its shard");
+        let path = snapshot_path(copy, shard_id);
+        let file = DeviceReader::open(&path, &|_| Ok(()));
+        if is_damaged(&path, file.and_then(|file| snapshots::check(file, shard_id)))? {
+            self.keep_damaged(&path)?;
+        } else if Export::end_of(copy).is_some()
+            || snapshots::read_start(&path, (shard_id, 0), 1)?
+                .is_some_and(|snapshot| !estate.is_ahead_of(&snapshot))
+        {
+            return Ok(());
+        }
+        let snapshot = estate.into_snapshot();
+        self.check_room_for(&snapshot)?;
+        snapshots::write(&path, shard_id, snapshot, || false)
     }
 }

@@ -475,6 +475,7 @@ mod tests {
             let save = Save {
                 number: index,
                 sets_aside: false,
+                estate: None,
                 clear: false,
                 entries,
                 compact_before: Some(index),

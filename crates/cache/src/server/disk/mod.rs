@@ -61,7 +61,7 @@ pub(super) use self::folder::MAP_FILE;
 pub use self::import::import;
 pub use self::log::Log;
 pub(super) use self::log_file::LOG_FILE_BYTES;
-pub(super) use self::open::{Change, Disk, OTHER_FOUNDING, SavedMap};
+pub(super) use self::open::{Change, Disk, Estates, OTHER_FOUNDING, SavedMap};
 pub(super) use self::pins::COPIES;
 
 /// Opens a folder's log and small files as a start does, for the fuzzers, with no server.

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use oncue_store::{Epoch, Promises, Recovery, Settings, Snapshot};
+use oncue_store::{Epoch, Estate, Promises, Recovery, Settings, Snapshot};
 
 use super::folder::{self, MAP_FILE, dated, free_bytes, is_corruption, snapshot_path};
 use super::identity::{self, Identity};
@@ -30,6 +30,9 @@ pub(in crate::server) struct Change {
     /// The shards that leave, by their ids.
     pub(in crate::server) departures: Vec<u64>,
 }
+
+/// What the replicas that leave had in memory, by their shards' ids.
+pub(in crate::server) type Estates = BTreeMap<u64, Box<Estate>>;
 
 /// What is known of the folder's copy of the map.
 #[derive(Clone, Copy, Default)]
@@ -242,11 +245,23 @@ impl Disk {
     /// No departing replica may be running. A crash between two steps leaves the rest for the next
     /// start.
     pub(in crate::server) fn carry_out(&self, change: &Change) -> Result<(), Error> {
+        self.carry_out_with(change, Estates::new())
+    }
+
+    /// The same, if departing replicas ran until now.
+    pub(in crate::server) fn carry_out_with(
+        &self,
+        change: &Change,
+        mut estates: Estates,
+    ) -> Result<(), Error> {
         for &shard_id in &change.departures {
             let path = self.snapshot_path(shard_id);
             let has_snapshot = path.try_exists().map_err(Error::at(&path))?;
-            if has_snapshot || self.log.first_index(shard_id).is_some() {
-                self.set_replica_aside(shard_id, true).map_err(Error::at(&self.folder))?;
+            let estate = estates.remove(&shard_id);
+            if has_snapshot || self.log.first_index(shard_id).is_some() || estate.is_some() {
+                let copy = self.set_replica_aside(shard_id, true);
+                let copy = copy.map_err(Error::at(&self.folder))?;
+                estate.into_iter().for_each(|estate| self.mend_copy(&copy, *estate));
             }
             self.with_snapshots.lock().remove(&shard_id);
             self.log.erase(shard_id).map_err(Error::at(&self.folder))?;
@@ -300,11 +315,7 @@ impl Disk {
         is_called_off: impl Fn() -> bool,
         is_urgent: impl Fn() -> bool,
     ) -> io::Result<()> {
-        // It must not take the space that the log needs. Most of the reserve is open to it, because
-        // a snapshot is what lets the log shrink.
-        if self.free_bytes() < snapshot.size_bytes() + self.reserve_bytes / 16 {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        self.check_room_for(&snapshot)?;
         let path = self.snapshot_path(shard_id);
         let inode = self.snapshot_inode(shard_id);
         let written = snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent);
@@ -319,6 +330,13 @@ impl Disk {
             self.note_snapshot(shard_id);
         }
         written
+    }
+
+    /// It must not take the space that the log needs. Most of the reserve is open to it, because a
+    /// snapshot is what lets the log shrink.
+    pub(super) fn check_room_for(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let fits = self.free_bytes() >= snapshot.size_bytes() + self.reserve_bytes / 16;
+        if fits { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn note_snapshot(&self, shard_id: u64) {

@@ -48,10 +48,15 @@ impl Disk {
         if inode != self.snapshot_inode(shard_id) || !is_damaged(&path, checked)? {
             return Ok(false);
         }
-        let aside = self.place_aside(&path)?;
-        match fs::hard_link(&path, &aside) {
+        self.keep_damaged(&path).map(|()| true)
+    }
+
+    /// Gives a snapshot a second name in `damaged/`.
+    pub(super) fn keep_damaged(&self, path: &Path) -> io::Result<()> {
+        let aside = self.place_aside(path)?;
+        match fs::hard_link(path, &aside) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-            _ => flush_aside(&aside).map(|()| true),
+            _ => flush_aside(&aside),
         }
     }
 
@@ -158,7 +163,7 @@ impl Disk {
 }
 
 /// A sector that cannot be read is damage too. A file that has gone was no longer needed.
-fn is_damaged(path: &Path, check: io::Result<()>) -> io::Result<bool> {
+pub(super) fn is_damaged(path: &Path, check: io::Result<()>) -> io::Result<bool> {
     match check.map_err(unreadable::as_corruption) {
         Err(cause) if is_corruption(&cause) => {
             tracing::warn!("{} is damaged ({cause}), and is written anew", path.display());

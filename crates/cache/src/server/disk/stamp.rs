@@ -16,9 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::folder::is_corruption;
 use super::format::{self, FORMAT};
-use super::unreadable::as_corruption;
+use super::unreadable::{self, Content};
 use crate::Error;
 
 /// Added to the count of an open stamp, whose first digit is then 1.
@@ -39,15 +38,17 @@ impl Stamp {
     /// Also returns what it says, unless it is new or is itself damaged.
     pub(super) fn open(folder: &Path) -> Result<(Self, Option<Stamped>), Error> {
         let path = folder.join("stamp");
-        let open = || -> io::Result<File> {
+        let open = || -> io::Result<(File, Content)> {
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            let content = unreadable::read(&path)?;
             // To write part of a block the kernel must read it, so a bad one is given up.
-            if !super::unreadable::read(&path)?.is_whole {
+            if !content.is_whole {
                 file.set_len(0)?;
             }
-            Ok(file)
+            Ok((file, content))
         };
-        Ok((Self(open().map_err(Error::at(&path))?), read(folder)?))
+        let (file, content) = open().map_err(Error::at(&path))?;
+        Ok((Self(file), interpret(&content, folder)?))
     }
 
     /// In place and within one sector, so that it needs no space and is not torn. It is written
@@ -116,16 +117,16 @@ impl Stamper {
 
 /// What a folder's stamp says, if it has a sound one.
 pub(super) fn read(folder: &Path) -> Result<Option<Stamped>, Error> {
-    let mut line = line(FORMAT, 0).into_bytes();
     let path = folder.join("stamp");
-    let read = |file: File| file.read_exact_at(&mut line, 0).map_err(as_corruption);
-    match File::open(&path).and_then(read) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound || is_corruption(&error) => {
-            return Ok(None);
-        }
-        result => result.map_err(Error::at(&path))?,
+    match unreadable::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        content => interpret(&content.map_err(Error::at(&path))?, folder),
     }
-    let Some((format, count)) = parse(&line) else { return Ok(None) };
+}
+
+fn interpret(content: &Content, folder: &Path) -> Result<Option<Stamped>, Error> {
+    let first_line = content.bytes.get(..line(FORMAT, 0).len()).filter(|_| content.is_whole);
+    let Some((format, count)) = first_line.and_then(parse) else { return Ok(None) };
     let stamped = Stamped { flushes: count % OPEN, is_open: count >= OPEN };
     format::check(folder, format).map(|()| Some(stamped))
 }

@@ -16,7 +16,7 @@ use super::archive::{self, Frame, Saved};
 use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
-use super::room::{Needs, check_known};
+use super::room::{Needs, check_known, is_excess_granted};
 use crate::flags::MapFlag;
 use crate::{node, output, rights};
 
@@ -183,7 +183,7 @@ fn check_target(
     if replaces {
         check_known(map, &survey, cache)?;
     }
-    needs.check_memory(&survey, cache, old_quota_mib)?;
+    needs.check_memory(&survey, cache, old_quota_mib, || is_excess_granted(map, client, cache))?;
     if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
 }
 
@@ -205,7 +205,9 @@ fn flush_after(delay: Duration, session: &Session) -> Result<()> {
 }
 
 fn settle(outcome: Outcome<Reply>) -> Result<()> {
-    outcome.into_result().map(drop).context("a write has failed for a minute")
+    let advice = "a write has failed for a minute. If `oncue shard status` shows a full server, \
+                  stop any other writer, let any move end, and make room";
+    outcome.into_result().map(drop).context(advice)
 }
 
 fn write_all<'a>(

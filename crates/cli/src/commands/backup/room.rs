@@ -1,11 +1,14 @@
 //! Whether a cluster can hold what a restore would write, asked before any key is deleted.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
 use oncue::{Client, ErrorKind, Unanswered};
-use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin};
+use oncue_cache::{
+    CacheEntry, RESTORE_EXCESS_BYTES, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin,
+};
 use oncue_fleet::steward::Survey;
 use pollster::block_on;
 
@@ -38,6 +41,19 @@ pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -
     Ok(())
 }
 
+/// Whether any leader of the cache lets restored keys pass the memory limit. One of an earlier
+/// release does not, and that does not tell of its disk either.
+pub(super) fn is_excess_granted(map: &ShardMap, client: &Client, cache: &CacheEntry) -> bool {
+    let mut holders = BTreeSet::from_iter(cache.shards.iter().flatten()).into_iter();
+    !cache.is_volatile() && holders.all(|&it| usable_disk_bytes(client, &map.servers[it]).is_ok())
+}
+
+fn usable_disk_bytes(client: &Client, server: &ServerEntry) -> Result<u64, Unanswered> {
+    let client = client.with_timeout(CALL_TIME);
+    let ask = || block_on(admin::usable_disk_bytes(&client, server.address)).into_result();
+    ask().or_else(|_| ask())
+}
+
 /// By cache and shard, the memory that the restored keys take. Caches share their servers.
 pub(super) struct Needs<'a>(pub(super) BTreeMap<(&'a str, usize), u64>);
 
@@ -51,6 +67,7 @@ impl Needs<'_> {
         survey: &Survey,
         cache: &CacheEntry,
         old_quota_mib: Option<NonZeroU32>,
+        is_excess_granted: impl Fn() -> bool,
     ) -> Result<()> {
         let (name, shards) = (cache.name.as_str(), cache.shards.len());
         let fullest = (0..shards).map(|shard| self.0[&(name, shard)]).fold(0, u64::max);
@@ -65,6 +82,7 @@ impl Needs<'_> {
         );
         let part =
             cache.quota_mib.map_or(u64::MAX, |mib| (u64::from(mib.get()) << 20) / shards as u64);
+        let is_excess_granted = LazyCell::new(is_excess_granted);
         for (server, capacity) in &survey.capacities {
             let held = survey.servers[server].iter();
             let durable = held.clone().filter(|it| !it.is_volatile);
@@ -78,8 +96,11 @@ impl Needs<'_> {
                     "{server} would evict keys of {name}; raise its memory limit, or add servers"
                 );
             }
+            // A full server is over its limit by the writes that were under way as it filled.
+            let excess_bytes = bytes.saturating_sub(capacity.memory_limit_bytes);
+            let excess_bytes_max = RESTORE_EXCESS_BYTES.min(capacity.memory_limit_bytes / 8);
             ensure!(
-                bytes <= capacity.memory_limit_bytes,
+                excess_bytes == 0 || excess_bytes <= excess_bytes_max && *is_excess_granted,
                 "{server} would need up to {} MiB; raise its memory limit, or add servers",
                 bytes.div_ceil(1 << 20)
             );
@@ -95,7 +116,7 @@ impl Needs<'_> {
         map: &ShardMap,
         client: &Client,
     ) -> Result<()> {
-        let (client, mut roomy) = (client.with_timeout(CALL_TIME), BTreeSet::new());
+        let mut roomy = BTreeSet::new();
         for (server, capacity) in &survey.capacities {
             let held = survey.servers[server].iter().filter(|it| !it.is_volatile);
             let written: u64 = held.clone().filter_map(|it| self.of(it)).sum();
@@ -105,11 +126,7 @@ impl Needs<'_> {
             // The largest snapshot is there twice while it is being replaced.
             let need = sizes.clone().sum::<u64>() + sizes.fold(0, u64::max) + log;
             let index = map.server_index(server)?;
-            let ask = || {
-                block_on(admin::usable_disk_bytes(&client, map.servers[index].address))
-                    .into_result()
-            };
-            let fits = match ask().or_else(|_| ask()) {
+            let fits = match usable_disk_bytes(client, &map.servers[index]) {
                 // An earlier release says only whether its disk is full now.
                 Err(Unanswered::Error(error)) if error.kind == ErrorKind::UnknownMethod => {
                     capacity.has_disk_room

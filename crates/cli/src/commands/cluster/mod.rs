@@ -9,6 +9,7 @@ mod use_etcd;
 
 use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use oncue::Config;
@@ -112,15 +113,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Add { servers, change } => {
             let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
             let add = |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::add(map, it));
-            change.make(&names, Goal::Added, add)?
+            change.make(&names, Goal::Added, |source| source.edit(add))?
         }
         Command::Drain { servers, change } => {
             let drain =
                 |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::drain(map, it));
-            change.make(&servers, Goal::Drained, drain)?
+            change.make(&servers, Goal::Drained, |source| source.edit(drain))?
         }
         Command::Replace { old, new, change } => {
-            let replace = |map: &mut ShardMap| edits::replace(map, &old, &new);
+            let replace = |source: &MapSource| source.replace(&old, &new);
             change.make(std::slice::from_ref(&old), Goal::Replaced(&new.name), replace)?
         }
         Command::Remove { server, map } => {
@@ -193,17 +194,16 @@ impl Change {
         &self,
         servers: &[String],
         goal: Goal,
-        edit: impl FnMut(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
+        edit: impl FnOnce(&MapSource) -> Result<Arc<ShardMap>, oncue_fleet::Error>,
     ) -> Result<String> {
         let source = open_to_change(&self.map)?;
         let before = source.latest();
-        let version = source.edit(edit)?.version;
-        // The map does not tell a replacement that is done from a name that was mistyped.
+        let version = edit(&source)?.version;
         if let (Goal::Replaced(_), [old]) = (goal, servers)
             && before.server_index(old).is_err()
         {
             progress::wait(&self.map, &source, old, goal)?;
-            return Ok(format!("{old} was not in the map, so nothing was changed"));
+            return Ok(format!("{old} has been replaced already, so nothing was changed"));
         }
         if self.no_wait {
             return Ok(format!("the map is at version {version}; see `oncue cluster status`"));

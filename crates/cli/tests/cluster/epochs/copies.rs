@@ -65,3 +65,24 @@ fn folders_that_are_put_back_without_a_reboot_say_how_to_finish() {
     story.start_all(Story::reboot, Old);
     story.assert_all_are_read();
 }
+
+#[test]
+fn an_overruled_replica_keeps_what_has_rotted_in_its_log_or_its_snapshot() {
+    let log = |story: &Story| story.disk(0).path().join("log/0000000000000001.raftlog");
+    for file in [log, |story: &Story| story.await_snapshot(0)] {
+        let mut story = Story::begin("first");
+        story.stop(2, SIGKILL);
+        story.save("k", "old");
+        crate::support::rot(file(&story), "old-7");
+        signal(story.pids[0].unwrap(), Signal::SIGSTOP);
+        wait_until("it is frozen", || crate::support::is_frozen(story.pids[0].unwrap()));
+        story.reboot(1, Empty);
+        story.restart(2, Kept);
+        story.trust_one_of(&[2]);
+        signal(story.pids[0].unwrap(), Signal::SIGCONT);
+        story.save("k", "new");
+        wait_until("it has joined", || story.run("shard status").status.success());
+        let export = story.export(0);
+        assert!((0..20).all(|key| export.contains(&format!("\nold-{key}\r"))));
+    }
+}

@@ -4,14 +4,13 @@ use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::Duration;
 
-use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use oncue_rig::{Launch, Process};
-use oncue_testing::wait_until;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedMutRandom, SliceRandom};
 
-use crate::support::{Cluster, ONCUE, is_gone, oncue, signal};
+use crate::support::{Cluster, ONCUE, kill, oncue, signal};
 
 const FIRST_GATEWAY_PORT: u16 = 11300;
 
@@ -51,8 +50,7 @@ impl<'a> Machines<'a> {
     /// Only a process's parent can tell whether it has crashed.
     pub(super) fn take_over(cluster: &'a Cluster) -> Self {
         let servers = cluster.nodes.servers.iter().map(|server| {
-            signal(server.pid, SIGKILL);
-            wait_until("it is gone", || is_gone(server.pid));
+            kill(server.pid);
             cluster.reboot(server)
         });
         Self { cluster, servers: servers.enumerate().collect(), gateways: Vec::new() }

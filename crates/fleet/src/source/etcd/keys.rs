@@ -15,6 +15,10 @@ impl Keys {
         format!("{}/data/reached", self.head)
     }
 
+    pub(super) fn replaced(&self, note: &str) -> String {
+        format!("{}/data/replaced/{note}", self.head)
+    }
+
     pub(super) fn change(&self, from_version: u64) -> String {
         format!("{}/data/changes/{from_version:020}", self.head)
     }

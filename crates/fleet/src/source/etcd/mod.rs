@@ -6,6 +6,7 @@
 //! KEY/data/changes/VERSION     the change from that version to the next
 //! KEY/data/snapshots/ID/PIECE  the whole map, as of some version
 //! KEY/data/reached/SERVER      no part of the map: how far the shards that it led have come
+//! KEY/data/replaced/HASH       nor is this: that one server was to replace another
 //! ```
 //!
 //! A version exists once a transaction has replaced the head. Followers watch only the head, so
@@ -21,7 +22,7 @@ mod write;
 use std::sync::Arc;
 
 use oncue_cache::{EtcdEntry, ShardMap};
-use oncue_etcd::api::{self, Compare, Txn, TxnResponse};
+use oncue_etcd::api::{self, Compare, Step, Txn, TxnResponse};
 use parking_lot::Mutex;
 
 use self::format::{Head, Version};
@@ -75,6 +76,15 @@ impl Etcd {
 
     pub(super) fn entry(&self) -> &EtcdEntry {
         self.client.entry()
+    }
+
+    pub(super) fn note_replacement(&self, note: &str) -> Result<(), Error> {
+        self.transact(&Txn::new([], [Step::put(&self.keys.replaced(note), "", None)])).map(drop)
+    }
+
+    pub(super) fn has_replacement(&self, note: &str) -> Result<bool, Error> {
+        let answer = self.transact(&Txn::new([], [Step::get(&self.keys.replaced(note))]))?;
+        Ok(answer.into_reads().flatten().next().is_some())
     }
 
     /// The conditions under which the head is still the one that was written at this revision. An

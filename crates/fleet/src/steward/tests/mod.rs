@@ -644,7 +644,6 @@ fn an_heir_that_is_in_the_map_keeps_its_domain_and_a_new_one_takes_the_old_serve
 }
 
 #[test]
-#[ignore = "known bug: replace-passes-for-a-mistyped-name"]
 fn a_server_that_was_never_in_the_map_cannot_be_replaced() {
     let mut map = Fleet::new(4, 3).map;
     assert!(edits::replace(&mut map, "so", &server(3, 3)).is_err());
@@ -659,11 +658,30 @@ fn no_server_is_added_without_a_name_or_an_address() {
 }
 
 #[test]
-#[ignore = "known bug: a-refill-can-tie-with-a-later-map"]
 fn etcd_is_not_refilled_at_once_beside_a_server_that_may_have_a_later_map() {
     let server = |it: u16| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
     let (map, mut survey) =
         (ShardMap::spread((0..4).map(server).collect(), &["a"], 1), Survey::default());
     survey.servers.extend((0..3).map(|it| (format!("s{it}"), Vec::new())));
     assert!(super::check_refill(&map, &survey, Duration::ZERO).is_err());
+}
+
+#[test]
+#[ignore = "known bug: a-refill-can-tie-with-a-later-map"]
+fn a_server_that_returns_with_a_rival_of_the_map_is_given_a_later_one() {
+    let (mut fleet, folder) = (Fleet::new(3, 3), tempfile::tempdir().unwrap());
+    let path = folder.path().join("map.toml");
+    fleet.map.save(&path).unwrap();
+    let rival = ShardMap { repair_after_seconds: Some(77), ..fleet.map.clone() };
+    let capacity = Capacity { saved_map_digest: Some(rival.digest()), ..CAPACITY };
+    fleet.capacities.insert("s2".into(), capacity);
+    let source = MapSource::open(&path, None).unwrap();
+    let mut steward = Steward::new(source.clone(), fleet.now);
+    for _ in 0..120 {
+        fleet.now += IDLE_INTERVAL;
+        let mut survey = fleet.survey();
+        survey.maps.extend((0..3).map(|it| (format!("s{it}"), source.seen())));
+        steward.act(&source.latest(), &survey, fleet.now);
+    }
+    assert!(source.latest().version > rival.version);
 }

@@ -1,0 +1,54 @@
+//! What a replica has in memory when it gives up its data.
+//!
+//! Its host copies the disk, which may have rotted since the last scrub. This can mend that copy.
+
+use std::fmt;
+
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use crate::Snapshot;
+
+/// A replica's state, and the entries that it had yet to apply. Taking one copies no keys.
+#[derive(Clone)]
+pub struct Estate {
+    applied: Snapshot,
+    entries: Vec<Entry>,
+}
+
+impl Estate {
+    /// Whether it reaches further than this snapshot, which may be a leader's that was saved and
+    /// not installed.
+    pub fn is_ahead_of(&self, other: &Snapshot) -> bool {
+        let end = self.applied.state.summary.index + self.entries.len() as u64;
+        (self.applied.epoch, end) > (other.epoch, other.state.summary.index)
+    }
+
+    /// Applies every entry, committed or not, as an export does. No replica may be started from the
+    /// result.
+    pub fn into_snapshot(self) -> Snapshot {
+        let Self { mut applied, entries } = self;
+        // One that is malformed stays in the copy's log, where an export reports it.
+        let _ = entries.iter().try_for_each(|entry| applied.state.apply(entry).map(drop));
+        applied
+    }
+}
+
+impl fmt::Debug for Estate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Estate").finish_non_exhaustive()
+    }
+}
+
+impl Replica {
+    /// `None` if it has nothing that belongs on a disk.
+    pub fn estate(&self) -> Option<Box<Estate>> {
+        (!self.is_volatile() && self.node.store().last() > 0)
+            .then(|| Box::new(Estate { applied: self.snapshot(), entries: self.unapplied() }))
+    }
+
+    pub(super) fn unapplied(&self) -> Vec<Entry> {
+        let log = self.node.store();
+        (self.state.summary.index + 1..=log.last()).map(|index| log.entry(index)).collect()
+    }
+}
