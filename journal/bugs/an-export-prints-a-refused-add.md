@@ -8,7 +8,7 @@
 
 **Cause.** The log has requests, and not their outcomes. An export runs those after a loss on whatever is left. So `append` and `incr` can also make values that never were, and `replace` and `cas` can store refused ones.
 
-**What is fixed.** A salvaged value stands, unless the log sets, deletes, touches or flushes its key. The error names the risk. The test is `a_refused_add_does_not_take_the_place_of_a_salvaged_value`. Such a key lacks the appends and counts that came after its snapshot.
+**What is fixed.** A salvaged value stands, unless the log sets, deletes, touches or flushes its key. The first case now prints none of its 100, but rot in the middle of its snapshot still gives the 3 whose keys it takes. The error names the risk. The test is `a_refused_add_does_not_take_the_place_of_a_salvaged_value`. Such a key lacks the appends and counts that came after its snapshot.
 
 **What was built and taken out.** After a loss, a write that depends on its key ran only if that key had since been set or deleted, and a flag ran the others. That printed no refused value in its test. But one rotten batch then hid every later `add` of a new key: all five tests of upgrades lost 12 saved keys that the release before prints from the same damaged log. The lost part may or may not have had the key, and the rest looks the same, so any rule either prints a refused value or drops a saved one.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The old server's domain was the default for every heir.
 
-**Fix.** Only a new server takes it. Besides, `add` and `replace` refuse an empty name and an address that nobody can call, and `replace` says when the old server was not in the map.
+**Fix.** Only a new server takes it. Besides, `add` and `replace` refuse an empty name and an address that nobody can call, and `replace` said when the old server was not in the map, which [now fails](replace-passes-for-a-mistyped-name.md).
 
 **Other options.** That last case still exits with 0. A finished `replace` may be run again, and the map does not tell that from a mistyped name. A field for it would make the release before refuse the file.
 
