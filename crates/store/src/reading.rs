@@ -15,7 +15,8 @@ pub const PAUSE: Duration = Duration::from_millis(1);
 
 /// Two further calls reach the leader, which is never behind. Later ones wait for an election.
 const CALLS_WITHOUT_PAUSE: u32 = 3;
-const CALLS_MAX: u32 = 8;
+/// A read that has had so many is waiting out a fault, so each further pause is longer.
+const PROMPT_CALLS: u32 = 8;
 
 /// Which of a shard's replicas a call may go to, by rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,8 +66,8 @@ pub enum Heard<'a> {
     Found(Cow<'a, [u8]>),
     /// It takes another call.
     Again(NextCall<'a>),
-    /// It has had all its calls.
-    Busy,
+    /// It has had all its prompt calls. This one is to follow a [longer pause](Reading::pause).
+    Busy(NextCall<'a>),
 }
 
 /// A read's next call.
@@ -122,9 +123,6 @@ impl Reading {
             _ => (here, None),
         };
         let earlier_calls = self.earlier_calls + u32::from(header.verdict != VOUCHED);
-        if earlier_calls == CALLS_MAX {
-            return Some(Heard::Busy);
-        }
         let request = GetRequest { wants_rest: start.is_some().into(), ..again.request };
         let needs_pause = earlier_calls >= CALLS_WITHOUT_PAUSE && start.is_none();
         let (covering, vouched) = match header.verdict {
@@ -135,7 +133,17 @@ impl Reading {
             _ => (self.vouched, &[][..]),
         };
         let reading = Self { earlier_calls, start, vouched: covering };
-        Some(Heard::Again(NextCall { target, request, key, vouched, needs_pause, reading }))
+        let next = NextCall { target, request, key, vouched, needs_pause, reading };
+        let is_busy = earlier_calls >= PROMPT_CALLS && needs_pause && header.verdict != VOUCHED;
+        Some(if is_busy { Heard::Busy(next) } else { Heard::Again(next) })
+    }
+
+    /// How long its call waits after [`Heard::Busy`], unless the read is to end as `Busy` now.
+    /// The pauses grow, so that a lasting fault is not made much worse.
+    pub fn pause(&self, time_left: Duration) -> Option<Duration> {
+        let pause = PAUSE * (1 + self.earlier_calls.saturating_sub(PROMPT_CALLS));
+        // A call with little time would turn a `Busy` into a `Timeout`.
+        (3 * pause <= time_left).then_some(pause)
     }
 
     /// The others are tried first, since the transport knows which of them is alive. A follower

@@ -3,10 +3,11 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
 use oncue_store::wire::{FOUND, GetRequest, GetResponse, HOT, MISSING, Place, VOUCHED};
-use oncue_store::{Epoch, Heard, NextCall, Reading, Target, check_key, decode};
+use oncue_store::{Epoch, Heard, NextCall, PAUSE, Reading, Target, check_key, decode};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::hot::{Answered, Fetch, Share};
@@ -80,7 +81,7 @@ pub(super) struct Again {
     to: (usize, Target),
     request: Buffer,
     deadline: Time,
-    needs_pause: bool,
+    pause: Option<Duration>,
     reading: Reading,
     /// Its key, if the server has just called that hot.
     hot_key: Option<Box<[u8]>>,
@@ -188,7 +189,7 @@ impl Routes {
         let heard = reading.hear(&header, rest, has_moved)?;
         if let Heard::Again(NextCall { vouched, .. }) = heard {
             self.seen(shard).confirm(vouched);
-        } else if let Heard::Busy = heard {
+        } else if let Heard::Busy(_) = heard {
             let (refusal, _) = oncue_store::wire::Again::ref_from_prefix(rest).ok()?;
             self.remind_of_epoch(shard, refusal.rank.into());
         }
@@ -200,21 +201,27 @@ impl Routes {
         let Some((header, heard)) = self.hear(reading, response) else {
             return Progress::Failed(Outcome::Response(Err(undecodable())));
         };
-        match heard {
-            Heard::Missing => Progress::Answered(header, None),
-            Heard::Found(value) => Progress::Answered(header, Some(value)),
-            Heard::Again(NextCall { target, request, key, needs_pause, reading, .. }) => {
-                let deadline = Time::from_nanos(request.deadline_ns.get());
-                let to = (header.shard.get() as usize, target);
-                let (next, others) = self.read_header(to.0, deadline, &reading);
-                let GetRequest { wants_rest, stands_for, .. } = request;
-                let request = GetRequest { wants_rest, stands_for, ..next };
-                let hot_key = (header.verdict == HOT).then(|| key.into());
-                let request = join(&[request.as_bytes(), others.as_bytes(), key]);
-                Progress::Again(Again { to, request, deadline, needs_pause, reading, hot_key })
-            }
-            Heard::Busy => Progress::Failed(Outcome::Busy(Refusal::Declined)),
+        let is_busy = matches!(heard, Heard::Busy(_));
+        let NextCall { target, request, key, needs_pause, reading, .. } = match heard {
+            Heard::Missing => return Progress::Answered(header, None),
+            Heard::Found(value) => return Progress::Answered(header, Some(value)),
+            Heard::Again(next) | Heard::Busy(next) => next,
+        };
+        let deadline = Time::from_nanos(request.deadline_ns.get());
+        let pause = match is_busy {
+            true => reading.pause(deadline - oncue::now()),
+            false => needs_pause.then_some(PAUSE),
+        };
+        if is_busy && pause.is_none() {
+            return Progress::Failed(Outcome::Busy(Refusal::Declined));
         }
+        let to = (header.shard.get() as usize, target);
+        let (next, others) = self.read_header(to.0, deadline, &reading);
+        let GetRequest { wants_rest, stands_for, .. } = request;
+        let request = GetRequest { wants_rest, stands_for, ..next };
+        let hot_key = (header.verdict == HOT).then(|| key.into());
+        let request = join(&[request.as_bytes(), others.as_bytes(), key]);
+        Progress::Again(Again { to, request, deadline, pause, reading, hot_key })
     }
 }
 
@@ -274,7 +281,7 @@ impl Call {
     }
 
     fn ask_again(&self, again: Again, token: u64) {
-        let Again { to, request, deadline, needs_pause, reading, hot_key } = again;
+        let Again { to, request, deadline, pause, reading, hot_key } = again;
         if let (Some(key), Hearer::Sink(sink)) = (hot_key, &self.hearer) {
             let (client, sink) = (self.routes.client.clone(), Arc::clone(sink));
             self.routes.hot(to.0).note(&key);
@@ -285,6 +292,9 @@ impl Call {
         let call = Arc::new(Self { routes, hearer, reading });
         let send =
             move || call.send(&call.routes.client.with_deadline(deadline), to, request, token);
-        if needs_pause { pause::then(&self.routes.client, send) } else { send() }
+        match pause {
+            Some(pause) => pause::until(oncue::now() + pause, &self.routes.client, send),
+            None => send(),
+        }
     }
 }

@@ -37,3 +37,10 @@ fn a_batch_does_not_wait_for_a_dead_leader() {
         Some(portion.outcome.into_result().unwrap().remove(0)?.value.into())
     });
 }
+
+#[test]
+fn a_read_that_has_the_time_waits_out_an_election() {
+    read_ahead_of_the_survivors(|session| {
+        Some(block_on(session.get(b"k")).into_result().unwrap()?.value)
+    });
+}

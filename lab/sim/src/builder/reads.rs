@@ -194,7 +194,7 @@ impl Builder {
                 }
                 None
             }
-            Some(Heard::Busy) => Some(Verdict::Refused),
+            Some(Heard::Busy(_)) => Some(Verdict::Refused),
             Some(Heard::Found(_) | Heard::Missing) | None => wrong(),
         }
     }

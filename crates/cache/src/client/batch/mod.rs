@@ -231,7 +231,7 @@ impl Batch {
                 self.add(Ask { target, reading, wants_rest, pauses, ..ask });
                 return None;
             }
-            Some(Heard::Busy) => return self.ask_again_later(ask, Refusal::Declined),
+            Some(Heard::Busy(_)) => return self.ask_again_later(ask, Refusal::Declined),
             Some(Heard::Missing) | None => Bytes::new(),
         };
         let (mut entries, mut left_out) = (Vec::with_capacity(ask.indexes.len()), Vec::new());
