@@ -1,8 +1,8 @@
 //! The writes that no client waits for, which are tried for up to a minute.
 //!
 //! They may outlive their connection, so the gateway as a whole accounts for their memory. When
-//! they have taken their part of the pool, the connections that have sent the most are read no
-//! further. Nothing is dropped to make room.
+//! they have taken their part of the pool, the connections that have sent the most stop at their
+//! next such write. Nothing is dropped to make room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -78,12 +78,13 @@ impl Background {
     /// among the shards, so that those which are away cannot keep out the others' writes. A value
     /// that is larger than its shard's part may use it only while the pool is not low.
     pub(crate) fn has_room_for(&self, key: &[u8], bytes: usize) -> bool {
-        if !self.is_full() {
-            return true;
-        }
+        !self.is_full() || self.fits_shard(key, if self.account.is_pool_low() { bytes } else { 0 })
+    }
+
+    /// Whether the part of the shard of `key` has room for so many more `bytes`.
+    fn fits_shard(&self, key: &[u8], bytes: usize) -> bool {
         let waiting = self.shards[shard_of(key, self.shards.len())].lock().bytes;
-        let needed = if self.account.is_pool_low() { bytes } else { 0 };
-        waiting + needed <= self.bytes_max / 2 / self.shards.len()
+        waiting + bytes <= self.bytes_max / 2 / self.shards.len()
     }
 
     /// Whether it is of no use to wait for the shard's background writes.
@@ -112,6 +113,11 @@ impl Share {
     pub(crate) fn is_full(&self) -> bool {
         let bytes = self.bytes.load(Relaxed);
         bytes > ALLOWANCE_BYTES && bytes + self.all.bytes.load(Relaxed) > self.all.bytes_max
+    }
+
+    /// Whether it may take a write to `key`, whose value has these `bytes`.
+    pub(crate) fn has_room_for(&self, key: &[u8], bytes: usize) -> bool {
+        !self.is_full() || self.all.fits_shard(key, bytes + WRITE_COST_BYTES)
     }
 
     /// Counts a write whose key and value take these `bytes`. It has been read, so there is no

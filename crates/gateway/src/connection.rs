@@ -73,6 +73,10 @@ pub(crate) struct Connection<'a, Client, Session> {
     alarm: Alarm,
     /// Since when the value of a `noreply` write has been left in the socket, for want of memory.
     starved_since: Option<Time>,
+    /// A write for which the backlog has no room. Nothing behind it is parsed meanwhile.
+    deferred: Option<Box<Request>>,
+    /// Reading last stopped at such a write, or before its value.
+    is_backed_up: bool,
     arrivals: Arrivals<'a>,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
@@ -106,6 +110,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             progress,
             alarm,
             starved_since,
+            deferred: None,
+            is_backed_up: false,
             arrivals: Arrivals::new(&shared.pulse, opened_at),
             may_never_read: true,
             stage: Stage::Open,
@@ -131,7 +137,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         self.pipeline.poll_held_up(context);
         let is_sending = !self.socket.output.is_empty();
         let waits_for_memory = !is_sending
-            && (self.is_leaving() || self.starved_since.is_some() || self.pipeline.is_backed_up());
+            && (self.is_leaving()
+                || self.starved_since.is_some()
+                || self.is_backed_up
+                || self.pipeline.waits_for_window());
         if waits_for_memory {
             // It is not the client that is still, and its socket may hold more writes.
             self.progress.note(oncue::now());
@@ -168,7 +177,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     /// That takes two system calls, which is too many for each time that the socket is empty.
     fn recount_segments(&mut self) {
-        if let Some(count) = self.socket.segments_received()
+        // A flush that is yet to be parsed must not be taken to have come in the next segment.
+        if self.deferred.is_none()
+            && let Some(count) = self.socket.segments_received()
             && self.socket.unread_bytes() == 0
         {
             self.arrivals.note_segments_read(count);
@@ -225,7 +236,13 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
         let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
         self.arrivals.look(self.pipeline.woken_at(now), now, unread);
-        while !self.is_leaving()
+        if let Some(request) = self.deferred.take_if(|it| self.pipeline.can_take(it)) {
+            self.take_whole(*request, now);
+            self.parse_input(now, *clocks);
+            has_read = true;
+        }
+        while self.has_room_in_backlog()
+            && !self.is_leaving()
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
         {
@@ -282,6 +299,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.socket.acknowledge_if_large();
         }
         has_read | (self.is_leaving() && self.pipeline.end_batch())
+    }
+
+    /// A full backlog stops the reading only at a write that would add to it.
+    fn has_room_in_backlog(&mut self) -> bool {
+        let lacks_room = |(key, bytes)| !self.pipeline.can_keep(key, bytes);
+        self.is_backed_up =
+            self.deferred.is_some() || self.parser.noreply_value().is_some_and(lacks_room);
+        !self.is_backed_up
     }
 
     /// The value of a `noreply` write is read only once there is room for all of it. It can then
@@ -375,12 +400,20 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 let doubt = self.arrivals.doubt(from, self.socket.segments_received());
                 self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
             }
-            self.socket.note_whole_request();
-            if request.command.is_write() && !self.socket.input.is_empty() {
-                self.pipeline.note_more(|| self.socket.unread_bytes());
+            if !self.pipeline.can_take(&request) {
+                self.deferred = Some(Box::new(request));
+                return;
             }
-            self.add(request, now);
+            self.take_whole(request, now);
         }
+    }
+
+    fn take_whole(&mut self, request: Request, now: Time) {
+        self.socket.note_whole_request();
+        if request.command.is_write() && !self.socket.input.is_empty() {
+            self.pipeline.note_more(|| self.socket.unread_bytes());
+        }
+        self.add(request, now);
     }
 
     fn add(&mut self, request: Request, now: Time) {

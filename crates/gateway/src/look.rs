@@ -108,6 +108,10 @@ impl<Session: Store> Visit<Session> {
     async fn write(&self, change: Change, entry: Option<&Entry>) -> Result<Reply, Failure> {
         let may_win =
             entry.map_or(self.look.lease.is_some(), |it| self.look.claim(it) != Claim::Never);
+        // A claim that times out is released in the background.
+        if may_win && !self.background.has_room_for(&self.key, 0) {
+            return Err(Failure::Busy);
+        }
         let claim = may_win.then(|| change.clone());
         let write = Write::new(&self.key[..], change);
         let retry = if may_win { Retry::OrRelease } else { Retry::Briefly };

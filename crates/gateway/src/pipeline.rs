@@ -167,9 +167,26 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.queue.has_said_all()
     }
 
-    /// Whether it is left unread for the sake of writes that are under way.
-    pub(crate) fn is_backed_up(&self) -> bool {
-        self.calls.background.is_full() || self.pacer.is_waiting()
+    /// Whether it is left unread until the window has room.
+    pub(crate) fn waits_for_window(&self) -> bool {
+        self.pacer.is_waiting()
+    }
+
+    /// Whether the backlog can take a write to `key`, whose value has these `bytes`.
+    pub(crate) fn can_keep(&self, key: &[u8], bytes: usize) -> bool {
+        self.calls.background.has_room_for(key, bytes)
+    }
+
+    /// Whether the backlog can take all that this request may leave there.
+    pub(crate) fn can_take(&self, request: &Request) -> bool {
+        match &request.command {
+            _ if !request.is_unheeded() => true,
+            Command::Write(write) | Command::MetaWrite { write, .. } => {
+                self.can_keep(&write.key, write.value_bytes())
+            }
+            Command::Oversized(key) => self.can_keep(key, 0),
+            command => self.steps_in(command) == 0 || !self.calls.background.is_full(),
+        }
     }
 
     /// Whether what is read next could still be part of a short pipeline.
@@ -242,7 +259,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether a little more input can be read, and be done in time.
     pub(crate) fn has_room(&self, now: Time) -> bool {
-        if self.calls.background.is_full() || !self.waiting.has_room() {
+        if !self.waiting.has_room() {
             return false;
         } else if self.is_empty() {
             return true;

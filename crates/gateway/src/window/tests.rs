@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::limit::BYTES_MIN;
 use super::*;
+use crate::background::{Permit, Share};
 use crate::seats::Progress;
 use crate::{Call, Limits, Portions, Shared, Store, serve_one, serve_tcp};
 
@@ -225,6 +226,48 @@ async fn others_writes_to_a_dead_shard_hold_up_no_connection_that_uses_a_live_on
         format!("set {live} 0 0 500000 noreply\r\n{}\r\nget {live}\r\n", "v".repeat(500_000));
     let replies = tokio::time::timeout(20_000 * MS, ask(&shared, &disk, requests)).await;
     assert_eq!(replies.expect("the connection is not read"), ["END"]);
+}
+
+/// A gateway whose first shard is away, and whose backlog is full of others' writes to that.
+fn full_gateway() -> (Arc<Shared>, Disk, Permit, [String; 2]) {
+    let (shared, disk) = gateway(Duration::from_secs(2));
+    disk.set_away(true);
+    let waiting = Share::new(&shared.background).admit(0, 65 << 20, Time::ZERO);
+    let key_in =
+        |shard| (0..).map(|it| format!("k{it}")).find(|it| shard_of(it.as_bytes(), 2) == shard);
+    (shared, disk, waiting, [0, 1].map(|shard| key_in(shard).unwrap()))
+}
+
+#[tokio::test]
+async fn a_full_backlog_holds_up_no_request_that_adds_nothing_to_a_dead_shard() {
+    let (shared, disk, _waiting, [dead, live]) = full_gateway();
+    let set = |key, bytes| format!("set {key} 0 0 {bytes} noreply\r\n{}\r\n", "v".repeat(bytes));
+    let rest = set(&live, 1) + &set(&live, 50_000) + &format!("get {live}\r\n");
+    let replies = ask(&shared, &disk, set(&dead, 4000).repeat(2) + &rest.repeat(10));
+    let replies = tokio::time::timeout(20_000 * MS, replies).await;
+    assert_eq!(replies.expect("the connection is not read"), ["END"; 10]);
+}
+
+#[tokio::test]
+async fn writes_that_a_full_backlog_has_no_room_for_wait_and_are_all_taken_later() {
+    let (shared, disk, waiting, [dead, _]) = full_gateway();
+    let large = format!("set {dead} 0 0 9000 noreply\r\n{}", "v".repeat(9000));
+    let writes = [format!("delete {dead} noreply"), "flush_all noreply".into(), large];
+    let loads = writes.map(|write| ask(&shared, &disk, format!("{write}\r\n").repeat(200)));
+    let recovery = async {
+        sleep(300 * MS).await;
+        assert!(shared.background.writes() < 30);
+        disk.set_away(false);
+        drop(waiting);
+    };
+    tokio::join!(join_all(loads), recovery);
+    while shared.background.writes() > 0 {
+        sleep(MS).await;
+    }
+    let stats = ask(&shared, &disk, "stats\r\n".into()).await;
+    for line in ["STAT cmd_set 200", "STAT cmd_flush 200"] {
+        assert!(stats.contains(&line.into()), "{stats:?}");
+    }
 }
 
 #[tokio::test]
