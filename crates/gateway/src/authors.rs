@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use oncue::Time;
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 /// The last two connections that started such a write, latest first, and when they did.
 type Latest = [(u64, Time); 2];

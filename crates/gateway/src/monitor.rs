@@ -8,7 +8,7 @@ use futures_lite::StreamExt;
 use futures_util::future::select_ok;
 use oncue::{Outcome, Refusal};
 use oncue_operate::metrics::Page;
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use crate::Shared;
 use crate::silence::key_in_each;

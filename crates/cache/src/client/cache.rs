@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use oncue::{TIMEOUT_MAX, Time};
-use parking_lot::Mutex;
+use oncue_sync::plain::Mutex;
 
 use super::gates::Gates;
 use super::pause;
@@ -62,7 +62,7 @@ impl Cache {
             class: cache.class,
             methods: Methods::of(cache.service()),
             shards: (0..cache.shards.len()).map(place).collect(),
-            map: Arc::new(map.clone().into()),
+            map: Arc::new(Mutex::new(map.clone())),
             gates: Arc::default(),
             barrier_gates: Arc::default(),
             answered_at_caller: Arc::default(),

@@ -22,7 +22,7 @@ const BUSY: &str = "SERVER_ERROR busy";
 #[derive(Clone, Default)]
 struct Costly {
     calls: Arc<AtomicUsize>,
-    write_deadlines: Arc<parking_lot::Mutex<Vec<Time>>>,
+    write_deadlines: Arc<oncue_sync::plain::Mutex<Vec<Time>>>,
 }
 
 impl Store for Costly {

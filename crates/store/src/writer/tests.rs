@@ -1,4 +1,5 @@
 use super::*;
+use crate::{Answer, Refusal, Reply};
 
 #[test]
 fn a_new_client_gets_past_a_dead_leader() {

@@ -1,0 +1,96 @@
+//! What a [`Writer`] and its caller say to each other.
+
+use std::time::Duration;
+
+#[cfg(doc)]
+use super::{RETRY_TIME, Verdict, Writer};
+#[cfg(doc)]
+use crate::Answer;
+use crate::{FlushWait, Reply, Time, WriteRequest};
+
+/// How long a write is tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// Until its deadline, or a refusal that is likely to last as long.
+    Briefly,
+    /// The same, unless it may have run by then. If so it goes on for [`RETRY_TIME`], so that its
+    /// caller learns the outcome.
+    OnceInDoubt,
+    /// The same, for a claim that is of no use after its deadline. One that turns out later to have
+    /// won is released, ahead of the writes that wait, and then ends as `Timeout`.
+    OrRelease,
+    /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
+    /// full shard refuses it and a later write would erase it, it ends unrun with that one, or as
+    /// `Busy` if that is a delayed flush. A flush that is overdue is given up if it could erase
+    /// what another client has stored since it was due.
+    Patiently,
+}
+
+/// The moment from which a write's times to live, or its delay, count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing<Moment = Time> {
+    /// That moment.
+    pub from: Moment,
+    /// They stand for dates, and so would end no later had the write been sent later.
+    pub is_date: bool,
+    /// A flush may have been sent this much sooner. That never brings it forward, but counts
+    /// towards how late it is.
+    pub doubt: Duration,
+}
+
+impl<Moment> Timing<Moment> {
+    /// For times that were given as durations.
+    pub fn of_durations(from: Moment) -> Self {
+        Self { from, is_date: false, doubt: Duration::ZERO }
+    }
+
+    /// For times that were given as dates.
+    pub fn of_dates(from: Moment) -> Self {
+        Self { is_date: true, ..Self::of_durations(from) }
+    }
+}
+
+/// How a write ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It ran once and is saved.
+    Saved(Reply),
+    /// It has not run and never will.
+    Busy,
+    /// It may have run, or may yet, once.
+    Timeout,
+    /// It was patient and has not run, and a later write that would have erased it is saved.
+    Superseded,
+    /// It is an overdue flush that never runs, since another client has stored after it was due.
+    Overtaken,
+}
+
+/// One attempt to send. The transport must deliver it at most once.
+#[derive(Debug)]
+pub struct Attempt<'a> {
+    /// The replica to ask.
+    pub replica: usize,
+    /// What to send.
+    pub request: &'a WriteRequest,
+    /// What is sent with that, if it has a flush that can be late.
+    pub flush_wait: Option<FlushWait>,
+    /// When to stop waiting and report [`Answer::Unknown`].
+    pub deadline: Time,
+    /// Its first write must end this much sooner, so its replica should refuse it by then.
+    pub spare: Duration,
+    /// The part of its time that it was given for its size.
+    pub size_time: Duration,
+    /// As in its gate's [`Verdict`].
+    pub places: u16,
+}
+
+/// What the caller of [`Writer::poll`] does next.
+#[derive(Debug)]
+pub enum Step<'a> {
+    /// Send this, and report its end to [`Writer::handle_answer`].
+    Send(Attempt<'a>),
+    /// Call [`Writer::resume`] in about a millisecond.
+    Pause,
+    /// Nothing, until a write or an answer arrives.
+    Wait,
+}
