@@ -8,7 +8,7 @@ With faults and no flood, two runs in seven had a few replies of up to 54 ms. On
 **Who found it.** Not recorded.
 
 **Cause.** Twelve threads take turns on two CPUs. In a trace of the flood, connections that had been woken waited up to 31 ms for their thread, and a timer of 1 ms took up to 39.
-A request may use 40 ms, so a wait of over 10 near its end makes it late. The replies without a flood were not traced.
+A request may use 40 ms, so a wait of over 10 near its end makes it late. Without a flood, most were [closes that came late](a-fences-close-comes-late.md).
 
 **Fix.** None was found. Fewer threads (two or one for the connections, and one for calls) and a scheduler's slice of 0.3 ms each left late replies in most runs.
 `SCHED_BATCH`, for all of a gateway's threads or for either kind, changed nothing that stood out. In those 15 steps, each that had more than three late replies had also lost 2% or more of its time to the hypervisor.

@@ -216,7 +216,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn hang_up_soon(&mut self, context: &mut Context) {
         let now = oncue::now();
         if let Stage::Open = self.stage {
-            self.stage = Stage::HangingUp(now + LAST_WORD_TIME);
+            let wait = if self.pipeline.owes_close() { Duration::ZERO } else { LAST_WORD_TIME };
+            self.stage = Stage::HangingUp(now + wait);
         }
         match self.stage {
             Stage::HangingUp(at) if now < at => return self.alarm.ring_within(at - now, context),

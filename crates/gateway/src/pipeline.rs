@@ -167,6 +167,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.queue.has_said_all()
     }
 
+    /// Whether the end of the connection is a request's only outcome, and is due now.
+    pub(crate) fn owes_close(&self) -> bool {
+        self.queue.is_cut_at_fence
+    }
+
     /// Whether it is left unread until the window has room.
     pub(crate) fn waits_for_window(&self) -> bool {
         self.pacer.is_waiting()
@@ -222,8 +227,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     /// How soon it must be polled even if no call ends.
     pub(crate) fn review_within(&self) -> Option<Duration> {
         let may_be_held_up = !self.calls.background.is_empty() && self.queue.requests() > 0;
-        (may_be_held_up || matches!(self.stall, Some((_, true))))
-            .then(|| self.shared.timeout / REVIEWS_PER_TIMEOUT)
+        (may_be_held_up || matches!(self.stall, Some((_, true)))).then(|| {
+            let left = self.queue.oldest_deadline().map(|deadline| deadline - oncue::now());
+            let interval = self.shared.timeout / REVIEWS_PER_TIMEOUT;
+            left.filter(|left| !left.is_zero()).map_or(interval, |left| left.min(interval))
+        })
     }
 
     /// The connection has a thread, after waiting `lag` for it.

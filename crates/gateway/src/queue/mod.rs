@@ -28,6 +28,8 @@ pub(crate) struct Queue {
     first_request: usize,
     /// This request and all later ones get no reply.
     cut_at: Option<usize>,
+    /// That one is a fence which has timed out.
+    pub(crate) is_cut_at_fence: bool,
     /// The writes that have left with no word to the client and have not ended, by request.
     departed: BTreeMap<usize, Departed>,
     /// A binary client has been told that those before this request are in doubt.
@@ -246,6 +248,7 @@ impl Queue {
                 } else if slot.is_fence() {
                     shared.stats.count_failure(&Failure::Timeout);
                     self.cut_from(self.first_request);
+                    self.is_cut_at_fence = true;
                 } else {
                     // It may have run, and after a close its client would send it again.
                     self.slots[0].failure = Some(Failure::Timeout);

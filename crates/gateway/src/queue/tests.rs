@@ -1,14 +1,21 @@
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_lite::future::poll_once;
 use futures_lite::stream;
 use oncue::{Outcome, Time};
 use oncue_cache::{Change, Portion, Reply, Write};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::Notify;
 
-use crate::{Call, Limits, Portions, Store, serve_one};
+use crate::connection::Connection;
+use crate::seats::Progress;
+use crate::socket::in_memory;
+use crate::{Call, Limits, Portions, Shared, Store, serve_one};
 
 const GET: u8 = 0x00;
 const INCREMENT: u8 = 0x05;
@@ -106,4 +113,20 @@ async fn any_other_failed_batch_has_its_error_and_then_the_end() {
         assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY_QUIETLY, TIMED_OUT)));
         assert_eq!(reply(&mut client).await, None);
     }
+}
+
+#[tokio::test]
+async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
+    let (store, (mut client, stream)) = (Faulty(Outcome::Timeout, Arc::default()), duplex(1 << 10));
+    let shared = Shared::new(Limits::default(), store.clone());
+    let requests = [request(DELETE_QUIETLY, 0, "k"), request(NO_OP, 0, "")];
+    client.write_all(&requests.concat()).await.unwrap();
+    let (stream, progress) = (in_memory(stream), Progress::default());
+    let mut serving = pin!(Connection::serve(stream, oncue::now(), store, &shared, progress));
+    poll_fn(|context| {
+        assert!(serving.as_mut().poll(context).is_pending());
+        if shared.stats.failures() > 0 { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    assert_eq!(poll_once(reply(&mut client)).await, Some(None));
 }
