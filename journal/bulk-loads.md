@@ -71,6 +71,6 @@ With the first small window a pipeline to frozen servers took four timeouts, sin
 
 A loader is slowed down through TCP. The writes of all the pipelines of over 32 requests or 32 KiB share one window, and their connections take turns as it empties. Short pipelines and a lone large value do not wait for it.
 
-- **The window begins at one write**, and grows to what the store saves in about 10 ms, or in up to 15 if a flush alone takes that long. It is halved when a write fails or takes over 25 ms. Those times grow with `--timeout-ms`.
+- **The window begins at one write**, and grows to what the store saves in about 10 ms, or in up to 15 if a flush alone takes that long. It is halved when a write fails or takes over 25 ms, and [stays smaller if writes' times spread](bugs/a-bulk-load-loses-writes-to-stalls.md#the-gateways-own-queue). Those times grow with `--timeout-ms`.
 - **On a disk whose flush takes over 15 ms it stays at one write**, so a load is slow there. Writes with `noreply`, and pipelines of under 32 KiB, may always have 256 KiB under way, counting 1 KiB for each write.
 - **Each write keeps its timeout**, so a stall of over 40 ms fails those that are under way. The rest of the load waits in its socket for up to 200 ms, or a timeout for each 32 KiB. Where a load must lose nothing, use `noreply`, or give the loader a gateway of its own with a longer `--timeout-ms`.

@@ -9,6 +9,11 @@ use oncue::Time;
 pub(super) const BYTES_MIN: usize = 1 << 10;
 const BYTES_MAX: usize = 16 << 20;
 
+/// A store whose threads take turns on CPUs can lose two thirds of its rate from one round to the
+/// next, and all that is in its queue then takes three times as long. It shows that by the spread of
+/// a round's times, from their mean to their worst. A queue must leave room for so many of those.
+const SPREADS: u32 = 3;
+
 pub(super) struct Limit {
     bytes: usize,
     /// Writes that take no longer leave enough of a timeout for a bad moment.
@@ -17,6 +22,9 @@ pub(super) struct Limit {
     /// not helped by a small window, so only the time beyond this is held against it, up to
     /// three eighths of a timeout in all.
     base_time: Duration,
+    /// The mean of the quickest round since then. Twice that is no queue yet, since a write may have
+    /// to wait for another's flush before its own.
+    least_time: Duration,
     round: Round,
 }
 
@@ -33,8 +41,8 @@ struct Round {
 
 impl Limit {
     pub(super) fn new(timeout: Duration) -> Self {
-        let (base_time, round) = Default::default();
-        Self { bytes: BYTES_MIN, good_time: timeout / 4, base_time, round }
+        let (base_time, least_time, round) = Default::default();
+        Self { bytes: BYTES_MIN, good_time: timeout / 4, base_time, least_time, round }
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -60,9 +68,15 @@ impl Limit {
             BYTES_MIN => mean_time,
             _ => self.base_time * 255 / 256,
         };
+        self.least_time = match self.bytes {
+            BYTES_MIN => mean_time,
+            _ => self.least_time.min(mean_time),
+        };
+        let is_unsteady_queue = mean_time > 2 * self.least_time
+            && mean_time + SPREADS * (round.worst_time - mean_time) > target;
         let bytes = match self.bytes {
             bytes if is_near_timeout => bytes / 2,
-            bytes if mean_time > target => bytes - bytes / 8,
+            bytes if mean_time > target || is_unsteady_queue => bytes - bytes / 8,
             bytes if !round.is_in_use => bytes,
             bytes if mean_time < self.good_time / 2 => bytes + bytes / 4,
             bytes => bytes + bytes / 8,

@@ -37,6 +37,39 @@ fn the_window_holds_what_the_store_saves_in_a_quarter_of_a_timeout() {
     assert!(mean > 1_500_000 && most < 2_500_000, "{mean} and {most}");
 }
 
+/// The mean window and the slowest write, once it has settled, if the writes of each round take
+/// from half to one and a half times what `time_of` gives for its number and size.
+fn with_spread(time_of: impl Fn(u32, usize) -> Duration) -> (usize, Duration) {
+    let (mut limit, mut now, mut total, mut worst) = (Limit::new(TIMEOUT), Time::ZERO, 0, MS);
+    for round in 0..2000 {
+        let (began_at, mean) = (now, time_of(round, limit.bytes()));
+        now = now + mean * 3 / 2;
+        if limit.bytes() > BYTES_MIN {
+            limit.note((began_at - mean / 4, began_at + mean / 4), true, true);
+            limit.note((began_at - mean / 4, now - mean / 4), true, true);
+        }
+        limit.note((now - mean, now), true, true);
+        if round >= 1000 {
+            (total, worst) = (total + limit.bytes(), worst.max(mean * 3 / 2));
+        }
+    }
+    (total / 1000, worst)
+}
+
+#[test]
+fn a_store_that_at_times_has_a_third_of_its_rate_saves_all_of_the_window_in_time() {
+    let slowness = |round| if round % 50 == 49 { 3 } else { 1 };
+    let (mean, worst) =
+        with_spread(|round, bytes| (MS + MS * bytes as u32 / 20_000) * slowness(round));
+    assert!(worst < TIMEOUT * 3 / 4 && mean > 40_000, "{worst:?} with {mean}");
+}
+
+#[test]
+fn times_that_spread_whatever_the_load_do_not_keep_the_window_small() {
+    let (mean, _) = with_spread(|_, bytes| 6 * MS + MS * bytes as u32 / 200_000);
+    assert!(mean > 600_000, "{mean}");
+}
+
 #[test]
 fn a_flush_that_is_slow_whatever_the_load_does_not_keep_the_window_at_its_least() {
     let (mean, most) = settled_sizes(|bytes| MS * (11 + bytes / 50_000) as u32);
