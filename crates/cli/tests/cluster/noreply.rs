@@ -429,6 +429,26 @@ fn a_flush_that_is_held_up_before_any_gateway_has_it_erases_no_later_value() {
 }
 
 #[test]
+#[ignore = "known bug, at times: a-flush-is-given-up-with-no-fault"]
+fn a_flush_behind_a_bulk_load_runs_beside_another_writer() {
+    let outage = Outage::ended(&[]);
+    let set = |key| format!("set k{key} 0 0 1 noreply\r\nv\r\n");
+    let requests = String::from_iter((0..3000).map(set)) + "flush_all noreply\r\n";
+    thread::scope(|scope| {
+        let loader = scope.spawn(|| {
+            for count in 1..=3 {
+                outage.connect().send(&requests);
+                outage.wait_for_flushes(count);
+            }
+        });
+        while !loader.is_finished() {
+            outage.set_counter_elsewhere();
+        }
+    });
+    assert_eq!(outage.connect().stat("failed_noreply"), 0);
+}
+
+#[test]
 fn a_value_that_comes_after_its_unix_time_has_expired() {
     let outage = Outage::begin(&[]);
     outage.end();

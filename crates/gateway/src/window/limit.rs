@@ -10,8 +10,8 @@ pub(super) const BYTES_MIN: usize = 1 << 10;
 const BYTES_MAX: usize = 16 << 20;
 
 /// A store whose threads take turns on CPUs can lose two thirds of its rate from one round to the
-/// next, and all that is in its queue then takes three times as long. It shows that by the spread of
-/// a round's times, from their mean to their worst. A queue must leave room for so many of those.
+/// next, and all that is in its queue then takes three times as long. It shows that by the spread
+/// of a round's times, from their mean to their worst. A queue leaves room for so many of those.
 const SPREADS: u32 = 3;
 
 pub(super) struct Limit {
@@ -22,8 +22,8 @@ pub(super) struct Limit {
     /// not helped by a small window, so only the time beyond this is held against it, up to
     /// three eighths of a timeout in all.
     base_time: Duration,
-    /// The mean of the quickest round since then. Twice that is no queue yet, since a write may have
-    /// to wait for another's flush before its own.
+    /// The mean of the quickest round since then. Twice that is no queue yet, since a write may
+    /// have to wait for another's flush before its own.
     least_time: Duration,
     round: Round,
 }

@@ -81,9 +81,18 @@ fn a_flush_gets_through_a_path_that_is_always_slow() {
 #[test]
 fn a_slow_paths_round_trips_do_not_make_a_flush_late() {
     let late = Some(Refusal::Overtaken);
-    for (waited_ms, stamp_trip_ms, way_ms, expected) in
-        [(30, 30, 30, None), (90, 30, 30, late), (30, 1, 30, late), (30, 30, 1, late)]
-    {
+    judge_flushes(&[(30, 30, 30, None), (90, 30, 30, late), (30, 1, 30, late), (30, 30, 1, late)]);
+}
+
+#[test]
+#[ignore = "known bug: a-flush-is-given-up-with-no-fault"]
+fn a_flush_runs_beside_another_writer_on_a_path_of_over_40_ms() {
+    judge_flushes(&[(60, 60, 60, None)]);
+}
+
+/// Each waits, fetches its stamp and travels for so long, while another client stores.
+fn judge_flushes(cases: &[(u64, u64, u64, Option<Refusal>)]) {
+    for &(waited_ms, stamp_trip_ms, way_ms, expected) in cases {
         let (mut world, mut writer) = (idle_world(), Writer::new(1 << 40, 3).shared(true));
         let flush = Write::new("*", Change::FlushAll(Duration::ZERO));
         writer.push_with(flush, world.now + RETRY_TIME, Retry::Patiently, ());
@@ -98,7 +107,14 @@ fn a_slow_paths_round_trips_do_not_make_a_flush_late() {
             let attempt = (request.clone(), flush_wait);
             if flush_wait.is_some_and(|it| it.stamp_ms.is_some()) {
                 world.run_ms(way_ms);
-                return Some(ask(&mut world, replica, attempt));
+                return match ask(&mut world, replica, attempt) {
+                    // On so slow a path, the first stamps are too old.
+                    Some(stale @ Refusal::Unstamped { .. }) if way_ms > 40 => {
+                        writer.handle_answer(Answer::Refused(stale));
+                        None
+                    }
+                    verdict => Some(verdict),
+                };
             }
             if let Some(Refusal::Unstamped { .. }) = ask(&mut world, replica, attempt.clone()) {
                 // All of a trip is on the way out, so the stamp is given at its end.
