@@ -50,7 +50,7 @@ fn read_in_a_batch(view: &View, keys: &[&[u8]], room: u32, now: Time) {
     let response = batch::respond((&get, room, keys), state, || [0; 2], |parts| parts.concat());
     // The largest time to live stands for none.
     let entry = |key| {
-        let entry = view.entry(key)?;
+        let entry = view.entry(key, Time::ZERO)?;
         Some(batch::EntryRef { ttl_s: entry.ttl_s.map(|it| it.min(u32::MAX - 1)), ..entry })
     };
     let mut entries = keys.iter().copied().map(entry);

@@ -5,6 +5,8 @@
  * A function that can fail returns NULL or -1, and oncue_error() then says why. Strings are UTF-8
  * and end in a zero. Every function may be called from any thread. No pointer may be NULL unless
  * that is said, and no callback may throw or longjmp.
+ *
+ * A child of fork() must make its own client. A call on its parent's ends at once, with an error.
  */
 #ifndef ONCUE_H
 #define ONCUE_H

@@ -2,19 +2,29 @@
 
 use std::error::Error;
 use std::net::SocketAddr;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
-use oncue::{Buffer, Config, Host, Outcome, RawMethod, Secret, Shard, Sink, Trace};
+use oncue::{
+    Buffer, CallError, Config, ErrorKind, Host, Outcome, RawMethod, Secret, Shard, Sink, Trace,
+};
 
 use crate::{Bytes, Data, Text, noted};
 
 /// An `oncue_client`.
+#[derive(Clone)]
 pub(crate) struct Client {
-    pub(crate) inner: oncue::Client,
+    inner: oncue::Client,
     /// Unless it belongs to an attached service.
-    pub(crate) host: Option<Arc<Host>>,
+    host: Option<Arc<Host>>,
+    owner: Owner,
 }
+
+/// The process that has a client's threads. A service has none until it runs.
+pub(crate) type Owner = Arc<OnceLock<u32>>;
+
+const FORKED: &str = "this client was made before a fork, so the call was not sent; make one in \
+                      this process with oncue_client_new";
 
 /// An `oncue_outcome`.
 #[repr(C)]
@@ -44,15 +54,32 @@ impl<Finish: Fn(Ending, Buffer) + Send + Sync> Sink for Then<Finish> {
 }
 
 impl Client {
+    pub(crate) fn attached(inner: oncue::Client, owner: &Owner) -> Self {
+        Self { inner, host: None, owner: Arc::clone(owner) }
+    }
+
+    fn is_inherited(&self) -> bool {
+        self.owner.get().is_some_and(|&pid| pid != std::process::id())
+    }
+
+    fn start(&self, shard: &Shard, method: RawMethod, request: Bytes, sink: Arc<dyn Sink>) {
+        if self.is_inherited() {
+            let error = CallError { kind: ErrorKind::Service, message: FORKED.into() };
+            return sink.finish(0, Outcome::Response(Err(error)));
+        }
+        self.inner.start(shard, method, request.copy(), sink, 0);
+    }
+
     fn open(listen: &str, secret_path: &str) -> Result<Box<Self>, Box<dyn Error>> {
         let config =
             Config { secret: Secret::follow(secret_path)?, ..Config::new(address(listen)?) };
         let host = Host::bind(config)?.start()?;
-        Ok(Self { inner: host.client(), host: Some(host.into()) }.into())
+        let owner = Arc::new(std::process::id().into());
+        Ok(Self { inner: host.client(), host: Some(host.into()), owner }.into())
     }
 
     fn with(&self, inner: oncue::Client) -> Box<Self> {
-        Self { inner, host: self.host.clone() }.into()
+        Self { inner, host: self.host.clone(), owner: Arc::clone(&self.owner) }.into()
     }
 }
 
@@ -81,7 +108,10 @@ extern "C" fn oncue_client_with_trace(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn oncue_client_free(_: Option<Box<Client>>) {}
+extern "C" fn oncue_client_free(client: Option<Box<Client>>) {
+    // A child would wait for threads that it lacks, and disturb its parent's sockets.
+    std::mem::forget(client.filter(|it| it.is_inherited()));
+}
 
 #[unsafe(no_mangle)]
 extern "C" fn oncue_shard_new(client: &Client, replicas: Text) -> Option<Box<Shard>> {
@@ -103,9 +133,9 @@ unsafe extern "C" fn oncue_call_start(
     data: Data,
 ) {
     // SAFETY: both are valid until the call starts.
-    let (client, shard) = unsafe { ((*client).inner.clone(), (*shard).clone()) };
+    let (client, shard) = unsafe { ((*client).clone(), (*shard).clone()) };
     let sink = Then(move |ending, bytes: Buffer| callback(data, ending, Bytes::of(&bytes)));
-    client.start(&shard, *method, request.copy(), Arc::new(sink), 0);
+    client.start(&shard, *method, request, Arc::new(sink));
 }
 
 #[unsafe(no_mangle)]
@@ -118,7 +148,7 @@ extern "C" fn oncue_call(
 ) -> Ending {
     let (sender, receiver) = mpsc::sync_channel(1);
     let sink = Then(move |ending, bytes| _ = sender.send((ending, bytes)));
-    client.inner.start(shard, *method, request.copy(), Arc::new(sink), 0);
+    client.start(shard, *method, request, Arc::new(sink));
     let (ending, bytes) = receiver.recv().expect("every call ends");
     let bytes = Vec::<u8>::from(bytes).into_boxed_slice();
     answer.write(Bytes { size: bytes.len(), data: Box::into_raw(bytes).cast() });

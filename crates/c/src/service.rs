@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use futures_channel::oneshot;
 use oncue::{Attachment, Buffer, Context, Failure, RawMethod, Time};
 
-use crate::client::Client;
+use crate::client::{Client, Owner};
 use crate::{Bytes, Data, Text, c_string, noted};
 
 const ALREADY_RUN: &str = "this service has been run; make another with oncue_service_new";
@@ -14,6 +14,7 @@ const ALREADY_RUN: &str = "this service has been run; make another with oncue_se
 /// An `oncue_service`.
 struct Service {
     attachment: Attachment,
+    owner: Owner,
     /// Until it runs.
     handlers: Mutex<Option<oncue::Service>>,
 }
@@ -33,7 +34,8 @@ type Handler = extern "C" fn(Data, Box<Request>);
 #[unsafe(no_mangle)]
 extern "C" fn oncue_service_new(name: Text, socket_path: Text) -> Box<Service> {
     let handlers = Some(oncue::Service::new(name.read().leak())).into();
-    Service { attachment: Attachment::to(socket_path.read()), handlers }.into()
+    Service { attachment: Attachment::to(socket_path.read()), handlers, owner: Owner::default() }
+        .into()
 }
 
 #[unsafe(no_mangle)]
@@ -43,10 +45,11 @@ extern "C" fn oncue_service_handle(
     handler: Handler,
     data: Data,
 ) -> c_int {
+    let owner = Owner::clone(&service.owner);
     let start = move |context: Context, body| {
         let (answer, answered) = oneshot::channel();
         let trace = context.trace().map(|trace| [c_string(trace), c_string(trace.state())]);
-        let client = Client { inner: context.client(), host: None };
+        let client = Client::attached(context.client(), &owner);
         handler(data, Request { body, deadline: context.deadline(), trace, client, answer }.into());
         async { answered.await.expect("C can free a request only by ending it") }
     };
@@ -57,6 +60,7 @@ extern "C" fn oncue_service_handle(
 
 #[unsafe(no_mangle)]
 extern "C" fn oncue_service_run(service: &Service) -> c_int {
+    service.owner.get_or_init(std::process::id);
     let logger = tracing_subscriber::fmt().with_ansi(false).with_writer(oncue_log::writer);
     if logger.try_init().is_ok() {
         oncue_log::start();
@@ -75,7 +79,7 @@ extern "C" fn oncue_service_stop(service: &Service) {
 
 #[unsafe(no_mangle)]
 extern "C" fn oncue_service_client(service: &Service) -> Box<Client> {
-    Client { inner: service.attachment.client(), host: None }.into()
+    Client::attached(service.attachment.client(), &service.owner).into()
 }
 
 #[unsafe(no_mangle)]

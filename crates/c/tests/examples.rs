@@ -1,12 +1,15 @@
 //! Compiles the C, C++ and Go examples against the library, and runs them against a real host.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
 use futures_lite::future::{block_on, poll_once};
-use oncue::{AttachConfig, Attachable, Config, Cores, Host, Method, RawMethod, Secret, Service};
+use oncue::{
+    AttachConfig, Attachable, Config, Cores, Host, Method, Outcome, RawMethod, Secret, Service,
+};
 use oncue_rig::{Launch, Scratch};
 use oncue_testing::{Need, require, wait_until};
 
@@ -119,6 +122,41 @@ fn a_service_in_go_collects_its_garbage_and_gives_back_a_hung_handlers_core() {
     wait_until("it has collected garbage beside the hung handler", || mark.exists());
     (0..20).for_each(|_| assert_eq!(ask(GREET, "Ada").unwrap(), b"Ada"));
     assert!(block_on(poll_once(&mut hung)).is_none());
+}
+
+#[test]
+fn a_child_of_fork_gets_errors_from_its_parents_clients_and_hides_no_death() {
+    if !require(Need::Compilers) {
+        return;
+    }
+    let scratch = Scratch::new().unwrap();
+    let folder = scratch.path();
+    let program = compile("gcc", "-std=c99", &Path::new(CRATE).join("tests/forks.c"), folder);
+    let (socket, secret) = (folder.join("attach.sock"), folder.join("secret"));
+    Secret::of_this_process().save(&secret).unwrap();
+    let attachments = AttachConfig::new(&socket, [Attachable::new("forks")]);
+    let attachments = AttachConfig { hang_limit: Duration::from_secs(600), ..attachments };
+    let patience = Duration::from_secs(1);
+    let config = Config { core_wait_max: patience, ..Config::new("127.0.0.1:0".parse().unwrap()) };
+    let host = Host::bind(config).unwrap().attachments(attachments).start().unwrap();
+    let launch = Launch::new(program).args([socket, secret]).args([host.address().to_string()]);
+    let mut parent = launch.piped().spawn().unwrap();
+    let (_keeps_child, output) = (parent.take_stdin(), parent.take_stdout().unwrap());
+
+    let client = host.client().with_timeout(patience);
+    let shard = client.shard(&[host.address()]).unwrap();
+    let split =
+        || block_on(client.call(&shard, Method::raw_write("forks", "split"), vec![].into()));
+    wait_until("it has forked", || matches!(split(), Outcome::Response(_)));
+    let mut lines = BufReader::new(output).lines();
+    for _ in 0..2 {
+        assert!(lines.next().unwrap().unwrap().starts_with("1 this client was made before a fork"));
+    }
+    parent.terminate();
+    parent.wait();
+    wait_until("the host knows that it has no process", || {
+        matches!(split(), Outcome::Busy(oncue::Refusal::Declined))
+    });
 }
 
 #[test]

@@ -104,7 +104,7 @@ pub fn respond<T>(
     if !is_lone {
         view.prefetch(keys);
     }
-    for (key, entry) in keys.iter().map(|key| (key, view.entry(key))) {
+    for (key, entry) in keys.iter().map(|key| (key, view.entry(key, now))) {
         let value = entry.map_or(&[][..], |entry| entry.item.value);
         let fits = value.len() <= room;
         // One that does not fit is counted when it is asked for again.

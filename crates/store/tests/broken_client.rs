@@ -160,7 +160,7 @@ fn a_release_ends_its_own_claim_under_any_version_and_no_other() {
             shard.replica.handle_write(0, request, Time::MAX, shard.now);
             shard.run_for_ms(applied_for_ms);
             assert!(shard.takes(3, 3000, vec![edit(Some(cas), Edit::Release)]));
-            let marks = shard.replica.view().unwrap().entry(b"n").unwrap().marks;
+            let marks = shard.replica.view().unwrap().entry(b"n", Time::ZERO).unwrap().marks;
             assert_eq!(marks.is_claimed, stays, "{between:?}, {applied_for_ms}");
         }
     }

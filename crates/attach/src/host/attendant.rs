@@ -122,7 +122,8 @@ fn attend(
     let methods = methods.chars().filter(|it| !it.is_control()).take(METHODS_TEXT_BYTES_MAX);
     let about = format!("{} [attached, process {}]", String::from_iter(methods), peer.pid());
     let takes_silences = matches!(messages::each(&buffer).nth(1), Some(Ok(ToHost::TakesSilences)));
-    let (tenancy, welcome, files) = Tenancy::new(lodging, socket, about, takes_silences)?;
+    let (tenancy, welcome, files) =
+        Tenancy::new(lodging, socket, peer.pid(), about, takes_silences)?;
     *made = Some(Arc::clone(&tenancy));
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
     let (memories, recalls) = files.split_at(2);

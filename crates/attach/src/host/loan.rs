@@ -31,9 +31,8 @@ const RECALL_WAIT: Duration = Duration::from_micros(100);
 /// In case the warden has stalled. It is longer than the kernel's tick, so it costs nothing to set.
 const BACKSTOP: Duration = Duration::from_millis(10);
 
-/// Nobody wants the answer of a handler that is past its deadline. It gets a turn this often, so
-/// that it can finish and release its locks.
-const OVERDUE_TURN_EVERY: Duration = Duration::from_millis(4);
+/// A shorter gap between two looks at a loan is only other services' work.
+const ABSENCE_MIN: Duration = Duration::from_millis(4);
 
 const LOOK_EVERY: Duration = Duration::from_micros(100);
 
@@ -58,7 +57,7 @@ impl Blame {
     /// A handler runs only in its turns, so a host that was stopped has stopped that too.
     fn look(&mut self, now: Time, hang_limit: Duration) {
         let gap = now - std::mem::replace(&mut self.looked_at, now);
-        let away = gap.saturating_sub(OVERDUE_TURN_EVERY.max(hang_limit / 10));
+        let away = gap.saturating_sub(ABSENCE_MIN.max(hang_limit / 10));
         let excuse = |since: Time| (since + away).min(now).max(since);
         self.silent_since = self.silent_since.map(excuse);
         self.overdue_since = excuse(self.overdue_since);
@@ -154,8 +153,8 @@ impl Loans {
         let (due_at, silent_since) = match self.read(visit) {
             Ok(Seen::Ended) => return,
             Err(Garbled) => return tenancy.evict("its shared memory was overwritten"),
-            Ok(Seen::Paused) if now() < visit.deadline => (Time::ZERO, None),
-            Ok(Seen::Paused) => (now() + OVERDUE_TURN_EVERY, None),
+            // Past its deadline too, since it holds its seat, and the hang limit is running.
+            Ok(Seen::Paused) => (Time::ZERO, None),
             Ok(Seen::Silent) => (now() + LOOK_EVERY, blame.silent_since.or(Some(now()))),
         };
         if silent_since.is_some_and(|since| blame.looked_at - since > tenancy.house.hang_limit) {

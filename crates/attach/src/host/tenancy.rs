@@ -22,6 +22,7 @@ use super::visit::Visit;
 use crate::bays::Bays;
 use crate::line::Line;
 use crate::messages::{ToHost, ToService, Welcome};
+use crate::os::Process;
 use crate::seat::{Garbled, Seats, Side};
 
 /// All that the host holds for one process: its shared memory, its line and its calls.
@@ -36,6 +37,7 @@ pub(super) struct Tenancy {
     pub(super) desks: Box<[CachePadded<Desk>]>,
     pub(super) line: Line,
     pub(super) calls: Calls,
+    process: Option<Process>,
     /// When it must have finished the requests that it has, once it gets no more.
     leave_by_ns: AtomicU64,
     is_over: AtomicBool,
@@ -74,6 +76,7 @@ impl Tenancy {
     pub(super) fn new(
         lodging: &Lodging,
         socket: &Arc<UnixStream>,
+        pid: i32,
         about: String,
         takes_silences: bool,
     ) -> io::Result<(Arc<Self>, Welcome, Vec<OwnedFd>)> {
@@ -102,6 +105,7 @@ impl Tenancy {
             desks: desks.into(),
             line: Line::new(socket)?,
             calls: Calls::new(cores, Arc::clone(&lodging.calls_turned_away)),
+            process: Process::find(pid),
             leave_by_ns: Time::NEVER.as_nanos().into(),
             is_over: false.into(),
         };
@@ -141,6 +145,13 @@ impl Tenancy {
         let grace: Duration = TIMEOUT_MAX + self.house.hang_limit;
         self.leave_by_ns.store((oncue_host::now() + grace).as_nanos(), Relaxed);
         self.line.tell(&ToService::Released);
+    }
+
+    /// Does what the kernel would have, if no child of the process had a copy of its socket.
+    pub(super) fn hang_up_if_dead(&self) {
+        if self.process.as_ref().is_some_and(Process::has_ended) {
+            self.line.cut();
+        }
     }
 
     pub(super) fn leave_by(&self) -> Time {

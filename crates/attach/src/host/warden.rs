@@ -60,14 +60,17 @@ impl Warden {
         let thread = builder.name("oncue-warden".into()).spawn(run)?;
         self.thread.get_or_init(|| thread.thread().clone());
         let (warden, builder) = (Arc::clone(self), std::thread::Builder::new());
-        let tell = oncue_log::vital(move || warden.tell_of_silences());
+        let tell = oncue_log::vital(move || warden.make_rounds());
         builder.name("oncue-silences".into()).spawn(tell).map(drop)
     }
 
     /// It has its own thread, since no alarm may wait for it.
-    fn tell_of_silences(&self) {
+    fn make_rounds(&self) {
         while let Some(tenancies) = self.sweep() {
-            tenancies.into_iter().for_each(|tenancy| tenancy.tell_of_silences());
+            for tenancy in tenancies {
+                tenancy.hang_up_if_dead();
+                tenancy.tell_of_silences();
+            }
             std::thread::sleep(TELL_EVERY);
         }
     }

@@ -7,14 +7,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use oncue::{Client, Config, Host};
+use oncue::{Client, Config, Datapath, Host};
 use oncue_grpc_gateway::{Gateway, Limits};
 use oncue_names::Names;
 use oncue_tonic::{Channel, Locate, Schema};
 use tonic::Status;
 
 use super::gateway::room_for_connections;
-use crate::flags::{DaemonFlags, GatewayFlags, SecretFlag};
+use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, SecretFlag};
 use crate::node;
 use crate::signals::{Endpoints, Signals};
 
@@ -75,7 +75,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let runtime = node::runtime(arguments.connection_threads.get())?;
     let signals = Signals::catch(&runtime, "calls that have run may have lost their outcomes")?;
     let (tls, schema) = (arguments.gateway.tls()?, arguments.schema()?);
-    let config = arguments.daemon.host.config(any_address());
+    let config = listening_anywhere(&arguments.daemon.host);
     let host = Host::bind(Config { secret: arguments.secret.secret()?, ..config })?.start()?;
     let channel = Channel::new(&host.client(), &schema, arguments.routes(&host.client())?);
     let channel = channel.with_default_timeout(Duration::from_millis(arguments.timeout_ms));
@@ -98,10 +98,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Hosts come and go, so no one interface or IP version is known to lead to them all.
-fn any_address() -> SocketAddr {
+fn listening_anywhere(flags: &HostFlags) -> Config {
+    let mut config = flags.config((Ipv4Addr::UNSPECIFIED, 0).into());
     let both_versions = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
-    let has_ipv6 = std::net::UdpSocket::bind(both_versions).is_ok();
-    if has_ipv6 { both_versions } else { (Ipv4Addr::UNSPECIFIED, 0).into() }
+    // The direct path has only IPv4.
+    if config.datapath == Datapath::Sockets && std::net::UdpSocket::bind(both_versions).is_ok() {
+        config.listen = both_versions;
+    }
+    config
 }
 
 impl Arguments {

@@ -165,3 +165,15 @@ fn a_grpc_call_keeps_nothing_of_what_was_read_with_it() {
     println!("they took {grown_mib} MiB");
     assert!(grown_mib < 48, "calls that are charged 17 MiB took {grown_mib}");
 }
+
+/// An interface that does not exist is the first thing to fail after the address has been taken.
+#[test]
+fn a_grpc_gateway_gives_the_direct_path_an_address_that_it_can_use() {
+    let folder = Scratch::new().unwrap();
+    let secret = folder.path().join("secret").display().to_string();
+    printed(oncue(&["secret", "new", &secret]));
+    let start = ["grpc-gateway", "--secret-file", &secret, "--service", "a=127.0.0.1:1"];
+    let direct = ["--datapath", "direct", "--interface", "absent0"];
+    let error = String::from_utf8(oncue(&[&start[..], &direct].concat()).stderr).unwrap();
+    assert!(error.contains("interface") && !error.contains("listen on an IPv4"), "{error}");
+}

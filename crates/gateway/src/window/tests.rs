@@ -314,3 +314,43 @@ async fn a_read_behind_a_full_backlog_of_noreply_writes_is_answered() {
     let reply = tokio::time::timeout(10_000 * MS, client.lines().next_line()).await;
     assert_eq!(reply.expect("the connection is not read").unwrap().unwrap(), "END");
 }
+
+/// Counts reads, and answers none.
+#[derive(Clone, Default)]
+struct Distant(Arc<AtomicUsize>);
+
+impl Store for Distant {
+    fn shards(&self) -> usize {
+        1
+    }
+
+    fn write_by(&self, _: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
+        unreachable!("it is only read")
+    }
+
+    fn write_retrying(&self, _: Time, _: usize, _: Write, _: Retry) -> Call<Outcome<Reply>> {
+        unreachable!("it is only read")
+    }
+
+    fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
+        self.0.fetch_add(keys.len(), Relaxed);
+        Box::pin(stream::pending())
+    }
+}
+
+/// The gateway's first read from the socket brings five of these requests.
+#[tokio::test]
+#[ignore = "known bug: a-long-pipeline-of-large-reads-fails"]
+async fn a_long_pipeline_starts_only_a_few_reads_of_unknown_size() {
+    let store = Distant::default();
+    let limits = Limits { timeout: Duration::from_secs(60), ..Limits::default() };
+    let shared = Shared::new(limits, store.clone());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let gets = String::from_iter((0..100).map(|key| format!("get {key:019}\r\n")));
+    client.write_all(gets.as_bytes()).await.unwrap();
+    let stream = listener.accept().await.unwrap().0;
+    let serving = serve_tcp(stream, store.clone(), &shared, Progress::default());
+    assert!(tokio::time::timeout(500 * MS, serving).await.is_err());
+    assert_eq!(store.0.load(Relaxed), 5);
+}

@@ -322,6 +322,35 @@ async fn a_handler_that_spins_loses_its_core_and_can_still_finish() {
     attachment.stop();
 }
 
+#[tokio::test]
+async fn a_handler_that_is_past_its_deadline_gets_the_time_to_finish() {
+    if !is_in_own_process() {
+        return;
+    }
+    let site = Site::with_hang_limit(
+        Config { cores: Cores::Floating(1), ..config() },
+        Duration::from_secs(12),
+    );
+    let has_begun = Arc::new(AtomicBool::new(false));
+    let begun = Arc::clone(&has_begun);
+    let (attachment, _) = site.attach(Service::new("test").handle(ASK, move |_, ()| {
+        let mut work = Duration::from_secs(u64::from(!begun.swap(true, SeqCst)));
+        let mut last = oncue::now();
+        while !work.is_zero() {
+            // A longer gap is a pause.
+            let before = std::mem::replace(&mut last, oncue::now());
+            work = work.saturating_sub((last - before).min(Duration::from_micros(10)));
+        }
+        Ok("done".into())
+    }));
+    let impatient = site.pair.client.with_timeout(Duration::from_millis(100));
+    while !has_begun.load(SeqCst) {
+        assert_ne!(impatient.call(&site.pair.shard, ASK, ()).await, said("done"));
+    }
+    assert_eq!(site.ask().await, said("done"));
+    attachment.stop();
+}
+
 #[test]
 fn a_name_is_only_for_its_users() {
     if !is_in_own_process() {

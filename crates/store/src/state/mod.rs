@@ -204,22 +204,30 @@ impl View {
     }
 
     /// As [`Self::get`], with all else that is known of the key.
-    pub fn entry(&self, key: &[u8]) -> Option<EntryRef<'_>> {
-        let item = self.read(key)?;
+    pub fn entry(&self, key: &[u8], now: Time) -> Option<EntryRef<'_>> {
+        let (item, now_ms) = (self.read(key)?, self.log_time_ms(now));
         // Entries usually come within a second, and then replicas at one position give one answer.
-        let is_late = self.made_ms > self.time_ms + 1_000;
-        let time_ms = if is_late { self.made_ms - LATENESS_MAX_MS } else { self.time_ms };
+        let is_late = now_ms > self.time_ms + 1_000;
+        let time_ms = if is_late { now_ms - LATENESS_MAX_MS } else { self.time_ms };
         let ttl_s = item.header().ttl_s(time_ms);
         Some(EntryRef { item: item.as_ref(), ttl_s, marks: item.header().marks })
+    }
+
+    /// What the log's time would be if it had moved on.
+    #[inline]
+    fn log_time_ms(&self, now: Time) -> u64 {
+        let age = self.made_at.map(|made_at| now.saturating_sub(made_at)).unwrap_or_default();
+        self.made_ms + age.as_millis() as u64
     }
 
     /// Whether `key` would have gone by now if the log had moved on. It cannot say that the
     /// key is gone either, since only the log decides that.
     #[inline]
     pub fn is_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
-        let Some(made_at) = self.made_at else { return false };
-        let time_ms = self.made_ms + now().saturating_sub(made_at).as_millis() as u64;
-        let due_by_ms = time_ms.saturating_sub(LATENESS_MAX_MS);
+        if self.made_at.is_none() {
+            return false;
+        }
+        let due_by_ms = self.log_time_ms(now()).saturating_sub(LATENESS_MAX_MS);
         let is_due =
             |item: &Item| self.flush_doubt.end_ms(self.flush_ms, &item.header()) <= due_by_ms;
         due_by_ms > self.time_ms && self.table.get(key, self.time_ms).is_some_and(is_due)

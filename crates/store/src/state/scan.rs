@@ -75,8 +75,7 @@ impl View {
             }
             next = last_hash.checked_add(1).map(|hash| ScanCursor { hash, bytes_read: 0 });
         }
-        let age = self.made_at.map(|made_at| now.saturating_sub(made_at)).unwrap_or_default();
-        let time_ms = self.made_ms + age.as_millis() as u64;
+        let time_ms = self.log_time_ms(now);
         ScanPart { bytes, time_ms, position: self.position, next }
     }
 }

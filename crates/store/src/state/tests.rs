@@ -106,9 +106,18 @@ fn edits_keep_their_conditions_and_their_marks() {
     }
 }
 
+#[test]
+fn a_time_to_live_runs_down_while_the_log_is_stuck() {
+    let state = &mut State::new(two_keys());
+    run(state, "k", Change::Set(value("a", Some(60_000))));
+    let view = state.view(0, (Epoch::FIRST, 0), (Time::ZERO, 0));
+    let ttl_s = |ms| view.entry(b"k", Time::from_millis(ms)).unwrap().ttl_s.unwrap();
+    assert_eq!([0, 900, 1_500, 20_500].map(ttl_s), [60, 60, 59, 40]);
+}
+
 fn describe(state: &State, key: &str) -> String {
     let view = state.view(0, (Epoch::FIRST, 0), (Time::ZERO, 0));
-    let Some(entry) = view.entry(key.as_bytes()) else { return "absent".into() };
+    let Some(entry) = view.entry(key.as_bytes(), Time::ZERO) else { return "absent".into() };
     let Marks { is_stale, is_claimed } = entry.marks;
     let marks = [is_stale.then(|| "stale".into()), is_claimed.then(|| "claimed".into())];
     let ttl = entry.ttl_s.map(|seconds| seconds.to_string());

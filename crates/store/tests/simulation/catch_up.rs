@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Change, Headroom, Problem, Room, Write, WriteRequest};
+use oncue_store::{Change, Headroom, Problem, Room, Time, Write, WriteRequest};
 use rand::Rng;
 
 use crate::faults::{Faults, heal};
@@ -278,7 +278,8 @@ fn what_is_deleted_or_touched_between_two_senders_does_not_come_back() {
     assert!(world.status(0).unwrap().keys < KEYS);
     let views = [0, 2].map(|rank| world.replica(rank).view().unwrap());
     let ttls = views.map(|view| {
-        let has_ttl = |key| view.entry(format!("key{key}").as_bytes())?.ttl_s.map(|_| key);
+        let has_ttl =
+            |key| view.entry(format!("key{key}").as_bytes(), Time::ZERO)?.ttl_s.map(|_| key);
         (0..KEYS).filter_map(has_ttl).collect::<Vec<_>>()
     });
     assert!(!ttls[0].is_empty() && ttls[0] == ttls[1]);
@@ -349,8 +350,9 @@ fn run_among_faults(seed: u64) -> [u64; 2] {
     world.check();
     let views = [0, 1, 2].map(|rank| world.replica(rank).view().unwrap());
     for key in (0..KEYS).map(|key| format!("key{key}")) {
-        let entries =
-            views.each_ref().map(|it| it.entry(key.as_bytes()).map(|it| (it.item, it.ttl_s)));
+        let entries = views
+            .each_ref()
+            .map(|it| it.entry(key.as_bytes(), Time::ZERO).map(|it| (it.item, it.ttl_s)));
         assert!(entries.iter().all(|it| *it == entries[0]), "{key} differs, seed {seed}");
     }
     assert!((0..3).all(|rank| world.replica(rank).snapshot_recipients().next().is_none()));

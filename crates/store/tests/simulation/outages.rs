@@ -82,7 +82,7 @@ impl Trial {
             for rank in self.ranks() {
                 let Some(view) = world.servers[rank].readable_view(now) else { continue };
                 for (key, due_at) in &self.keys {
-                    let entry = view.entry(key.as_bytes());
+                    let entry = view.entry(key.as_bytes(), Time::ZERO);
                     let entry =
                         entry.filter(|_| !view.is_overdue(key.as_bytes(), || world.clock(rank)));
                     assert!(entry.is_some() || now >= *due_at, "{key} is gone early at {now:?}");
@@ -316,7 +316,7 @@ fn the_first_read_after_an_outage_tells_the_time_that_a_value_really_has_left() 
     trial.suffer(Outage::Kill, 20_000);
     trial.world.run_until("it is read", |world| is_read(world, 0, "k0"));
     let view = trial.world.replica(0).view().unwrap();
-    assert_eq!(view.entry(b"k0").unwrap().ttl_s, Some(40));
+    assert_eq!(view.entry(b"k0", Time::ZERO).unwrap().ttl_s, Some(40));
 }
 
 #[test]
