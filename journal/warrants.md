@@ -20,7 +20,7 @@ Only the last two were built. The others were weighed by argument. With etcd and
 
 ## Why any one is enough
 
-`trust` already needed an answer from every active server outside the shard, and writes its epoch to etcd first. Now it also has the replicas that it reaches await the epoch, and waits until each recorder names it. From then on every answer stops the pair.
+`trust` already needed an answer from every active server outside the shard, and writes its epoch to etcd first. Now it also has the replicas that it reaches await the epoch, and waits until each recorder names it and [has saved it](bugs/a-recorder-forgets-an-unsaved-epoch.md). From then on every answer stops the pair.
 A warrant counts from when its question was sent, so none outlasts that moment by over 3 s. A leader notices within 40 ms, and followers read for 900 ms more. With 6% for the clocks, `trust` waits 4.2 s.
 
 A recorder that has rebooted, and has since heard neither etcd nor all servers, may have an old map. It says so, and gives no warrant.
@@ -34,8 +34,8 @@ Outsiders are asked once a warrant is 1.2 s old. A server looks every 80 ms whet
 
 - With etcd and four or more servers, a pair that hears no third, no etcd and no recorder stops after 3 s. One split of the network can do that, so the side with two replicas no longer always goes on.
 - With only etcd, or only recorders, the same happens after a pause of 3 s.
-- A recorder that restarts with no replica has no proof of its disk, so it gives no warrant until etcd is back. An independent model's test found that.
-- With etcd and four servers, each `trust` takes 4.2 s more, and so does a `found --force`. Smaller clusters wait only beside a stand-in. When they always did, trusting 30 shards in turn took over two minutes. When they never did, a test showed a pair that thawed too soon to need a warrant. It fails if a recorder cannot read etcd.
+- A recorder that reboots has no proof of its disk, so beside a dead server it gives no warrant until etcd is back. At first [a restart could do that too](bugs/a-restarted-recorder-gives-no-warrant.md).
+- With etcd and four servers, each `trust` takes 4.2 s more, and so does a `found --force`. Smaller clusters wait only beside a stand-in. When they always did, trusting 30 shards in turn took over two minutes. When they never did, a test showed a pair that thawed too soon to need a warrant. It fails if a recorder cannot read etcd, or save the map.
 
 ## What it leaves
 

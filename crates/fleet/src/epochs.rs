@@ -407,13 +407,18 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     if map.etcd.is_some() && choices.iter().any(Choice::may_overrule_a_pair)
         || map.warrant_need() == oncue_store::WarrantNeed::Always
     {
-        fence(&map, &client, choices)?;
+        fence(source, &map, &client, choices)?;
     }
     tell_shards(&map, &client, choices)
 }
 
 /// Returns once no replica that is out of reach can still serve an earlier epoch.
-fn fence(map: &ShardMap, client: &Client, choices: &[Choice]) -> Result<(), Error> {
+fn fence(
+    source: &MapSource,
+    map: &ShardMap,
+    client: &Client,
+    choices: &[Choice],
+) -> Result<(), Error> {
     let mut shards = Vec::new();
     for choice in choices.iter().filter(|it| it.is_lossy && !it.replica.is_volatile) {
         let has_data = |it: &&ReplicaStatus| it.log_end.1 > 0;
@@ -422,7 +427,11 @@ fn fence(map: &ShardMap, client: &Client, choices: &[Choice]) -> Result<(), Erro
         }
         shards.push((map.cache(&choice.replica.cache)?, choice.replica.shard));
     }
-    if shards.is_empty() { Ok(()) } else { crate::fencing::outwait_warrants(client, map, &shards) }
+    if shards.is_empty() {
+        Ok(())
+    } else {
+        crate::fencing::outwait_warrants(source, client, map, &shards)
+    }
 }
 
 /// One shard's failure does not keep the others from being told.

@@ -52,7 +52,7 @@ impl ShardMap {
     }
 
     /// Whether `other` has a later roster or epoch of any shard, whatever their versions say.
-    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+    pub fn is_behind(&self, other: &Self) -> bool {
         let progress = |cache: &CacheEntry, shard| {
             (cache.rosters.get(&shard).map_or(0, |roster| roster.version), cache.epoch(shard))
         };

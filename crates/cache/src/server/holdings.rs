@@ -141,6 +141,10 @@ impl Keeper {
         self.wanted = wanted;
         let coming = self.release_departing(&change.departures);
 
+        // Only on etcd's word, or an empty folder with an old map would void the true disk's proof.
+        if self.wanted.is_empty() && map.etcd.is_some() && map.is_founded() {
+            self.disk.begin_proof()?;
+        }
         let needs_restart = lacks_a_cache(&map, &shared);
         let is_urgent = needs_restart
             || !(coming.is_empty() && change.departures.is_empty())

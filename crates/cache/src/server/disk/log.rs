@@ -80,6 +80,7 @@ struct Written {
     digest: u64,
     proof: Option<Proof>,
     /// Until some replica has had a term here, the log has promised nothing, and needs no proof.
+    /// But see [`Log::begin_proof`].
     has_been_used: bool,
     /// The identity in this release's format, while the log has it in an earlier one. It goes with
     /// the next flush, so no log has new records under an old number.
@@ -237,6 +238,14 @@ impl Log {
     /// From now on, each flush is recorded there before it is reported.
     pub(super) fn record_flushes_in(&self, proof: Proof) {
         self.written.lock().proof = Some(proof);
+    }
+
+    /// Keeps the proof although no replica has had a term here. A server that is to hold none
+    /// still has a copy of the map, which counts after a restart only if the disk is proved.
+    pub(super) fn begin_proof(&self) -> io::Result<()> {
+        let mut written = self.written.lock();
+        written.has_been_used = true;
+        written.proof.as_ref().map_or(Ok(()), |proof| proof.write(written.count))
     }
 
     pub(super) fn identity(&self) -> Option<Vec<u8>> {

@@ -138,6 +138,11 @@ impl Disk {
         owner::keep(&self.folder, &self.owner);
     }
 
+    /// See [`Log::begin_proof`].
+    pub(in crate::server) fn begin_proof(&self) -> Result<(), Error> {
+        self.log.begin_proof().map_err(Error::at(&self.folder))
+    }
+
     /// Comes between a flush of the log and any report of it, since the loss of that batch could
     /// otherwise pass for a write that a power cut tore.
     pub(in crate::server) fn secure_end(&self) -> io::Result<()> {
@@ -370,6 +375,10 @@ fn compare_with_records(
         log.begin_series(Promises::unproved)?;
     }
     proof.into_iter().for_each(|proof| log.record_flushes_in(proof));
+    if is_proved {
+        // A proof that fell behind would pass an old copy of this disk.
+        log.begin_proof()?;
+    }
     Ok((has_lost, is_proved))
 }
 

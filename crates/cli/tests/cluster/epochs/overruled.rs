@@ -1,10 +1,11 @@
 //! A pair that reaches nobody, in a cluster whose map is in etcd.
 
+use std::fs;
 use std::time::Instant;
 
 use nix::sys::signal::Signal::{self, SIGCONT, SIGKILL, SIGSTOP};
 use oncue_cache::WARRANT_WAIT;
-use oncue_rig::DiskState::Empty;
+use oncue_rig::DiskState::{Empty, Kept};
 use oncue_testing::{Need, require, wait_until};
 
 use super::Story;
@@ -45,6 +46,37 @@ fn a_pair_serves_on_the_word_of_etcd_or_of_a_recorder_and_not_without_both() {
     story.await_page(0, UNWARRANTED);
     story.signal_etcd(SIGCONT);
     story.outlast_warrants();
+    story.assert_all_are_read();
+}
+
+#[test]
+fn a_recorder_without_replicas_gives_warrants_after_a_restart_but_not_after_a_reboot() {
+    let Some(mut story) = begin("4") else { return };
+    wait_until("its map is complete", || story.disk(3).path().join("complete").exists());
+    story.signal_etcd(SIGKILL);
+    story.stop(2, SIGKILL);
+    story.restart(3, Kept);
+    story.outlast_warrants();
+    story.reboot(3, Kept);
+    story.await_page(3, "etcd");
+    std::thread::sleep(WARRANT_WAIT);
+    story.assert_stands_still_for(story.cluster.connect(0));
+}
+
+#[test]
+fn trust_waits_until_a_recorder_has_saved_its_epoch() {
+    let Some(mut story) = begin("4") else { return };
+    // No map can be saved while a folder has its name.
+    let obstacle = story.disk(3).path().join("last.toml");
+    wait_until("no save is under way", || {
+        fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).is_ok()
+    });
+    story.stop(0, SIGKILL);
+    story.reboot(1, Empty);
+    let trust = "shard trust default/0 --server s2 --force --timeout-ms 500";
+    story.await_refusal(trust, "s3 has not saved the new epoch");
+    fs::remove_dir(&obstacle).unwrap();
+    wait_until("s2 is trusted", || story.run(trust).status.success());
     story.assert_all_are_read();
 }
 
