@@ -1,13 +1,18 @@
-# Two very slow disks can stop reads
+# Two very slow disks stopped reads
 
-**This bug is open.**
-
-**How it shows.** Under writes, with flushes of 3 s on two servers of three, 20 of 40 saved keys could not be read after 9 s, and a backup had not ended in 10 s. At 1.2 s, 21 of 134 reads failed, and then all passed. No answer was wrong, and every key was read once the disks were well. The manual said that reads go on.
+**How it showed.** Under writes, with flushes of 3 s on two servers of three, 20 of 40 saved keys could not be read after 9 s, and a backup had not ended in 10 s. At 1.2 s, 21 of 134 reads failed, and then all passed. No answer was wrong, and every key was read once the disks were well. The manual said that reads go on.
 
 **Who found it.** A model that tested the operator's runbooks on real processes.
 
-**Cause.** It has not been traced. The shard that the sound server led stayed ready. Probably a leader with a slow disk gives way, and the election cannot end in time, since a vote and the new leader's first entry each need a flush on a slow disk.
+**Cause.** A leader whose flush had taken 150 ms handed over to the follower whose disk was sound. That needed a second vote, which waited for a slow flush. Meanwhile the shard had no leader, so half a second later no replica could tell that it was up to date.
 
-**Options.** None was built. A leader could stay while no majority can flush. That changes when leaders hand over, which needs the simulator's long searches.
+**Fix.** Such a leader hands over only if both others can flush. Otherwise no leader could save a write, so it stays, and its heartbeats keep reads going.
+What the others say of their disks is not enough. That news lags by a beat, and a slow disk seems well between two flushes. So they must have committed the stalled flush's entries by the beat at which the stall is noticed. If they do so later, the leader tries them with an empty entry, until one is committed within 150 ms.
 
-**Test.** `reads_go_on_while_the_disks_of_a_leader_and_a_follower_take_seconds`, which is expected to fail.
+**What was weighed.** A leader could remember a follower's stall for 5 s. Then a hung disk just after another's blink would stop writes for that long.
+
+**Tests.** `reads_go_on_while_the_disks_of_a_leader_and_a_follower_take_seconds` runs real processes. `reads_go_on_beside_the_slow_disks_of_a_leader_and_a_follower` and `a_leader_whose_disk_still_hangs_hands_over_once_both_others_work` are simulated.
+
+**Cost.** If a follower was late with the stalled entries too, the handover comes a beat or two later.
+
+**What is left.** An election still needs two disks. So reads stop if the leader dies or is stopped beside a slow disk, or if the second disk stalls between its trial and its vote. The first form of the simulated test met that, since its disks were prompt for 20 ms between hangs.

@@ -34,7 +34,6 @@ fn a_server_cannot_stop_between_the_slow_flushes_of_another() {
 }
 
 #[test]
-#[ignore = "known bug: two-slow-disks-stop-reads"]
 fn reads_go_on_while_the_disks_of_a_leader_and_a_follower_take_seconds() {
     if !require(Need::LoopDevice) {
         return;

@@ -7,11 +7,12 @@ use raft::StateRole;
 use super::failover::LostLeader;
 use super::learner::LEARNER;
 use super::settings::{
-    ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FRESHNESS, IDLE_ANSWER_INTERVAL, LOYALTY,
-    PRESENCE, next_multiple,
+    ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
+    LOYALTY, PRESENCE, next_multiple,
 };
 use super::{Replica, raft_id};
 use crate::Time;
+use crate::state::Action;
 
 /// Writes are refused during a handover, so one that is not over in this time is called off.
 const HANDOVER_TIME_MAX: Duration = Duration::from_millis(50);
@@ -40,6 +41,8 @@ pub(super) struct Leading {
     /// The term that this replica leads, and since when.
     tenure: Option<(u64, Time)>,
     handover_at: Time,
+    /// An entry that tries the other disks while its own is stalled, and when that is due.
+    disk_trial: Option<(u64, Time)>,
     /// A commit index of the leader's, and when it was heard, or earlier if its echo was old.
     /// Applying it shows that we were up to date then.
     target: Option<(u64, Time)>,
@@ -201,12 +204,33 @@ impl Replica {
         if self.now >= self.leading.handover_at + HANDOVER_TIME_MAX {
             self.node.raft.abort_leader_transfer();
         }
-        if self.now >= self.leading.handover_at + HANDOVER_INTERVAL
+        if (self.stopping || self.can_disks_elect())
+            && self.now >= self.leading.handover_at + HANDOVER_INTERVAL
             && let Some(rank) = self.peer_ranks().find(|&rank| self.should_hand_over_to(rank))
         {
             self.leading.handover_at = self.now;
             self.node.transfer_leader(raft_id(rank));
         }
+    }
+
+    /// Whether a majority could flush its votes promptly. If not, no leader could save a write, and
+    /// only this one can keep reads going. A slow disk seems well between its flushes, so the
+    /// others must have committed an entry in time.
+    fn can_disks_elect(&mut self) -> bool {
+        let Some(stalled_index) = self.stalled_index() else {
+            self.leading.disk_trial = None;
+            return true;
+        };
+        let (index, due_at) = *self.leading.disk_trial.get_or_insert((stalled_index, self.now));
+        if self.node.raft.raft_log.committed < index || !self.is_majority_flushing() {
+            return false;
+        }
+        if self.now <= due_at {
+            self.leading.disk_trial = None;
+        } else if self.propose(Action::Tick) {
+            self.leading.disk_trial = Some((self.log_end().index, self.now + FLUSH_STALL));
+        }
+        self.now <= due_at
     }
 
     /// The map spreads leaders by making each shard's first replica lead. And a leader needs a disk

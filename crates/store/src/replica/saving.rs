@@ -345,6 +345,12 @@ impl Replica {
         self.flush_wait() >= FLUSH_STALL
     }
 
+    /// The last entry of the flush that its disk has stalled on, if it has.
+    pub(super) fn stalled_index(&self) -> Option<u64> {
+        let flush = self.saving.flushes.front().filter(|_| self.is_disk_stalled());
+        flush.map(|it| it.promises.last_index)
+    }
+
     pub(crate) fn was_disk_slow(&self) -> bool {
         self.now < self.saving.is_slow_until
     }

@@ -85,6 +85,10 @@ impl Replica {
         self.spaces().filter(|&space| test(space)).count() >= self.majority()
     }
 
+    pub(super) fn is_majority_flushing(&self) -> bool {
+        self.majority_has(|space| !space.is_stalled)
+    }
+
     /// As leader, whether full disks leave too few for a write. A peer that a new leader has not
     /// heard yet may still have room.
     fn lacks_space(&self) -> bool {

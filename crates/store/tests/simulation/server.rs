@@ -58,6 +58,9 @@ pub(crate) struct Server {
     pub(crate) tells_clocks: bool,
     pub(crate) paused_until: Time,
     pub(crate) disk_hangs_until: Time,
+    /// How long each flush takes, if the disk is slow. It covers the saves that came before it.
+    pub(crate) flush_time: Option<Time>,
+    pub(crate) saves_in_flush: usize,
     pub(crate) fails_snapshots: bool,
     /// The least that it takes to write a snapshot, and when the last will be written.
     pub(crate) snapshot_save_time: Duration,
@@ -88,6 +91,8 @@ impl Server {
             tells_clocks: true,
             paused_until,
             disk_hangs_until,
+            flush_time: None,
+            saves_in_flush: 0,
             fails_snapshots: false,
             snapshot_save_time: Duration::ZERO,
             snapshot_saved_at: Time::ZERO,
@@ -204,10 +209,15 @@ impl Server {
         for (packet, arrived_at) in process.inbox.drain(..) {
             hand_over(packet, replica, arrived_at + self.clock_offset, clock);
         }
+        if let Some(time) = self.flush_time.filter(|_| self.saves_in_flush == 0) {
+            (self.saves_in_flush, self.disk_hangs_until) = (process.unflushed.len(), now + time);
+        }
         let disk_works = now >= self.disk_hangs_until;
-        while let Some(save) =
-            process.unflushed.pop_front_if(|_| disk_works && random.random_bool(0.7))
+        while (self.flush_time.is_none() || self.saves_in_flush > 0)
+            && let Some(save) =
+                process.unflushed.pop_front_if(|_| disk_works && random.random_bool(0.7))
         {
+            self.saves_in_flush = self.saves_in_flush.saturating_sub(1);
             replica.handle_saved(save.number, clock);
             self.snapshots_installed += u64::from(save.clear && save.number > 1);
             self.disk.flush(save, &mut self.ledger);
