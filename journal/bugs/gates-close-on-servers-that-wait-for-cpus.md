@@ -48,6 +48,8 @@ At a load of 150 both refused 13 to 46%. Whether writers gather at a busy gate m
 [Attempts that outlive their first write](../flood-timeouts.md) changed nothing that stood out: in twelve pairs of runs at a load of about 80, 9 to 52% were refused before and 8 to 44% after, and 0.3 to 2.6% timed out in both.
 [Threads that yielded](yields-cost-whole-time-slices.md) were a part of why attempts were slow. Without that, the marked test passed in three runs of three on quiet CPUs, against one of three. The audit's lightest step, on two CPUs, still had 5 to 12% refused.
 
+Reads can fail on such servers too, [since each try waits over 1 ms for a CPU](a-start-takes-its-neighbours-cpus.md#what-is-left).
+
 **Test.** `a_light_load_on_servers_that_wait_for_cpus_is_saved_as_well_as_without_gates`, `a_pipeline_to_a_slow_shard_is_saved_whole`, `few_writes_time_out_in_a_flood_of_servers_that_wait_for_cpus`.
 On real hosts, `a_few_pipelines_to_servers_that_share_two_cpus_are_not_refused` still fails at times.
 

@@ -11,4 +11,7 @@ Three causes at the servers were mended: one stall passed for a trend, heartbeat
 **Fix.** A gate's own rests could turn a stall of 160 ms into a gap of 220, and [now add at most a third](../flood-timeouts.md#what-a-gate-did-to-a-stall). Five quiet runs since had gaps of 31 to 78 ms.
 That is too few to close so rare a fault. Saves still took most of a write's time while a server caught up, and on starved CPUs a gap was still 4 s.
 
+**A second fix.** With three servers on four quiet CPUs, gaps of 180 to 225 ms came in every run that restarted servers seven times. A trace of the scheduler put them before the catch-up, [while the server loaded its disk](a-start-takes-its-neighbours-cpus.md). That is fixed, and two runs of `faults` there then had gaps of 42 and 50 ms, against 157 and 204.
+Seven refills of empty disks in 20 s still had gaps of up to 141 ms, which were not traced. The marked test has not been run since, for want of quiet cores, so this stays open.
+
 **Test.** `writes_stop_for_under_200_ms_while_servers_fail_and_return`, which needs root and 32 quiet cores to mean anything.

@@ -30,6 +30,6 @@ The machine's speed drifted by a factor of two between runs, so each row is weak
 
 **Rolling restarts.** With such a load, 24 restarts failed none of 54,000 calls on five CPUs, and none of 24,000 reads on one. The audit on six CPUs lost 1 read of 7,400 in 48 restarts.
 That was refused after 40 ms, 0.19 s after a server had started, while nearly half of the shards saved nothing. In a traced run, all of the seven slowest moments came 0.09 to 0.24 s after a start. The starting server then took 1.5 to 3 of the four CPUs that it shared with the others, to clear huge pages and replay its log.
-We take it that a leader had acknowledged a write and then waited for a CPU before it told its followers, so that none could answer that gateway. That was not confirmed. Loading at a lower priority, or without huge pages, was not tried.
+We take it that a leader had acknowledged a write and then waited for a CPU before it told its followers, so that none could answer that gateway. A later trace [showed another cause](a-start-takes-its-neighbours-cpus.md).
 
 **Yields.** An engine's inbox still yields if a sender is stopped in the middle of a push, as the log's locks do. There were 260 in 10 s of a flood, where one second had had 350.

@@ -16,7 +16,7 @@ use super::holding::Holding;
 use super::inbox::Order;
 use super::map_saver::{MapSaver, Unsaved};
 use super::shared::Shared;
-use super::slot;
+use super::{slot, workers};
 use crate::unique::unique;
 use crate::wire::Methods;
 use crate::{CacheEntry, Error, ShardMap};
@@ -86,11 +86,24 @@ fn load(disk: &Disk, holding: Holding) -> Result<Order, Error> {
 
 /// Reads all the replicas of a start at once.
 pub(super) fn load_all(disk: &Disk, held: &[Holding], shared: &Shared) -> Result<(), Error> {
+    in_background(held, |&it| load(disk, it), |loaded| loaded.map(|join| shared.order(join)))
+}
+
+/// Gives each item a thread, and takes the results in order. So many threads would otherwise keep
+/// every CPU from the machine's other servers and gateways, for longer than their calls may wait.
+fn in_background<Item: Sync, Done: Send>(
+    items: &[Item],
+    work: impl Fn(&Item) -> Done + Sync,
+    mut take: impl FnMut(Done) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let work = &|item| {
+        workers::give_way();
+        work(item)
+    };
     std::thread::scope(|scope| {
-        let loading: Vec<_> = held.iter().map(|&it| scope.spawn(move || load(disk, it))).collect();
-        loading.into_iter().try_for_each(|thread| {
-            let loaded = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-            loaded.map(|join| shared.order(join))
+        let threads = Vec::from_iter(items.iter().map(|item| scope.spawn(move || work(item))));
+        threads.into_iter().try_for_each(|thread| {
+            take(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
         })
     })
 }
@@ -264,6 +277,18 @@ mod tests {
 
     use super::*;
     use crate::{Cache, Server, ServerConfig, ServerEntry, Write};
+
+    #[test]
+    fn the_threads_that_load_give_way_and_the_one_that_starts_the_server_does_not() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let (usual, mut found) = (niceness(), Vec::new());
+        let take = |it| {
+            found.push(it);
+            Ok(())
+        };
+        in_background(&[(); 2], |()| niceness(), take).unwrap();
+        assert_eq!((found, niceness()), (vec![19.min(usual + 10); 2], usual));
+    }
 
     #[test]
     fn a_replica_that_panics_starts_again_from_its_disk() {

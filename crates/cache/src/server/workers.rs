@@ -152,7 +152,7 @@ fn rest_if_due(working_since: &Cell<Instant>) {
 
 /// Lets the engine and the log's thread take this thread's CPU as soon as they wake. It keeps a
 /// tenth of a contended CPU, so its work is still done on a machine that is always busy.
-fn give_way() {
+pub(super) fn give_way() {
     // On Linux this is a setting of the thread. It only saves time, so a failure does not matter.
     let _ = rustix::process::nice(10);
 }
