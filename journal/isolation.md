@@ -105,5 +105,5 @@ The queue stays in the host, so grants, shares and the 1 ms limit work as for a 
 nothing that a service writes can upset it. The worker looks at the clock once more before it calls the handler, and [large requests are not copied](bugs/a-large-request-starts-late-in-an-attached-service.md). The code is in
 [`crates/attach`](../crates/attach/src/lib.rs).
 
-A core is taken back from any handler after 600 µs. That handler gets further turns of 200 µs within its service's share,
-[even once its deadline has passed](bugs/an-impatient-caller-detaches-a-service.md).
+A core is taken back from any handler after 600 µs. That handler gets further turns of 200 µs within its service's share, and one in
+4 ms once it is [well past its deadline](bugs/an-impatient-caller-detaches-a-service.md).

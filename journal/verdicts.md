@@ -1,5 +1,141 @@
 # The promises, and their verdicts
 
+## A check of `d64d0235`
+
+A model that wrote none of the code ran the shipped programs on two CPUs, and took first the promises that the checks below had left out. An exact model judged 150,000 replies through 309 faults and commands, and found one wrong answer: [a time to live that stood still](bugs/a-time-to-live-stands-still.md). No write was lost or ran twice.
+P7 and P224 need more CPUs, and have no verdict. "Within a limit" also marks a check that was made only in part.
+
+| promise | verdict | what was seen |
+|---|---|---|
+| P2 | kept | No write ran twice in three fault runs that an exact model judged. |
+| P3 | kept | No saved write was lost through power cuts, emptied disks, and slow, full or failing disks. |
+| P4 | kept | Text, meta and binary clients read their own writes, in order, through the fault runs. |
+| P5 | kept within a limit | Of 74,000 handlers at up to four times capacity, none waited over 1 ms; a request that is sent back counts afresh. |
+| P6 | kept | No read gave an old value after reboots and emptied disks in the fault runs; P73 has the one wrong answer. |
+| P8 | kept | With replies dropped, a 100 KB request sent only its prefix, and an idle service's large requests passed a busy one's small ones. |
+| P15 | kept | In overloads and 30% loss, no write ran twice or after Busy. |
+| P17 | kept within a limit | A lasting overload was refused at once, but up to 2% of refusals came just before the deadline. |
+| P18 | kept within a limit | A flood shed low pages and no neighbour's call, but 5 of 900 top-rank calls were Busy for their deadline; cheating was not tried. |
+| P19 | kept | All 900 calls of a neighbour were answered in time while one service was flooded. |
+| P21 | kept | All calls passed through a delay line of about 2 ms, with the caller's settings unlike its server's. |
+| P23 | kept | The prefix fell from 616 to 170 bytes under a queue, and an idle service's requests passed that queue. |
+| P24 | kept | Native and tonic calls were answered after 55 s, and a timeout of 90 s ended at 60 s. |
+| P25 | kept within a limit | At four times capacity a linked service kept its rate, and an attached one 79% of its best; uplinks were not tried. |
+| P27 | kept | The longest wait of 74,000 overloaded handlers was 999 µs. |
+| P28 | kept | Two flooded services got shares within 5% of each other, and one alone got the whole core. |
+| P29 | kept | Six callers of a 20 ms handler on two cores failed none of a neighbour's 450 calls. |
+| P30 | kept | Of 200 queued calls that were given up after 30 ms, only 9 ran. |
+| P31 | kept | With each of two cores frozen in turn, all 1,680 reads and writes were answered. |
+| P32 | kept | Calls passed 500 waiting handlers and a panic, and an idle host took 1.3% of a core. |
+| P34 | kept | None of 33,000 handlers of an overloaded attached service waited over 1 ms. |
+| P35 | kept | Three other users could not attach, and the service's memory had neither a neighbour's messages nor the secret. |
+| P37 | kept | A frozen service was detached after 1.05 s, and 400 MiB of its calls grew the host by 131 MiB. |
+| P39 | kept | The model found no repeated write through changes of leader and restarts. |
+| P40 | kept | Every acknowledged write survived 16 power cuts on disks that lose what is unflushed. |
+| P41 | kept | The model found no write out of order, with pipelines and timeouts. |
+| P42 | kept | No read went backwards at a gateway in the fault runs. |
+| P45 | kept | No write that was answered busy showed later in the fault runs. |
+| P47 | kept | Another cluster's folder was refused untouched, an earlier epoch's was set aside unserved, and empty disks waited for found. |
+| P50 | kept | Values expired on time while one server's wall clock jumped. |
+| P56 | kept within a limit | With slow disks and 3,000 open writes there was no election, and under 3 in 1,000 timed out; the best rate was not sought. |
+| P62 | kept | Three full disks refused writes, served reads and kept their keys through a power cut. |
+| P65 | kept within a limit | The shipped example measured 72 bytes a key at two million keys, but 131 at 200,000. |
+| P66 | kept | Every write's reply, busy and timeout fitted the model in the fault runs. |
+| P67 | kept | Pipelines of up to six requests fitted the model for each key. |
+| P68 | kept | Shared counters and cas cells never acted on an old value. |
+| P69 | kept | A hundred pipelines of 32 requests, with dead shards, each ended within 45 ms. |
+| P70 | broken | Loads of 30,000 sets passed, but a quarter of 100 pipelined gets of 1 MB fail on an idle cluster. |
+| P71 | kept | With two of six shards dead, no request to a live one failed in any pipeline. |
+| P72 | kept | No key of a dead shard showed as a miss. |
+| P73 | broken | While a shard's log is stuck, mg's t stands still, and was up to 20 s too high. |
+| P74 | kept | Sixteen random text, meta and binary scripts got the same replies however they were cut. |
+| P75 | kept | Stats counted all eight writes that were given up, and a write with q reported its timeout. |
+| P76 | kept within a limit | Of 45 bad requests, 44 got memcached's first line; flags of 2^32 are refused where memcached stores. |
+| P77 | kept | With a pool of 16 MiB, 300 clients that did not read and 3,000 idle ones kept it under 80 MiB. |
+| P81 | kept | No shard shared a domain after add, drain, remove and replace. |
+| P83 | kept | A server whose flush gave EIO exited with 1, and nothing was lost. |
+| P84 | broken | A memory limit held a move back, but a move filled a disk that had too little room. |
+| P86 | kept | Three former servers with old disks and an old map gave no old answer, alone or beside the true ones. |
+| P89 | kept | An emptied etcd and a restored one each had the latest map within 3 s. |
+| P90 | kept within a limit | Ten thousand calls drew no traffic from etcd; only five servers were tried. |
+| P91 | kept | Another wire version, a later format and another server's folder each got a clear error, and no file changed. |
+| P100 | kept | Native and tonic handlers passed Busy on only with unchanged, after six attempts. |
+| P102 | kept within a limit | With 32 MiB of buffers, requests took the gateway to 82 MiB, and 200 unread responses of 1 MiB to 226. |
+| P105 | kept | Status told a wrong secret, a missing one and a dead server apart, and advised no drain. |
+| P106 | kept | Clean starts of three servers with a file and five with etcd logged no warning. |
+| P107 | kept | A debug build warned once for 20 failed calls. |
+| P108 | kept | No captured datagram showed its payload, and none with a flipped bit ran. |
+| P109 | kept | An etcd beyond loopback without TLS or a login was refused, as were a readable secret, key and password. |
+| P110 | kept | None of 3,429 altered, cut or random datagrams ran a handler or drew a reply. |
+| P111 | kept | A replay of 101 writes ran none, before or after a restart, and no captured header repeated. |
+| P112 | kept within a limit | With files standing in for both devices, a host exited with 75 and ran no more writes; no real hypervisor was used. |
+| P114 | kept within a limit | A peer with 30,000 open calls and 100 MiB failed no call of another; malformed sealed frames were not tried. |
+| P115 | kept | With no address given, both gateways and a server's HTTP listened only on 127.0.0.1. |
+| P116 | kept | Until returned at its 50 ms deadline, or as soon as its calls had ended. |
+| P118 | kept | A caller still shed 100 ms after a flood, and no longer after 270 ms. |
+| P119 | broken | Eight waiting callers of a 200 µs read are shed, although their queue needs 2 ms of their 20. |
+| P122 | kept within a limit | Handlers that spun for 300 ms failed no call of a neighbour; blocking SIGURG was not tried. |
+| P125 | kept | No version was reused and no stale cas stored in the fault runs. |
+| P126 | kept | Writing 143 MiB six times, with a follower away, took at most 340 MiB of disk. |
+| P128 | kept | Six hundred HTTP connections held 64 descriptors. |
+| P129 | kept within a limit | Dead shards added up to 63 ms to 12,000 gets, and 200 to 250 ms to bulk loads, on shared CPUs. |
+| P130 | kept | None of 40 rejected values that held a delete command ran it. |
+| P131 | kept | Writes went on and were kept with etcd emptied, restored or frozen and a steward dead. |
+| P132 | kept | With two of three stewards dead, a drain finished. |
+| P134 | kept | A cache that was added by hand served after a rolling restart and found. |
+| P136 | kept | Calls went on when a file's list was emptied and when a DNS name vanished. |
+| P140 | kept | Of five tonic calls in a fan-out, only the three with short timeouts expired. |
+| P141 | kept within a limit | It took in 31 requests of 1 MiB at once, which is the documented 32 MiB, and the rest waited. |
+| P142 | kept | A gRPC client that took no responses was cut off after 21 s. |
+| P143 | kept | A first call, and a batch of ten, were each one datagram each way. |
+| P146 | kept within a limit | Writes paused for 53 to 58 ms at a leader's death, and the lead returned within a second; the election alone was not timed. |
+| P147 | kept | Four archives of format 11 gave their release's replies after kills at the start, and one's copies exported as many keys as before. |
+| P149 | kept | A server whose host name moved was followed within 2 s. |
+| P151 | kept | A volatile cache gave binary clients no deleted or older value in the fault runs. |
+| P159 | kept | Of 25 pairs of caller and method, only the listed ones ran, each under its true name. |
+| P160 | kept within a limit | Background pages were shed first, but up to 2.3% of higher ones were refused too. |
+| P162 | broken | Packets shrank with no failed call, but under large requests they stayed small for over 20 s after the path healed. |
+| P163 | kept | A large write whose replies were all dropped ended as Busy, and did not run. |
+| P164 | kept within a limit | Refusals ended within 20 ms of a stall or flood at a steady rate, but not for the waiting callers of P119. |
+| P165 | kept within a limit | Loss of 5% shed nothing, and a full link shed 41% as CallerOverloaded, but 13% timed out. |
+| P167 | broken | Oversized responses said that they ran, but 3,500 writes beyond an account's 16,384 timed out, and were not refused. |
+| P168 | kept | Native and tonic nested calls had their parent's deadline, rank, class and trace. |
+| P169 | kept | A sampled page had linked spans for itself, its calls and their handlers, and an unsampled one had none. |
+| P170 | kept within a limit | Brief reads were counted, and some ran again under loss; their share was not measured. |
+| P171 | kept | A dropped task ended and a detached one finished, and only a pinned host with the default had a thread that kept callers awake. |
+| P172 | kept | An attached service was refused the store's status, replication, epochs and scans. |
+| P173 | kept within a limit | This kernel refused to pass a lingering socket to the host, and calls and attaching went on; no older kernel was tried. |
+| P176 | kept | A service whose handlers never ended got exactly 32,768, and its new version was served at once. |
+| P177 | kept | A handler for SIGURG that was installed before attaching was still called. |
+| P178 | kept | Two old disks stayed stopped through a restart, and kept their keys. |
+| P179 | kept within a limit | Two servers put back with their proofs gave no wrong answer, and the third stopped them; two logs that differ were not tried. |
+| P180 | kept | Among four servers, two old disks never answered, and the true disks brought every key back. |
+| P182 | kept | A server refused an older map, and a write with another cluster's map got an error. |
+| P184 | kept | After the first choice died unsent, a second trust chose another replica, with its later writes. |
+| P185 | kept | A stand-in, and trust on the accepted server, each kept all 60 keys. |
+| P186 | kept | All 375 deletes ran after another file had taken every free byte of all three disks. |
+| P187 | kept within a limit | One sender's snapshot ran at 0.52 Gbit/s on the wire, but with three shards a server took in 0.93, and briefly 1.3. |
+| P193 | kept | Jumps of one wall clock by up to 400 days expired nothing early, also across power cuts, and caused no election. |
+| P201 | kept | Noreply writes to a dead shard were retried for a minute before their connection closed, and one landed when its shard returned. |
+| P204 | kept within a limit | In a flood by 200 connections on shared CPUs, a bystander's slowest reply took 60 ms. |
+| P205 | kept | None of 1,248 small reads failed beside another connection's reads of 50 to 60 MB. |
+| P206 | kept | None of 186 writes that were refused for memory ran, and one connection could not take 10 MB of 16 MiB. |
+| P207 | kept | Silent and unread connections gave way after 30 s, and a vanished client was closed after 50 s. |
+| P208 | kept | A stopping gateway answered what was sent, waited for noreply writes, and exited with 1 when it gave one up. |
+| P209 | kept | Both gateways stopped as process 1, and /ready failed 2.5 s after all servers froze, but not for dead shards. |
+| P210 | kept | Only the authority's clients on TLS 1.2 or 1.3 got in, and every form of flush_all erased nothing. |
+| P211 | broken | After a power cut of seven servers with one left off, no shard served, which is a known issue. |
+| P212 | kept within a limit | A change of a quota sent each follower 593 bytes, and six idle ones got 90 in all in 10 s; 64 moves were not tried. |
+| P213 | kept within a limit | The map stayed whole and 26 KB through 82 killed writers; compaction was not reached. |
+| P214 | kept within a limit | Hosts that were set to play other releases chose their newest common version; only one real version exists. |
+| P215 | kept within a limit | The commands did as listed, with at most five peers each, but unequal domains gave shares of 78 to 133%. |
+| P217 | kept within a limit | A change passed a silent DNS server in 5.3 s; a silent member of etcd was not tried. |
+| P219 | kept | A gRPC write that was called as a read was refused, and did not run. |
+| P220 | kept | It held to 10,000 connections, 32 KiB of metadata and half of a 32 MiB pool for one connection, and offered 1,024 calls. |
+| P221 | kept | Promtool passed three kinds of /metrics, every series in the alerts exists, and outcomes and codes were counted exactly. |
+| P226 | kept | Six hundred HTTP clients held 64 descriptors, and one that did not read was closed after 30 s. |
+| P228 | kept | A host that ran a service without a table for it ran none of its calls. |
+
 ## Three checks of `fd74a182`
 
 Three models that wrote none of the code ran the shipped programs. One checked 1.1 million outcomes of the store through 390 faults and commands, with 172 backups. One checked 137,000 calls to linked, attached and gRPC services through 360 faults. One followed the runbooks.

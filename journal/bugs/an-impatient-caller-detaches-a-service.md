@@ -6,9 +6,10 @@
 
 **Cause.** A handler that was past its deadline got 200 µs in every 4 ms, even on an idle host, while the hang limit counted all of the time. So 50 ms of work passed for a hang.
 
-**Fix.** The slow turns are gone. Such a handler runs within its service's share, as it did before its deadline. The saving had been false anyway: the handler holds its seat, so the service's other requests waited twenty times as long.
-Counting only the handler's turns against the limit was rejected, since one that spins would then stay for 20 s.
+**Fix, in part.** It runs on as before for the first sixth of the hang limit. With the default limit it thus gets about 200 ms of CPU in all.
 
-**Test.** `a_handler_that_is_past_its_deadline_gets_the_time_to_finish`.
+**What failed.** With no slow turns at all, any handler that needs under a second finishes. But one that spins then kept an idle core for 950 ms, and `an_attached_handler_spins_for_ever` allows a quarter of that. Counting only the handler's turns against the limit would keep one that spins for 20 s, where one is promised. The host cannot tell the two kinds apart, so the rest is open.
 
-**Cost.** A handler that spins for ever uses its service's share until it is detached.
+**Tests.** `a_handler_that_is_past_its_deadline_gets_the_time_to_finish`, and the marked `a_handler_that_needs_half_of_the_hang_limit_gets_the_time_to_finish`.
+
+**Cost.** A handler that spins for ever can use four times as much CPU before it is detached.

@@ -31,8 +31,12 @@ const RECALL_WAIT: Duration = Duration::from_micros(100);
 /// In case the warden has stalled. It is longer than the kernel's tick, so it costs nothing to set.
 const BACKSTOP: Duration = Duration::from_millis(10);
 
-/// A shorter gap between two looks at a loan is only other services' work.
-const ABSENCE_MIN: Duration = Duration::from_millis(4);
+/// A handler that is past its deadline runs on as before for this part of the hang limit. It may
+/// only have had an impatient caller, and slow turns would make it look hung.
+const GRACES_IN_HANG_LIMIT: u32 = 6;
+
+/// After that it gets a turn this often, so that it can still finish and release its locks.
+const OVERDUE_TURN_EVERY: Duration = Duration::from_millis(4);
 
 const LOOK_EVERY: Duration = Duration::from_micros(100);
 
@@ -57,7 +61,7 @@ impl Blame {
     /// A handler runs only in its turns, so a host that was stopped has stopped that too.
     fn look(&mut self, now: Time, hang_limit: Duration) {
         let gap = now - std::mem::replace(&mut self.looked_at, now);
-        let away = gap.saturating_sub(ABSENCE_MIN.max(hang_limit / 10));
+        let away = gap.saturating_sub(OVERDUE_TURN_EVERY.max(hang_limit / 10));
         let excuse = |since: Time| (since + away).min(now).max(since);
         self.silent_since = self.silent_since.map(excuse);
         self.overdue_since = excuse(self.overdue_since);
@@ -150,11 +154,12 @@ impl Loans {
     /// Takes whatever the worker has left in the seat.
     fn collect(&mut self, visit: &Arc<Visit>, blame: Blame) {
         let tenancy = visit.tenancy();
+        let grace = tenancy.house.hang_limit / GRACES_IN_HANG_LIMIT;
         let (due_at, silent_since) = match self.read(visit) {
             Ok(Seen::Ended) => return,
             Err(Garbled) => return tenancy.evict("its shared memory was overwritten"),
-            // Past its deadline too, since it holds its seat, and the hang limit is running.
-            Ok(Seen::Paused) => (Time::ZERO, None),
+            Ok(Seen::Paused) if now() < blame.overdue_since + grace => (Time::ZERO, None),
+            Ok(Seen::Paused) => (now() + OVERDUE_TURN_EVERY, None),
             Ok(Seen::Silent) => (now() + LOOK_EVERY, blame.silent_since.or(Some(now()))),
         };
         if silent_since.is_some_and(|since| blame.looked_at - since > tenancy.house.hang_limit) {

@@ -166,6 +166,12 @@ fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
     assert!(!is_whole && keys.len() >= 10, "{}", keys.len());
     let mut values = Export::read(&cluster.folder(0), Some("test")).unwrap().into_values();
     assert!(values.all(|(_, value)| value.ttl.is_some_and(|ttl| ttl < LIFE)));
+
+    let snapshot = &files(cluster.folder(0).join("snapshots"), "")[0];
+    let lives = Export::read(snapshot, None).unwrap().into_values().map(|(_, value)| value.ttl);
+    assert!(lives.max().flatten().unwrap() < LIFE);
+    fs::remove_dir_all(cluster.folder(0).join("log")).unwrap();
+    assert!(Export::read(snapshot, None).unwrap().gaps.concat().contains("its date is lost"));
 }
 
 #[test]

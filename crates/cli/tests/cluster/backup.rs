@@ -336,6 +336,34 @@ fn a_restore_heeds_a_drain_that_began_after_it_first_read_the_map() {
 }
 
 #[test]
+fn a_restore_with_an_old_map_deletes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    let [path, old] = ["backup", "old"].map(|it| folder.path().join(it).display().to_string());
+    printed(run(&cluster, &format!("backup {path}")));
+    let (get, values) = cluster.connect(0).fill(10);
+    let before = fs::read(&cluster.map).unwrap();
+    printed(run(&cluster, "cache add more --shards 2"));
+    fs::write(&old, &before).unwrap();
+    expect_refusal(run_with_map(&format!("restore {path} --replace"), &old), "a later map");
+    cluster.connect(0).expect(&get, &values);
+
+    // Its target is added between its two readings of the map.
+    fs::remove_file(&old).unwrap();
+    nix::unistd::mkfifo(&*old, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    std::thread::scope(|scope| {
+        let words = format!("restore {path} --cache default --into more");
+        let old = &old;
+        let restore = scope.spawn(move || run_with_map(&words, old));
+        let mut first = fs::File::options().write(true).open(old).unwrap();
+        fs::remove_file(old).and_then(|()| fs::copy(&cluster.map, old)).unwrap();
+        first.write_all(&before).unwrap();
+        drop(first);
+        expect_refusal(restore.join().unwrap(), "while the file was read");
+    });
+}
+
+#[test]
 #[ignore = "known bug: a-restore-reserves-no-room"]
 fn a_restore_that_has_deleted_the_keys_has_room_for_its_own() {
     if !require(Need::Shaping) {

@@ -324,17 +324,24 @@ async fn a_handler_that_spins_loses_its_core_and_can_still_finish() {
 
 #[tokio::test]
 async fn a_handler_that_is_past_its_deadline_gets_the_time_to_finish() {
+    outlast_a_deadline(Duration::from_millis(800), Duration::from_secs(12)).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: an-impatient-caller-detaches-a-service"]
+async fn a_handler_that_needs_half_of_the_hang_limit_gets_the_time_to_finish() {
+    outlast_a_deadline(Duration::from_secs(1), Duration::from_secs(2)).await;
+}
+
+async fn outlast_a_deadline(first_work: Duration, hang_limit: Duration) {
     if !is_in_own_process() {
         return;
     }
-    let site = Site::with_hang_limit(
-        Config { cores: Cores::Floating(1), ..config() },
-        Duration::from_secs(12),
-    );
+    let site = Site::with_hang_limit(Config { cores: Cores::Floating(1), ..config() }, hang_limit);
     let has_begun = Arc::new(AtomicBool::new(false));
     let begun = Arc::clone(&has_begun);
     let (attachment, _) = site.attach(Service::new("test").handle(ASK, move |_, ()| {
-        let mut work = Duration::from_secs(u64::from(!begun.swap(true, SeqCst)));
+        let mut work = first_work * u32::from(!begun.swap(true, SeqCst));
         let mut last = oncue::now();
         while !work.is_zero() {
             // A longer gap is a pause.

@@ -11,15 +11,13 @@ use crate::state::{Action, Command, Summary};
 use crate::table::{Item, NEVER_MS};
 use crate::{Change, Epoch, HostClocks, Member, Seen, Snapshot, Value};
 
-impl Promises {
-    /// Only what says how old the keys are.
-    #[must_use]
-    pub fn only_date(self) -> Self {
-        Self { date: self.date, ..Self::default() }
-    }
-}
-
 impl Snapshot {
+    /// For one that has lost what says how old its keys are. Returns whether these promises say.
+    pub fn take_date_of(&mut self, promises: &Promises) -> bool {
+        self.date = promises.date;
+        self.date.is_some()
+    }
+
     /// Whether it is what was salvaged of one that has lost its place in the log.
     pub fn lacks_start(&self) -> bool {
         self.epoch == crate::Epoch::default()

@@ -56,9 +56,8 @@ impl Export {
         } else if path.is_dir() {
             export.read_damaged_log(path).map_err(Error::at(path))?
         } else {
-            let snapshot = shard_of(path).map(|id| Ok((id, export.read_snapshot(path, id)?)));
-            let snapshot = snapshot.transpose().map_err(Error::at(path))?;
-            snapshot.into_iter().map(|(id, it)| (id, it, ShardLog::default())).collect()
+            let shard = shard_of(path).map(|id| export.read_lone_snapshot(path, id));
+            Vec::from_iter(shard.transpose().map_err(Error::at(path))?)
         };
         if shards.is_empty() {
             return Err(Error::Invalid(format!(
@@ -180,6 +179,22 @@ impl Export {
         Ok(logs.into_iter().map(with_snapshot).collect())
     }
 
+    /// Its date is at its start. If that is lost, the log of the folder around it may have one.
+    fn read_lone_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Shard> {
+        let mut snapshot = self.read_snapshot(path, shard_id)?;
+        if let Some(remains) = snapshot.as_mut().filter(|it| it.lacks_start()) {
+            let log = Salvage::of_log(&path.with_file_name("../log")).ok();
+            let promises = log.and_then(|log| log.shards.get(&shard_id)?.promises);
+            if !promises.is_some_and(|promises| remains.take_date_of(&promises)) {
+                self.gaps.push(
+                    "its date is lost, so expired keys are back, and every expiry is too late"
+                        .into(),
+                );
+            }
+        }
+        Ok((shard_id, snapshot, ShardLog::default()))
+    }
+
     fn take_log(&mut self, mut salvage: Salvage, is_torn: bool) -> BTreeMap<u64, ShardLog> {
         let damaged = salvage.damaged.iter().filter(|_| !is_torn);
         self.gaps.extend(damaged.map(|path| format!("{} is damaged", path.display())));
@@ -206,10 +221,9 @@ impl Export {
     fn replay(&mut self, shard_id: u64, mut snapshot: Option<Snapshot>, log: ShardLog) {
         let remains = snapshot.take_if(|it| it.lacks_start() && log.promises.is_some());
         // The log could repeat its writes, so its keys are given first, and apart.
-        let remains = remains.map(|remains| {
-            let mut dated = ShardLog::default();
-            dated.promises = log.promises.map(|it| it.only_date());
-            (self.recover(shard_id, Some(remains), dated).0, log.entries.clone())
+        let remains = remains.zip(log.promises).map(|(mut remains, promises)| {
+            remains.take_date_of(&promises);
+            (self.recover(shard_id, Some(remains), ShardLog::default()).0, log.entries.clone())
         });
         let (mut recovery, is_whole) = self.recover(shard_id, snapshot, log);
         if let Some((remains, entries)) = remains {

@@ -97,6 +97,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let mut targets = Vec::new();
     for (name, spread) in &caches {
         let target = target_of(name);
+        ensure!(
+            map.cache(target).map_or(1, |cache| cache.shards.len()) == shards_of(name),
+            "nothing was changed, since {target} came or went while the file was read; run this \
+             again"
+        );
         let old_quota_mib = quotas_mib.get(name).copied();
         check_target(&map, &host.client(), (target, &needs), old_quota_mib, arguments.replace)
             .context("nothing was changed")?;
@@ -129,18 +134,27 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     for (name, target, cache) in &targets {
         if map.cache(target)?.is_volatile() {
             let kept = reader.count(target, cache, u64::MAX)?;
-            // Counted afterwards, so that no key which expired meanwhile is missed.
-            file.rewind()?;
-            let due: u64 =
-                examine(&file, shards_of)?.caches[*name].values().map(|it| it.keys).sum();
-            ensure!(
-                kept >= due,
-                "the volatile cache {target} has kept only {kept} of {due} keys; raise its quota \
-                 or its servers' memory limits, and run this again with --replace"
-            );
+            check_kept(&file, shards_of, (name, target), kept)?;
         }
     }
     output::print_line(format_args!("restored {done}"))
+}
+
+fn check_kept(
+    mut file: &File,
+    shards_of: impl Fn(&str) -> usize,
+    (name, target): (&str, &str),
+    kept: u64,
+) -> Result<()> {
+    // Counted afterwards, so that no key which expired meanwhile is missed.
+    file.rewind()?;
+    let due: u64 = examine(file, shards_of)?.caches[name].values().map(|it| it.keys).sum();
+    ensure!(
+        kept >= due,
+        "the volatile cache {target} has kept only {kept} of {due} keys; raise its quota \
+         or its servers' memory limits, and run this again with --replace"
+    );
+    Ok(())
 }
 
 fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {

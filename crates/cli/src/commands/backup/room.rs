@@ -20,6 +20,11 @@ const LOG_BYTES_KEPT: u64 = 32 << 20;
 /// A server with a full memory has its shards' writes refused. So nothing is known of the room
 /// until each one that will hold the cache has said what it holds.
 pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -> Result<()> {
+    ensure!(
+        survey.latest_version() <= map.version,
+        "a server has a later map than this one, so the cache's servers and their room are \
+         unknown; run this again with the latest, such as that server's `last.toml`"
+    );
     for name in cache.shards.iter().flatten().map(|&server| &map.servers[server].name) {
         ensure!(
             survey.hears(name),
