@@ -205,6 +205,27 @@ fn a_replica_that_was_chosen_asks_for_no_other_choice_while_the_shard_forms_agai
     }
 }
 
+#[test]
+#[ignore = "known bug: a-restart-undoes-a-fresh-trust"]
+fn a_chosen_replica_that_restarts_while_it_fills_its_peers_needs_no_second_choice() {
+    for are_peers_filled in [true, false] {
+        let mut world = World::new(1, 3);
+        (1..3).for_each(|rank| empty(&mut world, rank));
+        world.run_ms(1_000);
+        world.force(0);
+        let are_all_ready = |world: &World| (0..3).all(|rank| world.status(rank).unwrap().ready);
+        world.run_until("it leads", |world| world.status(0).unwrap().leads);
+        if are_peers_filled {
+            world.run_ms(2_000);
+        }
+        assert_eq!(are_all_ready(&world), are_peers_filled);
+        world.kill(0);
+        world.start(0);
+        world.run_ms(5_000);
+        assert!(are_all_ready(&world), "filled: {are_peers_filled}; {:?}", problem(&world, 0));
+    }
+}
+
 /// Kills a server in the instant after its disk has taken the snapshot that it is writing, if any.
 fn expect_whole_after_a_kill(world: &mut World, rank: usize) {
     let (before, last_index) =
