@@ -4,7 +4,6 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -14,7 +13,7 @@ use oncue_testing::{Need, require, wait_until};
 use pollster::block_on;
 
 use crate::support::{
-    Cluster, expect_refusal, kill, oncue, printed, respawn, run, run_with_map, signal,
+    Cluster, SmallDisk, expect_refusal, kill, oncue, printed, respawn, run, run_with_map, signal,
 };
 
 #[test]
@@ -124,7 +123,7 @@ fn a_flush_that_was_pending_takes_no_restored_keys() {
     client.expect(&get, &values);
 }
 
-fn fill_mib(cluster: &Cluster, mib: usize) {
+pub(crate) fn fill_mib(cluster: &Cluster, mib: usize) {
     let (mut client, value) = (cluster.connect(0), "v".repeat(1 << 18));
     for key in 0..4 * mib {
         let set = format!("set large{key} 0 0 {}\r\n{value}\r\n", value.len());
@@ -201,21 +200,6 @@ fn a_cluster_that_is_nearly_full_of_small_keys_takes_its_own_backup() {
     let said = printed(run(&cluster, &format!("restore {path} --replace")));
     assert!(said.starts_with("restored 18000 keys"), "{said}");
     cluster.connect(0).expect(&get, &values);
-}
-
-struct SmallDisk<'a>(&'a Path);
-
-impl SmallDisk<'_> {
-    fn mount(&self, options: &str) {
-        let mut mount = Command::new("mount");
-        printed(mount.args(["-t", "tmpfs", "-o", options, "none"]).arg(self.0).output().unwrap());
-    }
-}
-
-impl Drop for SmallDisk<'_> {
-    fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(self.0).status();
-    }
 }
 
 #[test]

@@ -35,6 +35,7 @@ mod secure_etcd;
 mod services;
 mod shard;
 mod slow_disks;
+mod small_disks;
 mod stored_map;
 mod support;
 mod tls_flush;

@@ -213,3 +213,18 @@ impl Memcached {
         (format!("get{}\r\n", each(&|key| format!(" k{key}"))), values + "END\r\n")
     }
 }
+
+pub(crate) struct SmallDisk<'a>(pub(crate) &'a Path);
+
+impl SmallDisk<'_> {
+    pub(crate) fn mount(&self, options: &str) {
+        let mut mount = Command::new("mount");
+        printed(mount.args(["-t", "tmpfs", "-o", options, "none"]).arg(self.0).output().unwrap());
+    }
+}
+
+impl Drop for SmallDisk<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0).status();
+    }
+}

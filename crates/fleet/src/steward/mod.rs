@@ -6,6 +6,7 @@
 //! are the work of `oncue_cache::Server`.
 
 mod cuts;
+mod disk;
 mod health;
 mod locator;
 mod memory;
@@ -26,6 +27,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+pub use disk::Footprint;
 pub use health::{reasons_not_to_stop, unfinished_caches};
 use oncue::Client;
 use oncue_cache::{CacheEntry, ServerState, ShardMap, exit_on_panic};

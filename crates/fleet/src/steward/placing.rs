@@ -1,5 +1,5 @@
 //! Which replica moves where. Failure domains come first, then few peers for each server, then
-//! memory, and then equal numbers of replicas. No move takes a server to its memory limit.
+//! memory, and then equal numbers of replicas. No move fills a server's memory or its disk.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -125,7 +125,8 @@ pub(super) fn has_work(map: &ShardMap) -> bool {
     })
 }
 
-/// A line for each replica that must leave its server, and that no other has the room for.
+/// A line for each replica that must leave its server, and that no other has the room for, and for
+/// each server that waits to be filled until its disk has room.
 pub fn replicas_without_room(map: &ShardMap, survey: &Survey) -> Vec<String> {
     let (mut copy, mut deeds) = (map.clone(), Vec::new());
     let placer = Placer::new(&mut copy, survey, &mut deeds);
@@ -138,14 +139,24 @@ pub fn replicas_without_room(map: &ShardMap, survey: &Survey) -> Vec<String> {
     let explain = |seat: Seat| {
         let (cache, holder) =
             (&map.caches[seat.cache].name, &map.servers[placer.holder(seat)].name);
+        let lack = |it| (placer.memory.missing_disk_bytes(it, placer.charged_bytes(seat)), it);
+        let nearest = placer.places(seat).map(lack).filter(|(bytes, _)| *bytes > 0).min();
+        let hint = nearest.map_or(String::new(), |(bytes, server)| {
+            let (name, mib) = (&map.servers[server].name, bytes.div_ceil(1 << 20));
+            format!(" ({name} needs at least {mib} MiB more on its disk)")
+        });
         format!(
             "{cache}/{} cannot leave {holder}: no server that may take it has room for {} MiB; \
-             add a server, raise a memory limit, or free a disk",
+             add a server, raise a memory limit, or free a disk{hint}",
             seat.shard,
             placer.bytes(seat).div_ceil(1 << 20)
         )
     };
-    placer.leaving().into_iter().filter(is_stuck).map(explain).collect()
+    let filling = map.servers.iter().filter(|it| it.state == ServerState::Filling);
+    let unfilled = filling
+        .filter(|it| survey.lacks_disk(&it.name))
+        .map(|it| format!("{} cannot be filled: its disk is full; free space on it", it.name));
+    placer.leaving().into_iter().filter(is_stuck).map(explain).chain(unfilled).collect()
 }
 
 impl<'a> Placer<'a> {
@@ -175,13 +186,13 @@ impl<'a> Placer<'a> {
         let names = || servers.iter().map(|server| server.name.as_str());
         let are_up = |cache: &CacheEntry| {
             let is_up = |it| survey.can_hold(it, &cache.name) && !survey.is_too_old(it, map);
-            names().map(is_up).collect()
+            names().map(|it| is_up(it) && !survey.is_disk_unknown(it)).collect()
         };
         Self {
             fair_load: loads.iter().flatten().sum::<usize>() / takers.max(1),
             domains: domains.collect(),
             are_up: map.caches.iter().map(are_up).collect(),
-            lack_disk: names().map(|it| survey.hears(it) && !survey.has_disk_room(it)).collect(),
+            lack_disk: names().map(|it| survey.lacks_disk(it)).collect(),
             map,
             survey,
             deeds,
@@ -298,6 +309,8 @@ impl<'a> Placer<'a> {
     fn can_receive_now(&self, server: usize, bytes: u64) -> bool {
         let name = &self.map.servers[server].name;
         self.survey.has_disk_room(name)
+            && !self.lack_disk[server]
+            && !self.survey.is_disk_unknown(name)
             && !self.survey.is_too_old(name, self.map)
             && self.traffic.has_room_at(server, bytes)
     }
@@ -385,7 +398,7 @@ impl<'a> Placer<'a> {
         offers.sorted_unstable_by_key(|(gain, _)| Reverse(*gain)).collect()
     }
 
-    /// The seats of these offers that the server has the memory for.
+    /// The seats of these offers that the server has the room for.
     fn wanted(&self, offers: &[Offer], server: usize) -> impl Iterator<Item = (Gain, Seat)> {
         offers.iter().flat_map(move |&(gain, bundle)| {
             let fits = move |seat: &&Seat| self.fits(**seat, bundle, server, gain.parted > 0);
@@ -415,7 +428,7 @@ impl<'a> Placer<'a> {
         })
     }
 
-    /// Whether the server's memory allows a seat's move.
+    /// Whether the server's memory and disk allow a seat's move.
     fn fits(&self, seat: Seat, bundle: &Bundle, server: usize, is_parted: bool) -> bool {
         let bytes = self.charged_bytes(seat);
         !self.memory.would_overfill(server, bytes)

@@ -1,6 +1,8 @@
 //! What the servers say, and for how long things have been so.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
@@ -11,6 +13,7 @@ use oncue_cache::{
 };
 
 use super::health::CatchUps;
+use super::memory::Memory;
 use super::plan::MOVE_PATIENCE;
 use super::saved_moves::SavedMoves;
 use crate::{Error, call_all, invalid};
@@ -28,6 +31,9 @@ pub struct Survey {
     pub servers: BTreeMap<String, Vec<ReplicaStatus>>,
     /// What each of those servers can take.
     pub capacities: BTreeMap<String, Capacity>,
+    /// The [usable bytes](admin::usable_disk_bytes) of each one's disk, or `None` if that answer
+    /// was lost. They are asked only while shards must move, and an earlier release has no entry.
+    pub disks: BTreeMap<String, Option<u64>>,
     /// The caches that each of them started with. It can hold no shard of another.
     pub caches: BTreeMap<String, Vec<String>>,
     /// The map that each of them has read, of those that say.
@@ -44,7 +50,17 @@ impl Survey {
 
     /// The same, with this much time for each of two attempts.
     pub fn take_within(client: &Client, map: &ShardMap, time: Duration) -> Self {
-        block_on(Self::ask(client, map, &Vec::from_iter(&map.servers), time))
+        let mut survey = block_on(Self::ask(client, map, &Vec::from_iter(&map.servers), time));
+        if super::is_moving(map) || super::placing::has_work(map) {
+            block_on(survey.measure_disks(&client.with_timeout(time), map));
+        }
+        survey
+    }
+
+    async fn measure_disks(&mut self, client: &Client, map: &ShardMap) {
+        let takers = map.servers.iter().filter(|it| it.state.takes_shards());
+        let takers = takers.filter(|it| self.hears(&it.name)).collect();
+        self.disks = ask_each(takers, |address| admin::usable_disk_bytes(client, address)).await;
     }
 
     pub(super) async fn ask(
@@ -78,24 +94,14 @@ impl Survey {
     /// Counts a slow disk as one without room. It seems well between its flushes, but a shard that
     /// depends on it saves nothing in time.
     pub(super) async fn discount_slow_disks(&mut self, client: &Client, servers: &[&ServerEntry]) {
-        let mut unsure = servers.to_vec();
-        unsure.retain(|it| self.has_disk_room(&it.name));
-        for _ in 0..ATTEMPTS {
-            let asked = std::mem::take(&mut unsure).into_iter();
-            let calls = asked.map(async |it| (it, admin::is_disk_slow(client, it.address).await));
-            let calls = Vec::from_iter(calls);
-            for (server, answer) in call_all(calls, ASKED_AT_ONCE).await {
-                match answer {
-                    Outcome::Response(Ok(is_slow)) => {
-                        let capacity = self.capacities.entry(server.name.clone());
-                        capacity.and_modify(|it| it.has_disk_room = !is_slow);
-                    }
-                    Outcome::Response(Err(error)) if error.kind == ErrorKind::UnknownMethod => {}
-                    _ => unsure.push(server),
-                }
+        let roomy = servers.iter().copied().filter(|it| self.has_disk_room(&it.name)).collect();
+        for (name, answer) in ask_each(roomy, |at| admin::is_disk_slow(client, at)).await {
+            if let Some(is_slow) = answer {
+                self.capacities.entry(name).and_modify(|it| it.has_disk_room = !is_slow);
+            } else {
+                self.capacities.remove(&name);
             }
         }
-        self.capacities.retain(|name, _| unsure.iter().all(|it| it.name != *name));
     }
 
     /// Begins the servers' own exchange with those whose replicas are behind the map. They may have
@@ -170,6 +176,18 @@ impl Survey {
         self.capacities.get(server).is_some_and(|capacity| capacity.has_disk_room)
     }
 
+    /// Whether the server has said that its disk takes no replica at all. One that has yet to look
+    /// at its disk says that too.
+    pub(super) fn lacks_disk(&self, server: &str) -> bool {
+        self.hears(server)
+            && (!self.has_disk_room(server) || self.disks.get(server) == Some(&Some(0)))
+    }
+
+    /// Whether the server was asked how much disk it has, and did not answer.
+    pub(super) fn is_disk_unknown(&self, server: &str) -> bool {
+        self.disks.get(server) == Some(&None)
+    }
+
     /// What a server said of its replica of a shard.
     pub fn replica(&self, server: &str, cache: &str, shard: usize) -> Option<&ReplicaStatus> {
         self.servers.get(server)?.iter().find(|it| it.cache == cache && it.shard == shard)
@@ -183,6 +201,30 @@ impl Survey {
         leaders.sort_by_key(|replica| replica.log_end);
         leaders.into_iter().map(|it| ((it.cache.as_str(), it.shard), it)).collect()
     }
+}
+
+/// By name, each server's answer, or `None` if it gave none. One of a release that lacks the method
+/// has no entry.
+async fn ask_each<T, Call: Future<Output = Outcome<T>>>(
+    mut unsure: Vec<&ServerEntry>,
+    call: impl Fn(SocketAddr) -> Call,
+) -> BTreeMap<String, Option<T>> {
+    let mut answers = BTreeMap::new();
+    for _ in 0..ATTEMPTS {
+        let asked = std::mem::take(&mut unsure).into_iter();
+        let calls = Vec::from_iter(asked.map(async |it| (it, call(it.address).await)));
+        for (server, outcome) in call_all(calls, ASKED_AT_ONCE).await {
+            match outcome {
+                Outcome::Response(Ok(answer)) => {
+                    answers.insert(server.name.clone(), Some(answer));
+                }
+                Outcome::Response(Err(error)) if error.kind == ErrorKind::UnknownMethod => {}
+                _ => unsure.push(server),
+            }
+        }
+    }
+    answers.extend(unsure.iter().map(|server| (server.name.clone(), None)));
+    answers
 }
 
 /// A cache, a shard, and the version of the roster that its move starts from.
@@ -213,7 +255,7 @@ impl Ages {
         let awaited = map.servers.iter().filter(|server| server.state != ServerState::Gone);
         let stalled = awaited.filter(|server| self.catch_ups.is_stalled(map, survey, &server.name));
         self.stalls = aged(&self.stalls, stalled.map(|server| server.name.clone()), step);
-        let leaders = survey.leaders();
+        let (leaders, memory) = (survey.leaders(), LazyCell::new(|| Memory::new(map, survey)));
         // A filled newcomer waits for a replica that is away. To call its move off would only
         // throw the copy away, and a repair of that replica does so if it comes to one. No move
         // waits for its own leaver.
@@ -223,7 +265,9 @@ impl Ages {
             leaders.get(&(cache.name.as_str(), shard)).is_some_and(|leader| {
                 let has_agreed = leader.roster.version > map.roster(cache, shard).version;
                 let waits_for_member = !has_agreed && leader.unheard.iter().any(|it| it != leaver);
-                leader.is_filling || waits_for_member && survey.hears(name(entry.to))
+                // A newcomer that cannot save its snapshot tries for ever, and its disk seems well.
+                let fits = cache.is_volatile() || !memory.is_disk_overbooked(entry.to);
+                leader.is_filling && fits || waits_for_member && survey.hears(name(entry.to))
             })
         };
         let stuck = map.caches.iter().flat_map(|cache| {

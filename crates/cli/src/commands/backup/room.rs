@@ -9,13 +9,10 @@ use oncue::{Client, ErrorKind, Unanswered};
 use oncue_cache::{
     CacheEntry, RESTORE_EXCESS_BYTES, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin,
 };
-use oncue_fleet::steward::Survey;
+use oncue_fleet::steward::{Footprint, Survey};
 use pollster::block_on;
 
 use super::reader::CALL_TIME;
-
-/// A server gives its log back by whole files, so about two of them stay beside the snapshots.
-const LOG_BYTES_KEPT: u64 = 32 << 20;
 
 /// A server with a full memory has its shards' writes refused. So nothing is known of the room
 /// until each one that will hold the cache has said what it holds.
@@ -122,9 +119,8 @@ impl Needs<'_> {
             let written: u64 = held.clone().filter_map(|it| self.of(it)).sum();
             let sizes = held.map(|it| self.of(it).unwrap_or(it.memory_bytes));
             // A disk that is full now may be full of the keys to be replaced, or of that log.
-            let log = LOG_BYTES_KEPT.min(if capacity.has_disk_room { written } else { u64::MAX });
-            // The largest snapshot is there twice while it is being replaced.
-            let need = sizes.clone().sum::<u64>() + sizes.fold(0, u64::max) + log;
+            let written = if capacity.has_disk_room { written } else { u64::MAX };
+            let need = Footprint::from_iter(sizes).disk_bytes(written);
             let index = map.server_index(server)?;
             let fits = match usable_disk_bytes(client, &map.servers[index]) {
                 // An earlier release says only whether its disk is full now.

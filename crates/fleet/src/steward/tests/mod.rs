@@ -1,5 +1,6 @@
 //! The plan, against a make-believe fleet whose shards do at once whatever they can.
 
+mod disks;
 mod scale;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,8 @@ struct Fleet {
     shard_bytes: u64,
     /// Those that are not the default.
     capacities: BTreeMap<String, Capacity>,
+    /// The others are of a release that does not say.
+    disks: BTreeMap<String, Option<u64>>,
     /// While set, a newcomer that is up is still being filled.
     are_fills_slow: bool,
     /// These answer the steward, but no leader can fill them.
@@ -64,6 +67,7 @@ impl Fleet {
             unready,
             shard_bytes,
             capacities,
+            disks: BTreeMap::new(),
             are_fills_slow: false,
             unfillable: BTreeSet::new(),
             have_diverged: false,
@@ -130,6 +134,7 @@ impl Fleet {
             }
         }
         survey.servers.retain(|name, _| !self.hidden.contains(name));
+        survey.disks.clone_from(&self.disks);
         let digest = map.digest();
         for name in survey.servers.keys() {
             let mut capacity = self.capacity(name);
