@@ -38,6 +38,15 @@ impl Access {
     }
 }
 
+/// What a caller must have for its call to wait in a service's queue.
+#[derive(Clone, Copy, Debug)]
+pub enum Need {
+    /// This access to the service.
+    Service(Access),
+    /// This access to at least one of the things that the service may guard.
+    AnyGuarded(Access),
+}
+
 /// The workload that has sent a request, as its credential proves.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Principal {
@@ -77,6 +86,26 @@ impl Principal {
             let advice = format!("add it to that service's `{}` in the policy", needed.name());
             format!("{} may not call {service}/{method}; {advice}", self.name)
         })
+    }
+
+    /// Why it may use nothing that `service` guards, if so. That may be any name but those of the
+    /// host's other `services`, since a caller can hear of a new one before the service does.
+    pub(crate) fn denial_of_all(
+        &self,
+        service: &str,
+        services: &[&str],
+        needed: Access,
+    ) -> Option<String> {
+        let may_guard = |name: &str| name == service || !services.contains(&name);
+        (!self.rights.iter().any(|(name, access)| *access >= needed && may_guard(name))).then(
+            || {
+                let (name, list) = (self.name, needed.name());
+                let advice = "in the policy, add it to that list of what it uses";
+                format!(
+                    "{name} lacks `{list}` access to {service} and all that shares it; {advice}"
+                )
+            },
+        )
     }
 
     /// What it may do with what the policy lists under another name. An attached service is not

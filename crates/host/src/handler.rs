@@ -7,7 +7,7 @@ use std::sync::Arc;
 use oncue_proto::{Answer, Buffer, FindDenial, Status, Time};
 use oncue_sched::ServiceSpec;
 
-use crate::{Access, Cancellation, Guest, Principal, Secret};
+use crate::{Access, Cancellation, Guest, Need, Principal, Secret};
 
 const PANIC_TEXT_BYTES_MAX: usize = 4096;
 
@@ -48,7 +48,7 @@ pub struct Hosted {
     /// One for each method, in the same order.
     pub handlers: Vec<Handler>,
     /// What a caller of each needs, unless only its handler can tell.
-    pub needs: Vec<Option<Access>>,
+    pub needs: Vec<Option<Need>>,
     /// What runs its requests, if it has no methods of its own.
     pub guest: Option<Arc<dyn Guest>>,
 }
@@ -61,9 +61,13 @@ pub(crate) fn find_denial(secret: &Secret, services: &[Hosted]) -> Option<FindDe
     let linked = services.iter().flat_map(|it| it.spec.methods.iter().zip(&it.needs));
     let methods = Vec::from_iter(linked.map(|(method, &needed)| (method.name, needed)));
     Some(Arc::new(move |caller, target| {
-        let (method, needed) = *methods.get(target.method).unwrap_or(&("*", Some(Access::Read)));
+        let attached = ("*", Some(Need::Service(Access::Read)));
+        let (method, need) = methods.get(target.method).copied().unwrap_or(attached);
         let service = names[target.service];
-        needed.and_then(|it| principal(caller, service)?.denial([service, method], it))
+        match (need?, principal(caller, service)?) {
+            (Need::Service(access), caller) => caller.denial([service, method], access),
+            (Need::AnyGuarded(access), caller) => caller.denial_of_all(service, &names, access),
+        }
     }))
 }
 

@@ -46,7 +46,7 @@ mod stats;
 mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
-pub use access::{Access, Principal, STORE_SERVICE};
+pub use access::{Access, Need, Principal, STORE_SERVICE};
 pub use begun::Begun;
 pub use call_stats::CallStats;
 pub use cancellation::Cancellation;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use oncue_host::{
-    Access, Cancellation, Handler, Hosted, Principal, Request as RawRequest, Started,
+    Access, Cancellation, Handler, Hosted, Need, Principal, Request as RawRequest, Started,
 };
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
@@ -156,6 +156,8 @@ pub struct Service {
     /// By the method's name, where that is not what its kind needs.
     required: HashMap<&'static str, Access>,
     checks_own_access: bool,
+    /// By the method's name, the least for which its handler checks.
+    least_checked: HashMap<&'static str, Access>,
     /// A method that was declared for another service, to report at the start.
     stray: Option<String>,
 }
@@ -169,6 +171,7 @@ impl Service {
             handlers: Vec::new(),
             required: HashMap::new(),
             checks_own_access: false,
+            least_checked: HashMap::new(),
             stray: None,
         }
     }
@@ -189,6 +192,19 @@ impl Service {
     /// that is named in [`Self::requiring`] still needs that access to this service.
     pub fn checking_its_own_access(self) -> Self {
         Self { checks_own_access: true, ..self }
+    }
+
+    /// Says that the handlers of these methods check for at least `access`, and never under the
+    /// name of another of the host's services. A workload that has it for no other name is then
+    /// denied before its call takes a place in a queue.
+    #[doc(hidden)]
+    pub fn checking_for<Request, Response>(
+        mut self,
+        access: Access,
+        methods: &[Method<Request, Response>],
+    ) -> Self {
+        self.least_checked.extend(methods.iter().map(|method| (method.name, access)));
+        self
     }
 
     /// Lets only the workloads that have `access` call `method`. Otherwise a read needs
@@ -354,7 +370,11 @@ impl Service {
             })
         };
         let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
-        let needs = self.spec.methods.iter().map(need_of).collect();
+        let need_to_queue = |method: &MethodSpec| {
+            let least = self.least_checked.get(method.name).copied();
+            need_of(method).map(Need::Service).or(least.map(Need::AnyGuarded))
+        };
+        let needs = self.spec.methods.iter().map(need_to_queue).collect();
         Ok(Hosted { spec: self.spec, handlers, needs, guest: None })
     }
 }

@@ -87,10 +87,9 @@ impl<Waiter> Resident<Waiter> {
     fn advance(&mut self, conditions: &Conditions, all: &Usage, now: Time) {
         let incoming_bytes = self.usage.incoming_bytes();
         self.run(|replica| {
-            let (rivals, limit_bytes) =
-                (all.against(replica.is_volatile()), conditions.memory_limit_bytes);
+            let (is_volatile, limit_bytes) = (replica.is_volatile(), conditions.memory_limit_bytes);
             let memory = all.has_durable_room(limit_bytes);
-            replica.set_headroom(rivals.headroom(limit_bytes, incoming_bytes));
+            replica.set_headroom(all.headroom(is_volatile, limit_bytes, incoming_bytes));
             replica.set_room(Room { disk: conditions.disk_has_room, memory });
             replica.set_intake(conditions.intake);
             replica.set_server_catching_up(all.catching_up > 0);

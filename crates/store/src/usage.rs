@@ -7,13 +7,17 @@ use std::ops::{Add, Sub};
 
 use crate::{Headroom, Replica};
 
-const HEADROOM_BYTES_MIN: u64 = 64 << 20;
+const HEADROOM_BYTES_MIN: u64 = 32 << 20;
+const HEADROOM_BYTES_SMALL: u64 = 64 << 20;
 const HEADROOM_BYTES: u64 = 256 << 20;
+/// Only durable keys take the last such part of the limit from volatile ones.
+const KEPT_RATIO: u64 = 32;
 
 /// Log in memory and snapshots on their way in may take a server this far past its memory limit.
 /// Its process is allowed three times that limit, so a small one has less.
-fn headroom_bytes(limit_bytes: u64) -> u64 {
-    (limit_bytes / 2).clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES)
+pub(crate) fn headroom_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / 2)
+        .clamp(limit_bytes.clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES_SMALL), HEADROOM_BYTES)
 }
 
 /// The memory of some replicas.
@@ -35,7 +39,7 @@ impl Footprint {
     }
 
     /// What they leave to one of them, which is receiving `own_incoming_bytes`.
-    pub(crate) fn headroom(self, limit_bytes: u64, own_incoming_bytes: u64) -> Headroom {
+    fn headroom(self, limit_bytes: u64, own_incoming_bytes: u64) -> Headroom {
         let bytes_max = limit_bytes.saturating_add(HEADROOM_BYTES);
         Headroom {
             // Log that may never be needed goes well before a write is refused for its sake.
@@ -109,11 +113,32 @@ impl Usage {
         }
     }
 
-    /// How much of the memory limit the volatile keys must leave to the rest.
-    pub fn claimed_bytes(&self, limit_bytes: u64) -> u64 {
-        let log_bytes = self.durable.log_bytes + self.volatile.log_bytes;
-        let excess_bytes = log_bytes.saturating_sub(headroom_bytes(limit_bytes));
-        self.durable.key_bytes + self.durable.incoming_bytes + excess_bytes
+    /// How much of the memory limit is wanted for other things than volatile keys.
+    fn claimed_bytes(&self, limit_bytes: u64) -> u64 {
+        let Footprint { key_bytes, log_bytes, incoming_bytes } = self.durable;
+        let passing_bytes = log_bytes + incoming_bytes + self.volatile.log_bytes;
+        key_bytes + passing_bytes.saturating_sub(headroom_bytes(limit_bytes))
+    }
+
+    /// How much of that those keys give up. Logs and copies soon go, and so leave them a little,
+    /// without which they could take no write.
+    pub fn ceded_bytes(&self, limit_bytes: u64) -> u64 {
+        let left_bytes = limit_bytes.saturating_sub(self.durable.key_bytes);
+        let kept_bytes = left_bytes.min(limit_bytes / KEPT_RATIO);
+        self.claimed_bytes(limit_bytes).min(limit_bytes - kept_bytes)
+    }
+
+    /// What they leave to one replica, which is receiving `own_incoming_bytes`.
+    pub(crate) fn headroom(
+        &self,
+        is_volatile: bool,
+        limit_bytes: u64,
+        own_incoming_bytes: u64,
+    ) -> Headroom {
+        let headroom = self.against(is_volatile).headroom(limit_bytes, own_incoming_bytes);
+        // Refusing volatile writes stops nothing from growing but their own logs.
+        let is_to_blame = self.volatile.log_bytes > headroom_bytes(limit_bytes) / 2;
+        Headroom { is_overdrawn: headroom.is_overdrawn && is_to_blame, ..headroom }
     }
 
     pub(crate) fn key_bytes(&self) -> u64 {
@@ -125,7 +150,7 @@ impl Usage {
     }
 
     /// What counts against a replica of this class.
-    pub(crate) fn against(&self, is_volatile: bool) -> Footprint {
+    fn against(&self, is_volatile: bool) -> Footprint {
         let mut counted = self.durable;
         if is_volatile {
             counted.combine(self.volatile, u64::add);
@@ -175,6 +200,29 @@ mod tests {
             usage.volatile.key_bytes = limit_bytes - usage.claimed_bytes(limit_bytes);
             assert!(!usage.against(true).headroom(limit_bytes, 0).is_overdrawn, "{log_bytes}");
         }
+    }
+
+    #[test]
+    fn a_durable_snapshot_that_fits_beside_the_limit_evicts_no_volatile_key() {
+        let durable = Footprint { key_bytes: 400 << 20, log_bytes: 0, incoming_bytes: 200 << 20 };
+        assert_eq!(Usage { durable, ..Usage::NONE }.claimed_bytes(LIMIT_BYTES), 400 << 20);
+    }
+
+    #[test]
+    fn a_durable_catch_up_of_any_size_leaves_room_for_volatile_writes() {
+        let durable = Footprint { key_bytes: 550 << 20, log_bytes: 0, incoming_bytes: 550 << 20 };
+        let mut usage = Usage { durable, ..Usage::NONE };
+        assert!(usage.ceded_bytes(LIMIT_BYTES) < LIMIT_BYTES - (16 << 20));
+        assert!(!usage.headroom(true, LIMIT_BYTES, 0).is_overdrawn);
+        (usage.durable.key_bytes, usage.volatile.log_bytes) = (LIMIT_BYTES, HEADROOM_BYTES);
+        assert_eq!(usage.ceded_bytes(LIMIT_BYTES), LIMIT_BYTES);
+        assert!(usage.headroom(true, LIMIT_BYTES, 0).is_overdrawn);
+    }
+
+    #[test]
+    fn the_logs_of_a_tiny_server_do_not_take_three_times_its_limit() {
+        let durable = Footprint { key_bytes: 15 << 20, log_bytes: 48 << 20, incoming_bytes: 0 };
+        assert!(!Usage { durable, ..Usage::NONE }.has_durable_room(16 << 20));
     }
 
     #[test]

@@ -59,7 +59,8 @@ pub(super) fn holdings<'a>(
         })
     };
     let holdings = Vec::from_iter(shards.filter_map(holding));
-    let limits = Limits::shared_by(holdings.len());
+    let limits =
+        Limits::shared_by(holdings.len()).within(shared.memory_limit_bytes, holdings.len());
     let limits = |it: Holding| Limits { is_volatile: it.limits.is_volatile, ..limits };
     holdings.into_iter().map(|it| Holding { limits: limits(it), ..it }).collect()
 }
@@ -104,7 +105,6 @@ pub(super) struct Keeper {
     wanted: Vec<Holding>,
     /// What the engines run. After an error that may be less.
     held: Vec<Holding>,
-    memory_limit_bytes: u64,
     /// The most that any volatile replica was last allowed.
     ceiling_bytes: u64,
 }
@@ -113,11 +113,10 @@ impl Keeper {
     pub(super) fn new(
         (shared, disk, saver): (&Arc<Shared>, &Arc<Disk>, &Arc<MapSaver>),
         held: Vec<Holding>,
-        memory_limit_bytes: u64,
     ) -> Self {
         let (shared, disk, saver) = (Arc::clone(shared), Arc::clone(disk), Arc::clone(saver));
         let (wanted, ceiling_bytes) = (held.clone(), u64::MAX);
-        Self { shared, disk, saver, wanted, held, memory_limit_bytes, ceiling_bytes }
+        Self { shared, disk, saver, wanted, held, ceiling_bytes }
     }
 
     /// After an error it may be called again, with this map or a later one.
@@ -181,9 +180,9 @@ impl Keeper {
         let volatile = Vec::from_iter(self.held.iter().filter(|it| it.limits.is_volatile));
         let mut usage = Usage::NONE;
         self.shared.inboxes.iter().for_each(|it| usage.add(&it.usage.load()));
-        let claimed_bytes = usage.claimed_bytes(self.memory_limit_bytes);
+        let ceded_bytes = usage.ceded_bytes(self.shared.memory_limit_bytes);
         let quotas = volatile.iter().map(|it| it.quota_bytes).collect();
-        let bytes = ceiling_bytes(self.memory_limit_bytes, claimed_bytes, quotas);
+        let bytes = ceiling_bytes(self.shared.memory_limit_bytes, ceded_bytes, quotas);
         if std::mem::replace(&mut self.ceiling_bytes, bytes) != bytes {
             self.inform_held();
         }

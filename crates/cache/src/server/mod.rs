@@ -140,7 +140,7 @@ impl Server {
         config.map.check_format()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
         let engines = config.engines_for(links::messenger_of(&client)?.lanes())?;
-        let shared = Shared::new(&config.map, &config.name, engines);
+        let shared = Shared::new(&config, engines);
         let held = holdings(&config.map, all_shards(&config.map), &shared);
         shared.slots.keep_slots(held.iter().map(|holding| holding.slot));
         check_routes(&config.map, &held, &client)?;
@@ -166,7 +166,7 @@ impl Server {
             client: client.clone(),
         };
         let scrub_interval = config.scrub_interval;
-        let keeper = Keeper::new((&shared, &disk, &saver), held, config.memory_limit_bytes);
+        let keeper = Keeper::new((&shared, &disk, &saver), held);
 
         let mut server = Self {
             shared: Arc::clone(&shared),

@@ -45,6 +45,11 @@ pub(super) fn cache_service(shared: &Arc<Shared>, cache: &str, hook: Option<Read
     // A request may name a shard of any cache.
     Service::new(methods.service)
         .checking_its_own_access()
+        .checking_for(
+            Access::Read,
+            &[methods.get, methods.get_batch, methods.get_large, methods.barrier],
+        )
+        .checking_for(Access::Write, &[methods.write, methods.stage])
         .handle(methods.get, move |context, request| {
             get(&for_get, hook.as_ref(), context, &request)
         })

@@ -11,6 +11,7 @@ use oncue_store::link::{Arrival, Parcel, Rebuffs};
 use oncue_store::{REPLICAS_MAX, Receipts};
 use parking_lot::Mutex;
 
+use super::config::ServerConfig;
 use super::disk::Verdict;
 use super::driver::Driver;
 use super::holding::Holding;
@@ -28,6 +29,7 @@ use crate::ShardMap;
 pub(super) struct Shared {
     pub(super) cluster: String,
     pub(super) name: String,
+    pub(super) memory_limit_bytes: u64,
     pub(super) slots: Slots,
     pub(super) directory: ArcSwap<Directory>,
     /// The last map that the server has followed.
@@ -68,11 +70,13 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub(super) fn new(map: &ShardMap, name: &str, engines: usize) -> Arc<Self> {
+    pub(super) fn new(config: &ServerConfig, engines: usize) -> Arc<Self> {
+        let ServerConfig { map, name, .. } = config;
         let latest_map = Arc::new(ArcSwap::from_pointee(map.clone()));
         Arc::new(Self {
             cluster: map.cluster.clone(),
             name: name.into(),
+            memory_limit_bytes: config.memory_limit_bytes,
             slots: Slots::new(Arc::clone(&latest_map), name),
             directory: ArcSwap::from_pointee(directory(map)),
             map: latest_map,

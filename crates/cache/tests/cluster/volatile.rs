@@ -49,3 +49,23 @@ fn a_client_that_only_reads_is_served_by_a_shard_that_has_forgotten_its_epoch() 
     map.caches[0].epochs = vec![Epoch { number: 30_000, ..epoch }].into();
     assert_eq!(get(&cluster.session_of(Cache::new(&map, "test").unwrap()), "key"), None);
 }
+
+#[test]
+#[ignore = "known bug: some-volatile-clients-stay-refused"]
+fn a_client_is_served_by_a_shard_that_has_forgotten_an_epoch_of_over_16_bits() {
+    let mut cluster = Cluster::stopped(1, 1, |_| {});
+    cluster.map.caches[0].class = Class::Volatile;
+    cluster.start_all();
+    let epoch = cluster.server(0).status().into_iter().find(|it| it.is_volatile).unwrap().epoch;
+    let mut map = cluster.map.clone();
+    map.caches[0].epochs = vec![Epoch { number: u16::MAX.into(), ..epoch }].into();
+    write(&cluster.session_of(Cache::new(&map, "test").unwrap()), Write::delete("key"));
+    cluster.stop(0);
+    cluster.start_all();
+    let session = cluster.session();
+    write(&session, Write::set("key", "forgotten"));
+    cluster.empty(0);
+    cluster.start_stopped();
+    write(&cluster.session(), Write::set("newcomer", "served"));
+    write(&session, Write::set("other", "value"));
+}

@@ -14,11 +14,11 @@ pub(crate) fn resident_mib(pid: u32) -> u64 {
     kib.unwrap().parse::<u64>().unwrap() >> 10
 }
 
-fn limit_first_server(cluster: &Cluster) -> Process {
+fn limit_first_server(cluster: &Cluster, limit_mib: u64) -> Process {
     let server = &cluster.nodes.servers[0];
     signal(server.pid, SIGKILL);
     wait_until("it is gone", || is_gone(server.pid));
-    let limit = format!("--memory-limit-mib={LIMIT_MIB}");
+    let limit = format!("--memory-limit-mib={limit_mib}");
     let process = respawn(&[&server.command[..], &[limit]].concat());
     wait_until("it is ready", || cluster.http(0, "/ready").contains("200 OK"));
     process
@@ -39,7 +39,7 @@ fn store(client: &mut Memcached, bytes: usize, mib: usize) -> usize {
 fn a_few_large_values_among_many_small_ones_do_not_keep_the_memory_of_their_sizes() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards=2"]);
-    let small = limit_first_server(&cluster);
+    let small = limit_first_server(&cluster, LIMIT_MIB);
     let (mut client, pid) = (cluster.connect(0), small.pid());
     store(&mut client, 10, 8);
     for bytes in [14_000, 18_000, 22_000, 27_000, 90_000] {
@@ -55,11 +55,21 @@ fn a_few_large_values_among_many_small_ones_do_not_keep_the_memory_of_their_size
 fn the_log_for_a_paused_follower_does_not_fill_a_small_server() {
     let folder = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
-    let (small, paused) = (limit_first_server(&cluster), &cluster.nodes.servers[2]);
+    let (small, paused) = (limit_first_server(&cluster, LIMIT_MIB), &cluster.nodes.servers[2]);
     signal(paused.pid, SIGSTOP);
     let mut client = cluster.connect(0);
     (0..6).for_each(|_| _ = store(&mut client, 32_000, 64));
     let taken_mib = resident_mib(small.pid());
     signal(paused.pid, SIGCONT);
     assert!(taken_mib < 3 * LIMIT_MIB, "{taken_mib}");
+}
+
+#[test]
+#[ignore = "known bug: a-small-server-passes-three-times-its-limit"]
+fn a_server_with_a_tiny_limit_takes_under_three_times_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &[]);
+    let (tiny, mut client) = (limit_first_server(&cluster, 8), cluster.connect(0));
+    (0..6).for_each(|_| _ = store(&mut client, 32_000, 6));
+    assert!(resident_mib(tiny.pid()) < 3 * 8, "{}", resident_mib(tiny.pid()));
 }

@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::process::{Command, Output};
+use std::time::Duration;
 
 use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
+use oncue::{Config, ErrorKind, Host, Method, Outcome, Secret};
 use oncue_faults::Volume;
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
@@ -55,6 +57,31 @@ fn a_reader_adds_no_cache_and_begins_no_epoch_in_the_map() {
     assert_eq!(fs::read_to_string(&cluster.map).unwrap(), before);
 }
 
+/// A request of this size needs a grant, which it gets only once it has stood in line.
+#[test]
+fn a_write_that_is_denied_takes_no_place_in_its_caches_line() {
+    let folder = Scratch::new().unwrap();
+    let (cluster, reader) = start_with_reader(&folder);
+    let grants = || {
+        let metrics = String::from_iter((0..3).map(|server| cluster.http(server, "/metrics")));
+        let is_wanted = |it: &&str| it.contains("service_grants") && it.contains("default");
+        Vec::from_iter(metrics.lines().filter(is_wanted).map(String::from))
+    };
+    let secret = Secret::follow(reader.strip_prefix("--secret-file=").unwrap()).unwrap();
+    let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    let host = Host::bind(config).unwrap().start().unwrap();
+    let client = host.client().with_timeout(Duration::from_secs(30));
+    let (server, before) = (client.shard(&[cluster.nodes.servers[0].udp]).unwrap(), grants());
+    let is_denied = |method| {
+        let outcome = pollster::block_on(client.call(&server, method, vec![0; 100_000].into()));
+        matches!(outcome, Outcome::Response(Err(it)) if it.kind == ErrorKind::Denied)
+    };
+    let writes = [Method::raw_write("default", "write"), Method::raw_read("default", "stage")];
+    assert_eq!((writes.map(is_denied), grants()), ([true; 2], before.clone()));
+    assert!(!is_denied(Method::raw_read("default", "barrier")));
+    assert_ne!(grants(), before);
+}
+
 #[test]
 fn the_check_of_a_restore_fails_for_a_reader() {
     let folder = Scratch::new().unwrap();
@@ -66,6 +93,23 @@ fn the_check_of_a_restore_fails_for_a_reader() {
         expect_refusal(output, "reader lacks `admin` access to default");
         printed(run(&cluster, &format!("restore {file} {flag}")));
     }
+}
+
+#[test]
+#[ignore = "known bug: some-volatile-clients-stay-refused"]
+fn a_client_with_no_right_to_write_is_served_by_a_shard_that_has_forgotten_its_epoch() {
+    let folder = Scratch::new().unwrap();
+    let (cluster, reader) = start_with_reader(&folder);
+    printed(run(&cluster, "cache add brief --volatile --shards=1"));
+    let mut map = oncue_cache::ShardMap::load(cluster.map.as_ref()).unwrap();
+    let epoch = oncue_cache::Epoch { number: 30_000, ..map.caches[1].epoch(0) };
+    map.caches[1].epochs = vec![epoch].into();
+    let later = format!("{}.later", cluster.map);
+    map.save(later.as_ref()).unwrap();
+    wait_until("it is told of a miss", || {
+        let get = |map| oncue(&["get", "key", "--cache=brief", "--map", map, &reader]).stderr;
+        get(&later) == get(&cluster.map)
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::usage::headroom_bytes;
 use crate::{Member, Roster, Table, Time};
 
 /// Heartbeats fall on multiples of this, so that those of all the shards on a host leave together.
@@ -84,6 +85,14 @@ impl Limits {
         let (log_tail_bytes, log_on_disk_bytes) =
             (usual.log_tail_bytes / parts, usual.log_on_disk_bytes / parts);
         Self { log_tail_bytes, log_on_disk_bytes, ..usual }
+    }
+
+    /// The same, cut so that the log which so many replicas always keep leaves most of the room
+    /// that a server with this memory limit has for logs.
+    #[must_use]
+    pub fn within(self, memory_limit_bytes: u64, replicas: usize) -> Self {
+        let share_bytes = headroom_bytes(memory_limit_bytes) / 4 / replicas.max(1) as u64;
+        Self { log_tail_bytes: self.log_tail_bytes.min(share_bytes), ..self }
     }
 
     pub(super) fn log_for_present_bytes(&self) -> u64 {

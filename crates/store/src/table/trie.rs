@@ -5,9 +5,9 @@
 //! is never a pause to rehash.
 //!
 //! A branch takes one digit of the hash. A child covers a run of digits, and a full leaf is split
-//! in two, so leaves are at least about half full at any size. Each node is one allocation, and a
-//! link says what it points to. So a look-up waits for memory three times: for the last branch, the
-//! leaf and the item.
+//! in two, so leaves are at least about half full at any size. Halves that have lost most of their
+//! keys are joined again. Each node is one allocation, and a link says what it points to. So a
+//! look-up waits for memory three times: for the last branch, the leaf and the item.
 
 use std::iter::once;
 
@@ -22,6 +22,8 @@ const DIGIT_BITS: u32 = 4;
 const DIGITS: u32 = 1 << DIGIT_BITS;
 /// Larger leaves cost less memory a key, and more time to copy.
 const LEAF_ITEMS_MAX: usize = 24;
+/// Two leaves are joined once they have this few together, which is far from being split again.
+const JOINED_ITEMS_MAX: usize = LEAF_ITEMS_MAX / 2;
 /// The path takes the high bits of a hash, and a leaf's tags the low byte.
 const PATH_BITS: u32 = 56;
 
@@ -97,6 +99,13 @@ impl Runs {
     fn around(self, digit: u32) -> std::ops::Range<u32> {
         let before = (self.0 << (u32::BITS - 1 - digit)).leading_zeros();
         digit - before..(digit + 1 + (self.0 >> digit >> 1).trailing_zeros()).min(DIGITS)
+    }
+
+    /// Where this digit's run was split from its other half, unless that has been split further.
+    fn split_beside(self, digit: u32) -> Option<u32> {
+        let run = self.around(digit);
+        let other = self.around(run.start ^ ((run.end - run.start) % DIGITS));
+        (other != run && other.len() == run.len()).then(|| run.start.max(other.start))
     }
 }
 
@@ -188,7 +197,8 @@ impl Trie {
         leaf.into_iter().flat_map(move |leaf| leaf.tagged(place as u8)).map(|(_, item)| item)
     }
 
-    /// The items of the leaf that covers this hash, and the last hash that it covers.
+    /// The items of the leaf that covers this hash, and the last hash that it covers. If keys
+    /// were removed since a walk's last step, it may begin before that hash, and repeat some items.
     pub(super) fn leaf_at(&self, hash: u64) -> (impl Iterator<Item = &Item>, u64) {
         let (mut link, mut path, mut last) = (&self.root, Path { hash, bits_used: 0 }, u64::MAX);
         while let Link::Branch(runs, node) = link {
@@ -266,6 +276,10 @@ fn change<Head: Copy, Part: Clone, T>(
     })
 }
 
+fn take_children(node: &mut ThinArc<u64, Link>) -> Vec<Link> {
+    change(node, |_, children| children.iter_mut().map(std::mem::take).collect())
+}
+
 /// Keeps a node's first expiry right, once an item that expires at `new_ms` has replaced `old`.
 fn update_earliest(
     earliest_ms: &mut u64,
@@ -280,11 +294,12 @@ fn update_earliest(
 
 impl Link {
     fn set(&mut self, (key, seed): (&[u8], u64), path: Path, item: Option<Item>) -> Option<Item> {
-        if item.is_some() {
+        let is_removal = item.is_none();
+        if !is_removal {
             self.make_room(path, seed);
         }
         let new_ms = item.as_ref().map_or(NEVER_MS, expiry_of);
-        let (old, is_empty) = match self {
+        let old = match self {
             Self::Empty => {
                 *self = Leaf::link(item.map(|item| (path.tag(), item)).into_iter().collect());
                 return None;
@@ -294,7 +309,7 @@ impl Link {
                 let old = children[runs.child_of(path.descend())].set((key, seed), path, item);
                 let all = children.iter().map(Self::earliest_ms);
                 update_earliest(earliest_ms, (old.as_ref(), new_ms), all);
-                (old, children.iter().all(|child| matches!(child, Self::Empty)))
+                old
             }),
             Self::Leaf(leaf) => {
                 let found = leaf.tagged(path.tag()).find(|(_, item)| item.key() == key);
@@ -309,14 +324,53 @@ impl Link {
                     let old = std::mem::replace(&mut slots[slot], item);
                     let all = slots.iter().flatten().map(expiry_of);
                     update_earliest(earliest_ms, (old.as_ref(), new_ms), all);
-                    (old, slots.iter().all(Option::is_none))
+                    old
                 })
             }
         };
-        if is_empty {
-            *self = Self::Empty;
+        if is_removal && old.is_some() {
+            self.give_back_room(path);
         }
         old
+    }
+
+    /// Shrinks a leaf that is mostly empty, or undoes the needless splits on this path.
+    fn give_back_room(&mut self, mut path: Path) {
+        match self {
+            Self::Leaf(leaf) if 3 * leaf.items().count() < leaf.0.slice.len() => {
+                *self = Leaf::link(leaf.take_all());
+            }
+            Self::Branch(runs, node) => {
+                let digit = path.descend();
+                while let Some(middle) = runs.split_beside(digit)
+                    && let high = runs.child_of(middle)
+                    && Self::are_few(&node.slice[high - 1..=high])
+                {
+                    let mut children = take_children(node);
+                    let items = children.drain(high - 1..=high).flat_map(|half| match half {
+                        Self::Leaf(mut leaf) => leaf.take_all(),
+                        _ => Tagged::new(),
+                    });
+                    let joined = Leaf::link(items.collect());
+                    children.insert(high - 1, joined);
+                    *node = ThinArc::from_header_and_iter(node.header.header, children.into_iter());
+                    runs.0 &= !(1 << middle);
+                }
+                if let [only] = &node.slice {
+                    *self = only.clone();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn are_few(halves: &[Self]) -> bool {
+        let count = |half: &Self| match half {
+            Self::Empty => Some(0),
+            Self::Branch(..) => None,
+            Self::Leaf(leaf) => Some(leaf.items().count()),
+        };
+        halves.iter().map(count).sum::<Option<usize>>().is_some_and(|it| it <= JOINED_ITEMS_MAX)
     }
 
     /// Puts a full leaf under a branch, and splits the leaf on this path if that is full and has
@@ -334,8 +388,7 @@ impl Link {
             && node.slice[index].is_full()
         {
             let middle = run.start.midpoint(run.end);
-            let mut children: Vec<_> =
-                change(node, |_, children| children.iter_mut().map(std::mem::take).collect());
+            let mut children = take_children(node);
             let Self::Leaf(leaf) = &mut children[index] else { unreachable!("it is full") };
             let (low, high) = leaf.take_all().into_iter().partition(|(_, item)| {
                 Path { bits_used, ..Path::new(item.key(), seed) }.descend() < middle
@@ -501,7 +554,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: a-thinned-table-keeps-its-leaves"]
     fn a_key_costs_at_most_100_bytes_once_most_others_are_deleted() {
         fn node_bytes(link: &Link) -> usize {
             size_of::<Link>()

@@ -50,8 +50,8 @@ pub(crate) struct Arguments {
     /// Where it serves /metrics, /ready, /can-stop and /healthz.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     http: SocketAddr,
-    /// Writes are refused beyond this much data [default: 4096, or a third of its cgroup's limit
-    /// if that is less].
+    /// Writes are refused beyond this much data [default: 4096, or a third of what its cgroup's
+    /// limit leaves after 80 MiB, if that is less].
     #[arg(long, value_name = "MIB")]
     memory_limit_mib: Option<u32>,
     /// Rests this long between two readings of its data, which find and mend rot [default: 3600].
