@@ -145,6 +145,9 @@ impl Barrier {
         if self.attempts < ATTEMPTS_WITHOUT_PAUSE {
             self.ask();
         } else {
+            if matches!(sign, Some(Sign::Answered(_))) {
+                self.routes.remind_of_epoch(shard, rank);
+            }
             pause::then(&Arc::clone(&self.routes).client, move || self.ask());
         }
     }

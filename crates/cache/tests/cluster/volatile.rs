@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
-use oncue_cache::{Cache, Class, Epoch, Write};
+use oncue_cache::{Cache, Class, Epoch, Session, Write};
 
-use crate::harness::{Cluster, get, write};
+use crate::harness::{Cluster, get, insist, write};
 
 #[test]
 fn a_client_that_has_read_or_written_is_served_after_an_old_folder_repeats_its_epoch() {
@@ -39,15 +39,27 @@ fn a_client_that_has_read_or_written_is_served_after_an_old_folder_repeats_its_e
     }
 }
 
-#[test]
-fn a_client_that_only_reads_is_served_by_a_shard_that_has_forgotten_its_epoch() {
+fn start_with_a_client_of_a_later_epoch() -> (Cluster, Session) {
     let mut cluster = Cluster::stopped(3, 1, |_| {});
     cluster.map.caches[0].class = Class::Volatile;
     cluster.start_all();
     let epoch = cluster.server(0).status().into_iter().find(|it| it.is_volatile).unwrap().epoch;
     let mut map = cluster.map.clone();
     map.caches[0].epochs = vec![Epoch { number: 30_000, ..epoch }].into();
-    assert_eq!(get(&cluster.session_of(Cache::new(&map, "test").unwrap()), "key"), None);
+    let session = cluster.session_of(Cache::new(&map, "test").unwrap());
+    (cluster, session)
+}
+
+#[test]
+fn a_client_that_only_reads_is_served_by_a_shard_that_has_forgotten_its_epoch() {
+    let (_cluster, session) = start_with_a_client_of_a_later_epoch();
+    assert_eq!(get(&session, "key"), None);
+}
+
+#[test]
+fn linearizable_reads_are_served_by_a_shard_that_has_forgotten_their_epoch() {
+    let (_cluster, session) = start_with_a_client_of_a_later_epoch();
+    assert!(insist(|| session.get_linearizable(b"key")).is_none());
 }
 
 #[test]
