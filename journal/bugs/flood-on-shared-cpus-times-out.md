@@ -51,4 +51,6 @@ A flood of pages that mostly read [can also get a third of the answers](../verdi
 
 [Ending the yields](yields-cost-whole-time-slices.md) about halved the audit's timeouts, but three steps of six still had 0.5 to 1.4%. Both marked tests failed about as often as before, with 0.4 to 0.9%. What is left in the trace is threads that are preempted at work, on CPUs that are 73 to 90% busy.
 
+[A later trace](../one-cpu-idles-in-a-flood.md) found one of two CPUs idle while threads queued for the other, and lists nine more trials.
+
 **Test.** `few_writes_time_out_in_a_flood_whose_callers_and_servers_share_their_cpus`, `a_flood_of_large_values_on_two_cpus_has_few_timeouts_and_no_election`.
