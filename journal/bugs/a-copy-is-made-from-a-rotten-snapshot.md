@@ -8,6 +8,8 @@
 
 **Fix.** A replica that leaves or is overruled hands over its state and its unapplied entries. The copy is then read from the device. If its snapshot or its log lacks anything, it gets a snapshot from memory, and a rotten one goes to `damaged/`.
 
+Another model then stopped a server as soon as `cluster drain` said that it could, and 10 of 56 keys were missing again. So SIGTERM waits up to 10 s for these checks.
+
 **Options that were turned down.** To check the copy as it is made would stop the thread that flushes every shard's log. So the thread for snapshots does it, just before the snapshot that takes the replica's place. To write every copy from memory would cost a shard's size on disk, where a link costs nothing.
 
 **Tests.** `a_running_leaver_keeps_the_keys_that_its_snapshot_has_lost`, `an_overruled_replica_keeps_what_has_rotted_in_its_log_or_its_snapshot`.

@@ -1,6 +1,6 @@
 # An export can print an `add` that was refused
 
-**This is still open for a key whose value is lost.**
+**Open.** The export's error names the risk.
 
 **How it showed.** A snapshot had lost its start. The export printed the values of 100 refused `add`s, after the right ones, which they would replace when loaded. It failed, but said only that keys might be missing or out of date.
 
@@ -8,10 +8,10 @@
 
 **Cause.** The log has requests, and not their outcomes. An export runs those after a loss on whatever is left. So `append` and `incr` can also make values that never were, and `replace` and `cas` can store refused ones.
 
-**What is fixed.** A salvaged value stands, unless the log sets, deletes, touches or flushes its key. The first case now prints none of its 100, but rot in the middle of its snapshot still gives the 3 whose keys it takes. The error names the risk. The test is `a_refused_add_does_not_take_the_place_of_a_salvaged_value`. Such a key lacks the appends and counts that came after its snapshot.
+**What was tried and undone.** A salvaged value stood unless the log set, deleted, touched or flushed its key. The first case then printed none of its 100. But another model showed that the flush or delete can itself be in the lost part: the export then dropped 40 saved `add`s, and printed only the erased values. To print both loses less.
 
 **What was built and taken out.** After a loss, a write that depends on its key ran only if that key had since been set or deleted, and a flag ran the others. That printed no refused value in its test. But one rotten batch then hid every later `add` of a new key: all five tests of upgrades lost 12 saved keys that the release before prints from the same damaged log. The lost part may or may not have had the key, and the rest looks the same, so any rule either prints a refused value or drops a saved one.
 
 **What is left to try.** A later format could log outcomes, or hashes of each batch's keys in the next.
 
-**Test.** `a_damaged_log_gives_no_value_that_the_cache_never_had` is expected to fail.
+**Tests.** `a_damaged_log_gives_no_value_that_the_cache_never_had` and `a_refused_add_does_not_take_the_place_of_a_salvaged_value` are expected to fail.

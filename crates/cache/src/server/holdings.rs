@@ -151,6 +151,7 @@ impl Keeper {
         let map = Arc::clone(map);
         shared.map.store(Arc::clone(&map));
         self.wanted = wanted;
+        let _counted = change.departures.first().map(|_| Arc::clone(&shared.copies_to_mend));
         let (coming, estates) = self.release_departing(&change.departures);
 
         // Only on etcd's word, or an empty folder with an old map would void the true disk's proof.

@@ -351,6 +351,17 @@ impl Server {
         }
     }
 
+    /// Waits until each copy that it has just set aside is checked, and mended from memory if it
+    /// had rotted. It blocks for up to `limit`, and says whether they all were.
+    pub fn finish_copies(&self, limit: Duration) -> bool {
+        let is_done = || Arc::strong_count(&self.shared.copies_to_mend) == 1;
+        let give_up_at = oncue::now() + limit;
+        while !is_done() && oncue::now() < give_up_at {
+            thread::sleep(HANDOVER_POLL);
+        }
+        is_done()
+    }
+
     /// Each of its bounds by name, with how much that has turned away. `docs/store.md` lists them.
     pub fn turned_away(&self) -> impl Iterator<Item = (&'static str, u64)> {
         self.shared.turned_away.counts()

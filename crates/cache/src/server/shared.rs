@@ -30,6 +30,8 @@ pub(super) struct Shared {
     pub(super) cluster: String,
     pub(super) name: String,
     pub(super) memory_limit_bytes: u64,
+    /// It has a clone for each copy in `set-aside/` that may still need what is only in memory.
+    pub(super) copies_to_mend: Arc<()>,
     pub(super) slots: Slots,
     pub(super) directory: ArcSwap<Directory>,
     /// The last map that the server has followed.
@@ -77,6 +79,7 @@ impl Shared {
             cluster: map.cluster.clone(),
             name: name.into(),
             memory_limit_bytes: config.memory_limit_bytes,
+            copies_to_mend: Arc::default(),
             slots: Slots::new(Arc::clone(&latest_map), name),
             directory: ArcSwap::from_pointee(directory(map)),
             map: latest_map,

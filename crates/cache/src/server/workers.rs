@@ -41,8 +41,9 @@ pub(super) enum Retired {
 pub(super) enum SnapshotWork {
     /// That of the replica in this slot.
     Save(usize, Box<Snapshot>),
-    /// That of a copy which has just been set aside, if it needs one.
-    Mend(PathBuf, Box<Estate>),
+    /// That of a copy which has just been set aside, if it needs one. It counts among
+    /// [`Shared::copies_to_mend`].
+    Mend(PathBuf, Box<Estate>, Arc<()>),
 }
 
 /// What each of those threads is given.
@@ -75,11 +76,12 @@ impl Worker {
             }
             for (slot, save) in saves.iter_mut().filter(|(_, save)| save.sets_aside) {
                 let id = self.shared.slot(*slot).id;
+                let counted = Arc::clone(&self.shared.copies_to_mend);
                 let Some(copy) = self.insist(|| self.disk.set_replica_aside(id, false)) else {
                     return;
                 };
                 if let Some(estate) = save.estate.take() {
-                    drop(snapshots.send(SnapshotWork::Mend(copy, estate)));
+                    drop(snapshots.send(SnapshotWork::Mend(copy, estate, counted)));
                 }
             }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
@@ -123,7 +125,7 @@ impl Worker {
         for work in queue {
             match work {
                 SnapshotWork::Save(slot, snapshot) => self.write_snapshot(slot, *snapshot),
-                SnapshotWork::Mend(copy, estate) => self.disk.mend_copy(&copy, *estate),
+                SnapshotWork::Mend(copy, estate, _counted) => self.disk.mend_copy(&copy, *estate),
             }
         }
     }

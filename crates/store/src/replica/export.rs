@@ -1,15 +1,15 @@
 //! Getting the keys out of data that no replica will run on again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::eraftpb::Entry;
 
 use super::marks::is_divergent;
 use super::{Disk, Promises, Recovery, Settings};
-use crate::state::{Action, Command, Summary};
+use crate::state::Summary;
 use crate::table::{Item, NEVER_MS};
-use crate::{Change, Epoch, HostClocks, Member, Seen, Snapshot, Value};
+use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Value};
 
 impl Snapshot {
     /// For one that has lost what says how old its keys are. Returns whether these promises say.
@@ -58,34 +58,6 @@ impl Recovery {
         }
         is_whole &= state.summary.index >= recovery.promises.last_index;
         (recovery, is_whole)
-    }
-
-    /// For a salvage of these entries alone. Drops each value that they made only because its key
-    /// seemed absent, as an `add` does, if what is left of their snapshot has that key.
-    pub fn yield_to(&mut self, remains: &Self, entries: &BTreeMap<u64, Entry>) {
-        let commands = entries.values().filter_map(|entry| Command::of(entry).ok()?);
-        let mut overwritten = BTreeSet::new();
-        for command in commands {
-            let Action::Write(request) = command.action else { continue };
-            for write in request.writes {
-                if matches!(write.change, Change::FlushAll(_)) {
-                    return;
-                }
-                // Even a touch can end the snapshot's value.
-                if write.frees_memory()
-                    || matches!(write.change, Change::Set(_) | Change::Restore(_))
-                {
-                    overwritten.insert(write.key);
-                }
-            }
-        }
-        let time_ms = self.state.summary.time_ms;
-        let stands = |item: &Item| item.is_settled() && item.header().expires_ms > time_ms;
-        for item in remains.state.table.items().filter(stands) {
-            if !overwritten.contains(item.key()) {
-                self.state.table.remove(item.key());
-            }
-        }
     }
 
     /// Whether its replica knew that it lacked writes. Its files are sound all the same, since a

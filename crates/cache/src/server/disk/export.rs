@@ -221,27 +221,14 @@ impl Export {
     fn replay(&mut self, shard_id: u64, mut snapshot: Option<Snapshot>, log: ShardLog) {
         let remains = snapshot.take_if(|it| it.lacks_start() && log.promises.is_some());
         // The log could repeat its writes, so its keys are given first, and apart.
-        let remains = remains.zip(log.promises).map(|(mut remains, promises)| {
+        if let Some((mut remains, promises)) = remains.zip(log.promises) {
             remains.take_date_of(&promises);
-            (self.recover(shard_id, Some(remains), ShardLog::default()).0, log.entries.clone())
-        });
-        let (mut recovery, is_whole) = self.recover(shard_id, snapshot, log);
-        if let Some((remains, entries)) = remains {
-            if !is_whole {
-                recovery.yield_to(&remains, &entries);
-            }
-            self.shards.push(remains);
+            self.recover(shard_id, Some(remains), ShardLog::default());
         }
-        self.shards.push(recovery);
+        self.recover(shard_id, snapshot, log);
     }
 
-    /// Also says whether no entry was missing.
-    fn recover(
-        &mut self,
-        shard_id: u64,
-        snapshot: Option<Snapshot>,
-        log: ShardLog,
-    ) -> (Recovery, bool) {
+    fn recover(&mut self, shard_id: u64, snapshot: Option<Snapshot>, log: ShardLog) {
         let (initial, limits) = (Table::new(rand::random()), Limits::default());
         let (member, roster) = Default::default();
         let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
@@ -250,7 +237,7 @@ impl Export {
             self.gaps.push(format!("some of the log of the shard {shard_id:016x} is missing"));
         }
         self.lost += usize::from(recovery.had_lost_data(self.seats.get(&shard_id).copied()));
-        (recovery, is_whole)
+        self.shards.push(recovery);
     }
 }
 

@@ -33,5 +33,8 @@ pub(super) fn drain(Running { host, server, is_draining, .. }: &Running) {
     if !host.drain_with_patience(FINISH_TIME_MAX, SILENCE_MAX) {
         tracing::warn!("some handlers did not finish, so their callers will time out");
     }
+    if !server.finish_copies(FINISH_TIME_MAX.saturating_sub(started.elapsed())) {
+        tracing::warn!("a copy in set-aside/ is unchecked, so it has only what the disk had");
+    }
     tracing::info!(took_ms = started.elapsed().as_millis() as u64, "drained");
 }
