@@ -17,4 +17,4 @@ Such a buffer overflows whenever two pages overlap, so it needs congestion contr
 `uplinks_with_their_usual_buffers_do_not_collapse` and
 `a_network_that_loses_datagrams_and_is_not_full_gets_no_page_shed` hold what has been gained.
 
-**Cost.** Paths to two or more servers that lose over 1% of a caller's datagrams, and have 250 µs of jitter, look full. That caller then sheds pages, also those that need neither server.
+**Cost.** Paths to two or more servers that lose over 1% of a caller's datagrams, and have 250 µs of jitter, look full. That caller then sheds pages, also those that need neither server. That has been [mended in part](lossy-paths-pass-for-a-full-network.md).

@@ -33,3 +33,9 @@ with `a_read_that_was_lost_before_its_caller_heard_of_a_cutoff_above_it_is_refus
 `a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died` and `a_write_that_was_deferred_when_its_server_restarted_runs_once_in_the_new_one`.
 
 **Cost.** A read that was only waiting unheard in a line may be given up, if a cutoff passes it. With the bars, over three seeds, that run answered 4 to 9% fewer calls, for a reason that we have not traced. A second of `swamped` at 1 and 1.5 times its rate answered within 1% of what it had. Not measured on real cores.
+
+**Calls that were never sent.** The protocol ends those as `Busy`, and so does a host whose lane has not started them. By the code, three kinds still count as timeouts.
+
+- The benchmark's generator counts a call that it reaches after its deadline as timed out, for every system, and never hands it over. No outcome of the library's changes that count.
+- A client ends a call as `Timeout` if its deadline has passed before it is handed over, as when a page is sent late. `Client::with_deadline` says so, and a program that tries again after `Busy` needs that to leave its loop.
+- If a lane stalls after it has started a call and before it has sent it, another core ends the call, and cannot know that. Telling it would take a lock for each call.

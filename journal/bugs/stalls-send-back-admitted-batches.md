@@ -21,3 +21,7 @@ This is open.
 The last holds, but its sends cost saturated leaves a quarter to a third more CPU. Four open pages gave 483 and 497 a second against 505, and sixteen gave 453 and 472 against 500. `e8e2f9f9` has it only for short bursts, and was not timed.
 
 **Test.** `a_batch_leaves_half_of_the_limit_for_a_stall`.
+
+**Tried since.** Four simulated servers of four cores ran `narrow` at a quarter of its rate, and stopped for 550 µs in every 7 ms. Of 116,100 calls, 778 were admitted and then late.
+With recalls of 400 µs in bursts of under 5 ms it was 590, and with new batches of 375 µs as well it was 629. That passes the test, so the test alone does not show a mend.
+It also fails `a_lone_call_passes_a_long_page`, `runs_that_a_stall_has_made_late_wait_behind_one_read_and_run_once` and `answers_do_not_wait_long_for_a_read_of_their_batch_that_is_stuck`, and is not shipped.

@@ -163,7 +163,8 @@ pub(crate) const MTU_RAISE_EVERY: Duration = Duration::from_secs(5);
 /// drops only large packets, and mostly not for this long.
 pub(crate) const MTU_FIRST_RAISE_AFTER: Duration = Duration::from_millis(100);
 
-/// The gaps between the checks of a path that loses datagrams double up to this.
+/// The gaps between the checks of a path that loses datagrams double up to this. A slow method's
+/// large requests are followed by a probe this often.
 pub(crate) const MTU_CHECK_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// For an attempt that stays overdue they stop at this, which bounds how long a path that has

@@ -28,7 +28,6 @@ fn a_quiet_callers_large_request_ends_soon_after_its_faults() {
 }
 
 #[test]
-#[ignore = "known bug, at times: single-calls-fail-after-faults"]
 fn no_call_fails_after_faults_that_leave_a_small_path() {
     let errors = [9_102_707, 9_107_374, 9_117_400].map(|seed| run_seed(seed, |_| {}).err());
     assert!(errors.iter().all(Option::is_none), "{errors:?}");

@@ -46,6 +46,11 @@ impl Terms {
         self.timeout.min(self.path + RESPONSE_LEASE)
     }
 
+    /// Whether its method is so slow that `call` cannot afford to wait a silence out.
+    pub(super) fn is_slow_for(&self, call: &Call) -> bool {
+        self.timeout > self.path + call.margin()
+    }
+
     pub(super) fn announce(&self, (now, round_trip_us): (Time, u16), call: &Call) -> Announce {
         Announce {
             attempt: self.number,

@@ -4,6 +4,7 @@
 //! size at which it came, so one exchange tests both directions.
 //!
 //! 1. When datagrams seem lost, or an attempt stays overdue, a small probe asks how many are.
+//!    One also follows a slow method's large request, whose loss would otherwise show too late.
 //! 2. If any, the size in use goes on *trial*. Each round is a probe of that size and then a small
 //!    one, and it counts against the size if only the small one is echoed.
 //! 3. If the trial fails, the session goes on at the least size, and further trials raise that.
@@ -36,6 +37,8 @@ pub(super) struct PathMtu {
     /// Whether the last check found a loss.
     is_lossy: bool,
     check_gap: Duration,
+    /// Until when no probe need follow a slow method's datagrams, if they are within that size.
+    followed: (Time, usize),
     raise_at: Time,
     raise_gap: Duration,
     /// The size that failed, until the outcome of the search has been reported.
@@ -74,6 +77,7 @@ impl PathMtu {
             is_check_open: false,
             is_lossy: false,
             check_gap: Duration::ZERO,
+            followed: (Time::ZERO, 0),
             raise_at: now + MTU_RAISE_EVERY,
             raise_gap: MTU_RAISE_EVERY,
             failed_bytes: None,
@@ -113,6 +117,18 @@ impl PathMtu {
         self.bytes_max = bytes.clamp(DATAGRAM_BYTES_MIN, self.bytes_max);
         self.bytes = self.bytes.min(self.bytes_max);
         self.trial.iter_mut().for_each(|it| it.bytes = it.bytes.min(self.bytes_max));
+    }
+
+    /// A slow method's request has left in datagrams of up to `bytes`. If they are lost, the
+    /// silence passes for its handler's time, unless a small one behind them shows the gap.
+    ///
+    /// This does not count as a check, so it never puts off one that a loss or a stall calls for.
+    pub(super) fn note_slow_request(&mut self, now: Time, bytes: usize) {
+        let (until, followed_bytes) = self.followed;
+        let trusted_bytes = if now < until { followed_bytes } else { DATAGRAM_BYTES_MIN.into() };
+        if bytes > trusted_bytes && self.trial.is_none() {
+            (self.probe_at, self.followed) = (now, (now + MTU_CHECK_GAP_MAX, bytes));
+        }
     }
 
     /// An attempt has stayed overdue. If all that it sends or draws is large, no loss is reported.

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::burst::Burst;
+use super::congestion::UsualQueueing;
 use super::path_mtu::PathMtu;
 use super::unasked::Credit;
 use super::{Origin, Route};
@@ -80,6 +81,7 @@ pub(super) struct Session {
     pub(super) seen: Seen,
     /// How many datagrams its server has said that it missed.
     pub(super) lost_on_the_way_out: u32,
+    pub(super) usual_queueing: UsualQueueing,
     pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
@@ -281,6 +283,7 @@ impl Sessions {
                 unprobed: Window::default(),
                 seen: Seen::default(),
                 lost_on_the_way_out: 0,
+                usual_queueing: UsualQueueing::default(),
                 mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
                 samples: (Duration::MAX, Duration::ZERO),

@@ -142,9 +142,11 @@ impl<T> Caller<T> {
                 open.call.note_own_wait(now, own_wait);
             }
         };
+        let mut has_slow_request = false;
         session.unsent_batch.take_if(|&mut batch| {
             self.batches.pack((now, batch), &mut self.calls, &mut packer, |open, terms| {
                 note_sent(open);
+                has_slow_request |= terms.is_slow_for(&open.call);
                 Frame::Announce { announce: terms.announce((now, round_trip_us), &open.call) }
             })
         });
@@ -168,6 +170,7 @@ impl<T> Caller<T> {
                 attempt.note_first_send(now, &open.call, &self.settings);
             }
             note_sent(open);
+            has_slow_request |= attempt.is_slow_for(&open.call) && attempt.response.is_none();
             let resends = &mut self.counters.resends;
             if !pack_attempt((now, round_trip_us), attempt, &open.call, &mut packer, resends) {
                 attempt.is_sending = true;
@@ -178,6 +181,9 @@ impl<T> Caller<T> {
             packer.frame(Frame::Ping { sent_at: now.stamp() });
         }
         packer.finish();
+        if has_slow_request && let Some(bytes) = transmit.datagrams().map(<[u8]>::len).max() {
+            session.mtu.note_slow_request(now, bytes);
+        }
         self.note_packed(now, key, transmit);
     }
 

@@ -703,15 +703,13 @@ fn one_slow_call_does_not_fill_its_sessions_table_with_those_that_have_finished(
 }
 
 /// Neither path is full: each loses datagrams at any load, and its round trip varies.
-#[test]
-#[ignore = "known bug: lossy-paths-pass-for-a-full-network"]
-fn loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
-    let mut world = World::new(1, Settings::default(), 1);
+fn calls_shed_for_two_bad_paths(seed: u64, loss: f64) -> u64 {
+    let mut world = World::new(seed, Settings::default(), 1);
     let shards = [9999, 9997].map(|port| {
         let route = Arc::new(Route::new(address(port), 0, 0));
         Arc::new(Replicas::new(world.clients[0].origin.clone(), [route]))
     });
-    world.weather.loss = 0.03;
+    world.weather.loss = loss;
     for number in 0..10_000 {
         world.one_way = micros(25 + (number % 100).min(100 - number % 100) * 8);
         let (replicas, priority) =
@@ -719,5 +717,16 @@ fn loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
         world.call_with(0, READ, (50, 8), |call| Call { replicas, priority, ..call });
         world.run_for(micros(100));
     }
-    assert_eq!(world.counters().shed, 0);
+    world.counters().shed
+}
+
+#[test]
+fn loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
+    assert_eq!([1, 2, 3, 4].map(|seed| calls_shed_for_two_bad_paths(seed, 0.03)), [0; 4]);
+}
+
+#[test]
+#[ignore = "known bug: lossy-paths-pass-for-a-full-network"]
+fn heavy_loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
+    assert_eq!(calls_shed_for_two_bad_paths(1, 0.1), 0);
 }

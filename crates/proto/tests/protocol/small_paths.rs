@@ -270,7 +270,6 @@ fn calls_are_answered_in_time_on_a_small_path_that_was_lossy_a_while_ago() {
 
 /// Its handler and a search of the path together need 16 ms of its 20.
 #[test]
-#[ignore = "known bug: single-calls-fail-after-faults"]
 fn the_first_large_call_of_a_slow_method_is_in_time_on_a_path_that_shrank_long_ago() {
     let answered = [ANY, 1450].map(|mtu| {
         let mut world = world(1, 1500);
@@ -285,4 +284,27 @@ fn the_first_large_call_of_a_slow_method_is_in_time_on_a_path_that_shrank_long_a
         world.is_answered(call)
     });
     assert_eq!(answered, [true; 2]);
+}
+
+#[test]
+fn slow_requests_that_fit_a_small_path_draw_few_probes_and_hide_no_loss_of_a_larger_one() {
+    for (method, bytes) in [(READ, 1000), (WRITE, 1000), (READ, 30_000), (WRITE, 30_000)] {
+        let mut world = world(1, 1500);
+        (world.one_way, world.handler_time) = (micros(110), micros(13_000));
+        world.path_mtus = [900, ANY];
+        let mut probes = Vec::new();
+        for fitting_bytes in [8, 8, 600] {
+            let before = world.counters().mtu_probes;
+            for _ in 0..950 {
+                world.call(0, method, (fitting_bytes, 8));
+                world.run_for(micros(1000));
+            }
+            probes.push(world.counters().mtu_probes - before);
+        }
+        assert!(probes[1] == 0 && probes[2] <= 3, "{probes:?}");
+        world.run_for(TIMEOUT);
+        let call = world.call(0, method, (bytes, 8));
+        world.assert_drains();
+        assert!(world.is_answered(call), "{method:?} of {bytes} bytes");
+    }
 }
