@@ -18,3 +18,5 @@ Our guess, which is not traced, is that a stall loses the 10 ms of work, and tha
 **Test.** `pages_that_queue_for_two_thirds_of_their_timeout_are_whole`, `a_request_that_is_deferred_again_is_not_refused_for_the_line_behind_it` and `such_callers_do_not_prolong_an_overload_that_a_flood_began`.
 
 **Cost.** A mild overload of batched calls takes longer to count as lasting: up to 100 ms after its first loss, for an excess of a tenth.
+
+With handlers of a millisecond on one core, [a third of the timeout can be enough](a-short-closed-loop-starves-its-callers.md). That has no test of its own.

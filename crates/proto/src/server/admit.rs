@@ -126,7 +126,10 @@ impl Server {
 
     /// The work that a new request must start behind, if a prompt one would be behind `usual`.
     fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
-        if self.is_excluded(now, key) { Commitment::Deferred } else { usual }
+        let request = &self.requests[key];
+        let gives_way =
+            !request.was_granted && self.gives_way(now, request.target(), &request.announce);
+        if gives_way || self.is_excluded(now, key) { Commitment::Deferred } else { usual }
     }
 
     /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
@@ -268,7 +271,9 @@ impl Server {
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
         if session.has_forgotten(attempt) || attempt == u64::MAX {
-            return self.turn_away(session_key, attempt, Reason::Forgotten);
+            let never_ran = session.turned_away.contains(attempt);
+            let reason = if never_ran { Reason::Full } else { Reason::Forgotten };
+            return self.turn_away(session_key, attempt, reason);
         }
         session.gaps.fill(attempt);
         self.make_record(at, session_key, announce, target)
@@ -287,6 +292,9 @@ impl Server {
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         if !has_room {
             session.forgotten_before = session.forgotten_before.max(attempt + 1);
+            if announce.kind == Kind::Write {
+                session.turned_away.insert(attempt);
+            }
             self.counters.turned_away += 1;
             target.inspect(|&it| self.note_loss(at, it, announce.timeout));
             return self.turn_away(session_key, attempt, Reason::Full);

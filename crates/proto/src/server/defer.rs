@@ -178,8 +178,17 @@ impl Server {
         if now < self.spare_time_at {
             return;
         }
-        let has_acted = !self.backlog.is_over(now, self.settings.queue_target())
-            && (self.recall(now) || self.sessions.hurry_next());
+        let target = self.settings.queue_target();
+        // Datagrams also wait while their core runs handlers, and a few callers can keep that up
+        // for good. So a lane that has emptied its socket has time for a recall now and then.
+        let has_acted = match self.backlog.is_over(now, target) {
+            false => self.recall(now) || self.sessions.hurry_next(),
+            true if self.backlog.is_present(now) || now - self.spared_at < target => false,
+            true => self.recall(now),
+        };
+        if has_acted {
+            self.spared_at = now;
+        }
         let is_done = self.sessions.unhurried.is_empty() && self.line.has_no_deferred();
         self.spare_time_at = match is_done {
             true => Time::NEVER,

@@ -16,7 +16,7 @@
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
 //! | `notes` | one-way messages |
 //! | `stalled` | speaking for a lane that cannot |
-//! | `gaps` | which late attempts may still run |
+//! | `gaps`, `turned_away` | which late attempts may still run; which are known never to have |
 //! | `workers` | what it asks of the host's scheduler, and hands to its cores |
 //! | `drain`, `tally`, `error_code` | stopping; counting |
 
@@ -42,6 +42,7 @@ mod stalled;
 mod tally;
 mod tend;
 mod transmit;
+mod turned_away;
 mod watch;
 mod workers;
 
@@ -91,6 +92,8 @@ pub struct Server {
     line: Line,
     send_queue: SendQueue,
     backlog: Backlog,
+    /// When it last did anything in its spare time.
+    spared_at: Time,
     spare_time_at: Time,
     last_page: LastPage,
     jobs: VecDeque<Job>,
@@ -133,6 +136,7 @@ impl Server {
             line: Line::default(),
             send_queue: SendQueue::default(),
             backlog: Backlog::default(),
+            spared_at: Time::ZERO,
             spare_time_at: Time::NEVER,
             last_page: LastPage::default(),
             jobs: VecDeque::new(),

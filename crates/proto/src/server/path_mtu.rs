@@ -15,6 +15,8 @@ pub(super) struct PathMtu {
     /// The round and the size of the last large probe, until it is echoed.
     large_probe: Option<(u32, usize)>,
     small_probe: Option<u32>,
+    /// The last large probe that came while the lane was behind.
+    passed_over: Option<(u32, usize)>,
 }
 
 impl PathMtu {
@@ -35,7 +37,19 @@ impl PathMtu {
     pub(super) fn note_probe(&mut self, round: u32, bytes: usize) {
         match bytes > DATAGRAM_BYTES_MIN.into() {
             true => self.large_probe = Some((round, bytes)),
-            false => self.small_probe = Some(round),
+            false => {
+                // The small echo alone would say that the path has dropped the large probe.
+                let large_probe = self.passed_over.take_if(|(it, _)| *it == round);
+                self.large_probe = large_probe.or(self.large_probe);
+                self.small_probe = Some(round);
+            }
+        }
+    }
+
+    /// Takes a probe that gets no echo, unless the other of its round does.
+    pub(super) fn pass_over(&mut self, round: u32, bytes: usize) {
+        if bytes > DATAGRAM_BYTES_MIN.into() {
+            self.passed_over = Some((round, bytes));
         }
     }
 

@@ -198,7 +198,9 @@ impl Server {
     /// A run is admitted as its last read would be. Any other verdict is left to `admit`.
     fn place_in_run(&mut self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
         let &Read { session, ref announce, target, was_granted, .. } = read;
-        if !was_granted && self.excludes(now, target, announce) {
+        let waits =
+            || self.excludes(now, target, announce) || self.gives_way(now, target, announce);
+        if !was_granted && waits() {
             return None;
         }
         if let Some((run, job)) = self.reads.last_run.zip(self.jobs.back())

@@ -70,8 +70,11 @@ impl Server {
                         self.settings.versions.nearest_to(version);
                 }
                 // An overload makes every caller probe at once, and each echo draws more probes.
-                Frame::MtuProbe { .. }
-                    if self.backlog.is_over(now, self.settings.queue_target()) => {}
+                Frame::MtuProbe { round }
+                    if self.backlog.is_over(now, self.settings.queue_target()) =>
+                {
+                    self.sessions[session].mtu.pass_over(round, datagram.len());
+                }
                 Frame::MtuProbe { round } => {
                     self.sessions[session].mtu.note_probe(round, datagram.len());
                     self.answer_in_spare_time(now, session);

@@ -16,6 +16,7 @@ use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use super::replies::Replied;
+use super::turned_away::TurnedAway;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
 use crate::wire::{Frame, Header, Incarnation, Mark, Marks, server_incarnation};
@@ -47,6 +48,7 @@ pub(super) struct Session {
     /// it never runs.
     pub(super) forgotten_before: u64,
     pub(super) gaps: Gaps,
+    pub(super) turned_away: TurnedAway,
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
@@ -225,6 +227,7 @@ impl Sessions {
             floor: 0,
             forgotten_before: 0,
             gaps: Gaps::default(),
+            turned_away: TurnedAway::default(),
             swept_to: 0,
             running: 0,
             recalled: Recalled::default(),

@@ -281,3 +281,49 @@ fn a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died() 
     world.assert_drains();
     assert_eq!(calls.map(|call| world.is_refused(call)), [false, true]);
 }
+
+/// Callers that wait for their answers bring a call for each that ends, and a few more are deferred
+/// at the start. The core reads its socket only between turns, so every datagram has waited.
+fn failures_beside_calls_that_fill_each_turn(method: MethodId, cost_us: u64) -> usize {
+    let mut world = world();
+    world.host.workers.set_cost_us(cost_us);
+    let calls_a_turn = 300_u64.div_ceil(cost_us);
+    for turn in 0..100 {
+        world.stall_server(micros(calls_a_turn * cost_us));
+        for _ in 0..calls_a_turn + if turn == 0 { 6 } else { 0 } {
+            world.call_with(0, method, (50, 8), |it| Call { priority: 128, ..it });
+        }
+        world.run_for(micros(calls_a_turn * cost_us));
+        while world.clients[0].caller.open_calls() as u64 > 6 + 2 * calls_a_turn {
+            world.stall_server(micros(cost_us));
+            world.run_for(micros(cost_us));
+        }
+    }
+    world.assert_drains();
+    (0..world.records.len()).filter(|&call| !world.is_answered(call)).count()
+}
+
+#[test]
+fn deferred_requests_are_recalled_although_handlers_keep_each_datagram_waiting() {
+    let failures = [READ, WRITE].map(|method| {
+        [200, 300, 400, 600].map(|cost| failures_beside_calls_that_fill_each_turn(method, cost))
+    });
+    assert_eq!(failures, [[0; 4]; 2]);
+}
+
+#[test]
+fn only_a_higher_class_passes_slow_requests_that_have_waited_for_half_of_their_time() {
+    let passes = |priority, after_us| {
+        let mut world = world();
+        world.host.workers.set_cost_us(600);
+        let call = |()| world.call_with(0, WRITE, (50, 8), |it| Call { priority: 128, ..it });
+        let [.., last] = [(); 24].map(call);
+        world.run_for(micros(after_us));
+        let new = world.call_with(0, WRITE, (50, 8), |it| Call { priority, ..it });
+        world.assert_drains();
+        assert!((0..=new).all(|call| world.is_answered(call)));
+        world.records[new].runs < world.records[last].runs
+    };
+    let ever_passes = |priority| (0..20).any(|step| passes(priority, 10_500 + 30 * step));
+    assert_eq!([200, 250, u8::MAX].map(ever_passes), [false, true, true]);
+}

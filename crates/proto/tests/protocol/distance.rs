@@ -1,6 +1,8 @@
 //! A network whose round trip is milliseconds long.
 
-use oncue_proto::{MESSAGE_BYTES_MAX, Settings};
+use std::time::Duration;
+
+use oncue_proto::{Call, MESSAGE_BYTES_MAX, Settings};
 
 use crate::workers::{READ, WRITE};
 use crate::world::{TIMEOUT, World, micros};
@@ -123,4 +125,19 @@ fn responses_that_fill_a_fifth_of_a_long_path_need_no_grants() {
     assert_eq!(grants_for(1000), 0);
     world.assert_drains();
     assert!((0..world.records.len()).all(|call| world.is_answered(call)));
+}
+
+/// The link carries 10 Mbit/s, so they need under 2 s of their 10.
+#[test]
+#[ignore = "known bug: a-slow-link-wastes-itself"]
+fn large_writes_cross_a_link_that_is_far_slower_than_its_setting() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.byte_time = Duration::from_nanos(800);
+    world.warm_up();
+    let deadline = world.now + Duration::from_secs(10);
+    let call = |()| world.call_with(0, WRITE, (1_000_000, 8), |it| Call { deadline, ..it });
+    let calls = [(); 2].map(call);
+    world.run_for(Duration::from_secs(10));
+    let (answered, sent_bytes) = (calls.map(|call| world.is_answered(call)), world.sent[0].1);
+    assert!(answered == [true; 2] && sent_bytes < 6_000_000, "{answered:?}, {sent_bytes} bytes");
 }

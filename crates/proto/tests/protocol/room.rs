@@ -220,3 +220,16 @@ fn handlers_that_never_end_leave_room_for_the_other_methods_of_their_service() {
     world.run_for(SECOND);
     assert_eq!(held_bytes(&world), held + MIB, "the read alone should have been let in");
 }
+
+#[test]
+fn every_write_that_finds_its_table_full_is_refused() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    world.handler_time = micros(2_000_000);
+    let call = |_| world.call_with(0, WRITE, (8, 8), within(&world, micros(9_000_000)));
+    let calls = Vec::from_iter((0..20_000).map(call));
+    world.run_for(micros(9_000_000));
+    let (refused, others): (Vec<_>, Vec<_>) = calls.iter().partition(|&&it| world.is_refused(it));
+    assert_eq!(others.iter().filter(|&&call| !world.is_answered(call)).count(), 0);
+    assert!(refused.len() > 1000 && refused.iter().all(|&it| world.records[it].runs.is_empty()));
+}

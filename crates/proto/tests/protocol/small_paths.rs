@@ -308,3 +308,22 @@ fn slow_requests_that_fit_a_small_path_draw_few_probes_and_hide_no_loss_of_a_lar
         assert!(world.is_answered(call), "{method:?} of {bytes} bytes");
     }
 }
+
+#[test]
+fn a_healed_path_is_found_by_a_lane_that_is_behind_for_the_large_probe_and_not_for_the_small() {
+    let mut world = world(1, 1500);
+    world.path_mtus = [1400; 2];
+    keep_calling(&mut world, Duration::from_secs(1));
+    // This acknowledges the patient calls, so the session is silent until a try is due.
+    world.warm_up();
+    world.run_for(Duration::from_secs(6));
+    world.path_mtus = [ANY; 2];
+    world.call(0, READ, (8, 8));
+    world.run_for(micros(60));
+    // Each round's two probes are read together, so the first has more behind it.
+    for _ in 0..100 {
+        world.stall_server(micros(100));
+        world.run_for(micros(100));
+    }
+    assert_eq!(mtu_in_use(&mut world), 1500);
+}

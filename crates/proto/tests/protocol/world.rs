@@ -83,6 +83,9 @@ pub(crate) struct World {
     /// Whether a write may be told that there was no room for its response.
     pub(crate) may_lack_room: bool,
     pub(crate) one_way: Duration,
+    /// How long a byte takes on the link to the server, which queues up to 400 ms of them.
+    pub(crate) byte_time: Duration,
+    link_free_at: Time,
     /// How long a handler takes when there are any number of cores.
     pub(crate) handler_time: Duration,
     pub(crate) clients: Vec<Client>,
@@ -174,6 +177,8 @@ impl World {
             reverses_answers: false,
             may_lack_room: false,
             one_way: ONE_WAY,
+            byte_time: Duration::ZERO,
+            link_free_at: Time::ZERO,
             handler_time: HANDLER,
             records: Vec::new(),
             sent: Default::default(),
@@ -524,11 +529,19 @@ impl World {
             if datagram.len() + 28 > self.path_mtus[direction] {
                 continue;
             }
+            let mut sent_at = self.now;
+            if direction == 0 {
+                if self.link_free_at > self.now + micros(400_000) {
+                    continue;
+                }
+                sent_at = self.link_free_at.max(self.now) + self.byte_time * datagram.len() as u32;
+                self.link_free_at = sent_at;
+            }
             let Weather { loss, duplicate, delay, .. } = self.weather;
             for _ in 0..1 + usize::from(self.random.random_bool(duplicate)) {
                 let longest_us = if self.random.random_bool(0.1) { 200_000 } else { 2_000 };
                 let late_us = u64::from(self.random.random_bool(delay)) * longest_us;
-                let at = self.now + self.one_way + micros(self.random.random_range(0..=late_us));
+                let at = sent_at + self.one_way + micros(self.random.random_range(0..=late_us));
                 let order =
                     self.wire.range(..=(at, u64::MAX)).next_back().map_or(0, |(key, _)| key.1 + 1);
                 if !self.random.random_bool(loss) {
