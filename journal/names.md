@@ -35,6 +35,15 @@ For the same reason an empty answer from DNS, or an empty list in a file, change
 **The system's resolver** is asked once a second, in place of a DNS library that would honour lifetimes. It already knows the
 machine's search domains and `/etc/hosts`, and retries over TCP when 100 addresses do not fit in a datagram.
 
+## The rules of a division
+
+Four sets of fixes to the choice of the number of shards each left a twin of their bug, since each guarded one path. These rules replace those guards.
+
+1. Absent hosts are waited for by [one clock, which runs only while etcd is heard](bugs/a-withdrawal-counts-an-outage.md).
+2. A host that withdraws decides nothing. It may put back what it knows, and call the roll.
+3. [No withdrawal cuts short the time of vanished hosts](bugs/a-spare-gives-up-its-division.md) that could make their division whole.
+4. [Every division gets a date](bugs/a-change-in-a-trial-is-never-dated.md) once it has been whole for 20 s, however it came into use.
+
 ## The proof
 
 [Lanternway](../examples/lanternway/src/main.rs) builds 10,000 pages one at a time, each in two rounds and within 50 ms, while a leaf is killed, another added and a third drained.

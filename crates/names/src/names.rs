@@ -97,7 +97,8 @@ impl Names {
 }
 
 /// A host's word that it serves some shards. Drop it before the host drains, to withdraw that.
-/// Dropping waits up to a second for etcd. The host goes on answering for those shards until it
+/// Dropping waits for etcd until that has been silent for a second, and for callers to be moved if
+/// another number of shards is waiting. The host goes on answering for those shards until it
 /// stops, or announces others. A new host at its address declines them until it has announced them.
 #[must_use = "dropping an announcement withdraws it"]
 pub struct Announcement {

@@ -1,12 +1,18 @@
 //! The addresses of a list's names. DNS is asked on other threads, since it may take minutes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-/// For each look. A name is not asked for again while its lookup is open.
-const THREADS_MAX: usize = 16;
+use parking_lot::Mutex;
+
+/// So many threads are started at each step, for as long as names are waiting for one.
+const THREADS_A_STEP: usize = 16;
+const STEP: Duration = Duration::from_millis(25);
+/// Each has a socket open. A name is not asked for again while its lookup is open.
+const THREADS_MAX: usize = 256;
 /// A thread waits for the next look if there are more.
 const ANSWERS_MAX: usize = 4096;
 
@@ -16,21 +22,26 @@ type Answer = (String, Result<Vec<SocketAddr>, String>);
 struct Known {
     /// Those of its last answer, each with the look at which the name came to have it.
     addresses: BTreeMap<SocketAddr, u64>,
-    was_answered: bool,
+    /// The look that took that answer.
+    answered_at: Option<u64>,
     problem: Option<String>,
 }
 
 pub(crate) struct Resolver {
     known: BTreeMap<String, Known>,
     open: BTreeSet<String>,
+    /// Those open names that no thread has taken yet. Each thread holds a clone.
+    queue: Arc<Mutex<VecDeque<String>>>,
+    resolve: fn(&str) -> std::io::Result<Vec<SocketAddr>>,
     looks: u64,
     answers: (SyncSender<Answer>, Receiver<Answer>),
 }
 
 impl Resolver {
     pub(crate) fn new() -> Self {
-        let (known, open) = Default::default();
-        Self { known, open, looks: 0, answers: sync_channel(ANSWERS_MAX) }
+        let (known, open, queue) = Default::default();
+        let resolve = |name: &str| name.to_socket_addrs().map(Vec::from_iter);
+        Self { known, open, queue, resolve, looks: 0, answers: sync_channel(ANSWERS_MAX) }
     }
 
     pub(crate) fn addresses(&self, name: &str) -> impl Iterator<Item = SocketAddr> {
@@ -45,24 +56,30 @@ impl Resolver {
     ) -> Result<(), String> {
         self.looks += 1;
         self.known.retain(|name, _| names.contains(name));
-        let mut questions = Vec::new();
         for name in names {
             self.known.entry(name.clone()).or_default();
             match name.parse() {
                 Ok(address) => self.take((name.clone(), Ok(vec![address]))),
-                Err(_) if self.open.insert(name.clone()) => questions.push(name.clone()),
+                Err(_) if self.open.insert(name.clone()) => {
+                    self.queue.lock().push_back(name.clone())
+                }
                 Err(_) => {}
             }
         }
-        questions.chunks(questions.len().div_ceil(THREADS_MAX).max(1)).for_each(|it| self.ask(it));
-        while !self.open.is_empty()
-            && let Ok(answer) = self.answers.1.recv_timeout(deadline - Instant::now())
-        {
-            self.take(answer);
+        let mut asked = Ok(());
+        while !self.open.is_empty() && Instant::now() < deadline {
+            asked = self.ask();
+            let until = deadline.min(Instant::now() + STEP);
+            while !self.open.is_empty()
+                && let Ok(answer) = self.answers.1.recv_timeout(until - Instant::now())
+            {
+                self.take(answer);
+            }
         }
         self.drop_reused();
+        asked.map_err(|error| error.to_string())?;
         let trouble = self.known.iter().find_map(|(name, known)| {
-            let silence = (!known.was_answered).then_some("no answer yet");
+            let silence = known.answered_at.is_none().then_some("no answer yet");
             Some((name, known.problem.as_deref().or(silence)?))
         });
         let advice = "check DNS, and that it is written as NAME:PORT or IP:PORT";
@@ -70,17 +87,20 @@ impl Resolver {
             .map_or(Ok(()), |(name, why)| Err(format!("cannot resolve {name} ({why}); {advice}")))
     }
 
-    fn ask(&mut self, names: &[String]) {
-        let (own, answers) = (names.to_vec(), self.answers.0.clone());
-        let started = crate::spawn("oncue-dns", move || {
-            let _ = own.into_iter().try_for_each(|name| {
-                let found = name.to_socket_addrs().map(Vec::from_iter);
-                answers.send((name, found.map_err(|error| error.to_string())))
-            });
-        });
-        if let Err(error) = started {
-            names.iter().for_each(|name| self.take((name.clone(), Err(error.to_string()))));
-        }
+    /// A silent name holds up its thread, so the others need more.
+    fn ask(&self) -> Result<(), crate::Error> {
+        let room = THREADS_MAX + 1 - Arc::strong_count(&self.queue);
+        let wanted = self.queue.lock().len().min(THREADS_A_STEP).min(room);
+        (0..wanted).try_for_each(|_| {
+            let (queue, answers, resolve) =
+                (Arc::clone(&self.queue), self.answers.0.clone(), self.resolve);
+            crate::spawn("oncue-dns", move || {
+                let _ = std::iter::from_fn(|| queue.lock().pop_front()).try_for_each(|name| {
+                    let found = resolve(&name).map_err(|error| error.to_string());
+                    answers.send((name, found))
+                });
+            })
+        })
     }
 
     fn take(&mut self, (name, found): Answer) {
@@ -90,7 +110,7 @@ impl Resolver {
         if let Ok(addresses) = found {
             let since = |address| (address, *known.addresses.get(&address).unwrap_or(&self.looks));
             known.addresses = addresses.into_iter().map(since).collect();
-            known.was_answered = true;
+            known.answered_at = Some(self.looks);
         }
     }
 
@@ -101,7 +121,45 @@ impl Resolver {
             latest.entry(address).and_modify(|it| *it = since.max(*it)).or_insert(since);
         }
         for known in self.known.values_mut().filter(|known| known.problem.is_some()) {
-            known.addresses.retain(|address, since| *since == latest[address]);
+            known.addresses.retain(|address, _| Some(latest[address]) <= known.answered_at);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failing_name_loses_only_an_address_that_another_got_after_its_last_answer() {
+        // Each look says which of two names answer, both with one address.
+        let is_kept = |looks: &[[bool; 2]]| {
+            let mut resolver = Resolver::new();
+            for answers in looks {
+                resolver.looks += 1;
+                for (name, answers) in ["a", "b"].map(String::from).into_iter().zip(answers) {
+                    resolver.known.entry(name.clone()).or_default();
+                    let found = answers.then(|| vec![([10, 0, 0, 1], 1).into()]);
+                    resolver.take((name, found.ok_or_else(String::new)));
+                }
+                resolver.drop_reused();
+            }
+            resolver.addresses("a").count() == 1
+        };
+        assert!(is_kept(&[[true, false], [true, true], [false, false], [false, true]]));
+        assert!(!is_kept(&[[true, false], [false, true]]));
+    }
+
+    #[test]
+    fn silent_names_hold_up_no_other() {
+        // No name is answered until all have been asked for.
+        static ALL: std::sync::Barrier = std::sync::Barrier::new(48);
+        let resolve = |_: &str| {
+            ALL.wait();
+            Ok(Vec::new())
+        };
+        let names = Vec::from_iter((0..48).map(|it| format!("h{it}")));
+        let deadline = Instant::now() + Duration::from_secs(30);
+        Resolver { resolve, ..Resolver::new() }.look(names.iter().collect(), deadline).unwrap();
     }
 }

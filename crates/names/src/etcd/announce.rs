@@ -1,6 +1,6 @@
 //! Keeping a host's key in etcd.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use oncue::Serving;
+use oncue_etcd::Etcd;
 use oncue_etcd::api::{Client, Compare, Event, KeyValue, Keys, Status, Step, Txn};
 
 use super::division::{self, Division, Occasion};
@@ -17,9 +18,12 @@ use super::watcher::{Listener, Subscription};
 use super::{LEASE_TIME, Lease, Registry};
 use crate::{Error, Shards};
 
-/// A host that has left a gap waits this long for callers to be moved, before it drains.
-const ROLL_CALL_TIME: Duration = Duration::from_millis(500);
-const ROLL_CALL_STEP: Duration = Duration::from_millis(20);
+/// A host that has left a gap looks so often whether callers have been moved, before it drains.
+/// That takes half a second, and longer at a slow etcd, as a roll call does.
+const ROLL_CALL_LOOKS: u32 = 40;
+/// The process's lease is not renewed meanwhile.
+const ROLL_CALL_TIME_MAX: Duration = Duration::from_secs(5);
+const ROLL_CALL_STEP: Duration = Duration::from_millis(12);
 
 impl Registry {
     pub(crate) fn announce(
@@ -42,7 +46,7 @@ impl Registry {
             answered: Cell::default(),
             checked_on: Cell::default(),
             has_written: Cell::default(),
-            division: Cell::default(),
+            division: RefCell::default(),
         });
         for (key, on_call) in keys.into_iter().zip([None, Some((is_on_call, self.keeper.clone()))])
         {
@@ -97,7 +101,7 @@ pub(super) struct Entry {
     checked_on: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
     has_written: Cell<bool>,
-    division: Cell<Division>,
+    division: RefCell<Division>,
 }
 
 impl Entry {
@@ -107,15 +111,13 @@ impl Entry {
 
     /// etcd has just renewed the lease.
     pub(super) fn note_contact(&self) {
-        let mut division = self.division.get();
-        division.note_contact(Instant::now());
-        self.division.set(division);
+        self.division.borrow_mut().note_contact(Instant::now());
     }
 
     pub(super) fn needs_check(&self, lease: i64) -> bool {
         self.is_in_doubt.load(SeqCst)
             || self.checked_on.get() != Some(lease)
-            || self.division.get().needs_look(Instant::now())
+            || self.division.borrow().needs_look(Instant::now())
     }
 
     /// Replaces a key that has been deleted or overwritten, and learns which division is in use.
@@ -146,19 +148,18 @@ impl Entry {
         self.checked_on.set(Some(lease));
         if let Some(serving) = self.serving.upgrade() {
             // A caller that cannot reach etcd may still use a division that the others have left.
-            serving.require_changes(self.division.get().changes_needed(self.shards.count));
+            serving.require_changes(self.division.borrow().changes_needed(self.shards.count));
         }
         Ok(())
     }
 
     fn note_if_on_call(&self) {
-        self.is_on_call.store(self.division.get().is_other_than(self.shards.count), SeqCst);
+        self.is_on_call.store(self.division.borrow().is_other_than(self.shards.count), SeqCst);
     }
 
     /// The host whose answer makes its division whole moves the callers there.
     async fn answer_roll_call(&self, client: &Client, lease: i64) -> Result<(), Status> {
-        let division = self.division.get();
-        let roll_call = division.roll_call.filter(|_| division.is_other_than(self.shards.count));
+        let roll_call = self.division.borrow().to_answer(self.shards.count);
         if roll_call.is_some() && roll_call != self.answered.get() {
             let write = Step::put(&self.key, encode(&self.shards), Some(lease));
             client.txn(Txn::new(Compare::lease_in(&self.key, own_leases(lease)), [write])).await?;
@@ -188,21 +189,28 @@ impl Entry {
         // A key that is gone counts as having no lease.
         let otherwise = vec![Step::txn(write_if_on(0..1))];
         client.txn(Txn { otherwise, ..write_if_on(own_leases(held)) }).await?;
-        self.settle(client, Occasion::Change { replaced: None }).await?;
+        self.settle(client, Occasion::Leaving).await
+    }
+
+    /// Returns when the roll call that a withdrawal found or made has ended, or has had its time.
+    pub(super) fn await_roll_call(&self, etcd: &Etcd, on_answer: impl Fn()) {
         let (key, since) = (format!("{}/{}", self.folder, division::KEY), Instant::now());
-        let mut roll_call = self.division.get().roll_call;
-        while roll_call.is_some() && since.elapsed() < ROLL_CALL_TIME {
-            tokio::time::sleep(ROLL_CALL_STEP).await;
-            roll_call =
-                client.get(Keys::one(&key)).await?.pairs.iter().find_map(division::roll_call);
+        let mut roll_call = self.division.borrow().roll_call;
+        for _ in 0..ROLL_CALL_LOOKS {
+            if roll_call.is_none() || since.elapsed() > ROLL_CALL_TIME_MAX {
+                break;
+            }
+            on_answer();
+            std::thread::sleep(ROLL_CALL_STEP);
+            let found = etcd.call(async |client| client.get(Keys::one(&key)).await);
+            roll_call = found.ok().and_then(|it| it.pairs.iter().find_map(division::roll_call));
         }
-        Ok(())
     }
 
     async fn settle(&self, client: &Client, occasion: Occasion) -> Result<(), Status> {
-        let mut division = self.division.get();
+        let mut division = self.division.borrow().clone();
         let result = division.settle(client, (&self.folder, self.shards.count), occasion).await;
-        self.division.set(division);
+        self.division.replace(division);
         self.note_if_on_call();
         result
     }

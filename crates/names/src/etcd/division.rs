@@ -8,14 +8,24 @@
 //! is made anew is *on trial*, and gives way to any that a host remembers as whole. Of two trials,
 //! the earlier stands, since etcd may also have been restored. And a host's key outlives it, so a
 //! change begins with a *roll call*, which the waiting hosts answer by writing their keys again.
+//!
+//! These rules hold throughout:
+//!
+//! 1. Absent hosts are waited for by the [`Clock`]. Only an answer's age is in real time.
+//! 2. A host that withdraws decides nothing. It may put back what it knows, and call the roll.
+//! 3. No withdrawal cuts short the time of vanished hosts that could make their division whole.
+//! 4. However a division came into use, it gets a date once it has been whole for a trial's time.
+//!    Until then one that etcd has lost outranks it, and afterwards none does.
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use oncue_etcd::api::{Client, Compare, KeyValue, Keys, Status, Step, Txn};
 use serde::{Deserialize, Serialize};
 
+use super::clock::Clock;
 use super::follow::{host, shards};
-use super::{LEASE_TIME, RENEWAL_WAIT_MAX, listing_delay};
+use super::heard::Heard;
+use super::{LEASE_TIME, listing_delay};
 use crate::table::{Listing, best_count, whole_counts};
 use crate::{SHARDS_MAX, Shards};
 
@@ -25,7 +35,11 @@ pub(super) const KEY: &str = "shards";
 pub(super) const NEW_KEY: &str = "new";
 /// Hosts that can reach an emptied etcd are back by then.
 pub(super) const RETURN_TIME: Duration = Duration::from_secs(5);
-/// An answer outlives its host too, so a roll call that may be older than this is made again.
+/// This one has the number of a division that was put back, while its hosts have time to return.
+const LOST_KEY: &str = "lost";
+/// A count of changes from here on is a date.
+const DATE_MIN: u32 = 1_000_000_000;
+/// An answer outlives its host too, so the roll is called again if one may be older than this.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 pub(super) fn is_named(pair: &KeyValue, name: &str) -> bool {
@@ -65,7 +79,7 @@ fn listed_after(pairs: &[KeyValue], revision: i64) -> Listing {
 /// returns too late take all callers back to the older one, even if that has a gap.
 fn changes_after_trial() -> u32 {
     let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    u32::try_from(seconds).unwrap_or(0).max(1)
+    u32::try_from(seconds).unwrap_or(0).max(DATE_MIN)
 }
 
 /// The division in use.
@@ -89,20 +103,6 @@ pub(super) fn agreed(pair: &KeyValue) -> Option<Agreed> {
     Some(record(pair)?.agreed)
 }
 
-/// When etcd last answered. No host can return while it is down, so that time must not count.
-#[derive(Clone, Copy, Default)]
-struct Contact(Option<Instant>);
-
-impl Contact {
-    /// Moves the starts of `waits` on by as much as this answer is overdue. If they began again,
-    /// they would never end at a slow etcd.
-    fn note(&mut self, now: Instant, waits: [&mut Option<Instant>; 2]) {
-        let Some(last) = self.0.replace(now) else { return };
-        let silence = (now - last).saturating_sub(RENEWAL_WAIT_MAX);
-        waits.into_iter().flatten().for_each(|since| *since = now.min(*since + silence));
-    }
-}
-
 /// What the hosts have told a caller to use.
 #[derive(Default)]
 pub(super) struct Told {
@@ -111,14 +111,9 @@ pub(super) struct Told {
     doubted_since: Option<Instant>,
     /// Since when it has named another division that is whole, but on trial.
     on_trial_since: Option<Instant>,
-    contact: Contact,
 }
 
 impl Told {
-    pub(super) fn note_contact(&mut self, now: Instant) {
-        self.contact.note(now, [&mut self.doubted_since, &mut self.on_trial_since]);
-    }
-
     /// If etcd has lost a change, the hosts that know of it get time to put it back. They may be
     /// unable to reach it, so even then the caller leaves them only for a whole division.
     pub(super) fn hear(&mut self, now: Instant, (listing, found): (&Listing, Option<Agreed>)) {
@@ -130,7 +125,9 @@ impl Told {
             };
             let mut has_lasted = now >= *self.doubted_since.get_or_insert(now) + LEASE_TIME;
             // Its hosts say when a trial is over, unless they are of a release that has none.
-            let is_on_trial = found.is_some_and(|it| it.changes == 0 && it.count != known.count);
+            let passed = if known.changes < DATE_MIN { 1 } else { DATE_MIN };
+            let is_on_trial =
+                found.is_some_and(|it| it.changes < passed && it.count != known.count);
             self.on_trial_since =
                 (is_on_trial && is_usable).then(|| self.on_trial_since.unwrap_or(now));
             has_lasted &= self.on_trial_since.is_none_or(|since| now >= since + 2 * LEASE_TIME);
@@ -149,12 +146,14 @@ pub(super) enum Occasion {
     Routine,
     /// It has found its own key gone. Those of others may be, too.
     Returning,
-    /// It is coming or going on purpose. `replaced` is the number of shards that it has left.
+    /// It has just come. `replaced` is the number of shards that its address had before.
     Change { replaced: Option<usize> },
+    /// It has withdrawn.
+    Leaving,
 }
 
 /// One host's part in keeping the key.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Division {
     /// What the key last said, to put back if etcd loses it or goes back in time.
     agreed: Option<Agreed>,
@@ -164,42 +163,56 @@ pub(super) struct Division {
     is_unfinished: bool,
     /// Since when that division has had a gap while another was whole.
     behind_since: Option<Instant>,
+    /// When this host last saw a sign that the gap was left on purpose. Keys that show it may be
+    /// overwritten before another division is whole.
+    given_up_at: Option<Instant>,
+    /// The hosts that this one has seen while it was waiting to be used.
+    heard: Heard,
+    /// The division that it last saw in use with no [`LOST_KEY`], and whose hosts it thus knows.
+    watched: Option<usize>,
+    /// Hosts that have vanished, and still have time, may close the gap.
+    may_be_whole: bool,
     /// When to look whether the hosts in use have died, if this one is waiting to be used, or
     /// whether an unfinished division has become whole.
     look_at: Option<Instant>,
-    /// Since when this host's division has been whole, while it is on trial.
+    /// Since when this host's division has been whole, while it has no date.
     whole_since: Option<Instant>,
     /// The revision of the roll call that was open at the last look.
     pub(super) roll_call: Option<i64>,
-    /// The last look that did not find that roll call, which is thus younger.
-    called_after: Option<Instant>,
+    /// The last look that found no answer to that roll call. All are thus younger.
+    answered_after: Option<Instant>,
     looked_at: Option<Instant>,
     /// How often this host has made it again. Each doubles its time, so that a slow one ends.
     repeats: u32,
-    contact: Contact,
+    clock: Clock,
 }
 
 impl Division {
     pub(super) fn note_contact(&mut self, now: Instant) {
-        self.contact.note(now, [&mut self.whole_since, &mut self.behind_since]);
+        self.clock.tick(now);
     }
 
-    pub(super) fn needs_look(self, now: Instant) -> bool {
-        self.look_at.is_some_and(|look_at| look_at <= now) || self.has_passed_trial(now)
+    pub(super) fn needs_look(&self, now: Instant) -> bool {
+        self.look_at.is_some_and(|look_at| look_at <= now) || self.has_passed_trial()
     }
 
     /// The hosts of any other division have then had their time to return.
-    fn has_passed_trial(self, now: Instant) -> bool {
-        self.whole_since.is_some_and(|since| now >= since + LEASE_TIME)
+    fn has_passed_trial(&self) -> bool {
+        self.whole_since.is_some_and(|since| self.clock.time >= Some(since + LEASE_TIME))
     }
 
-    pub(super) fn is_other_than(self, count: usize) -> bool {
+    /// The roll call that a host with this number of shards should answer.
+    pub(super) fn to_answer(&self, count: usize) -> Option<i64> {
+        self.roll_call.filter(|_| self.is_other_than(count) && !self.may_be_whole)
+    }
+
+    pub(super) fn is_other_than(&self, count: usize) -> bool {
         self.agreed.is_some_and(|it| it.count != count)
     }
 
     /// The fewest changes that a caller must have heard of to be right in using this number of
     /// shards. Callers hear of a change before hosts do, so one that knows more is believed.
-    pub(super) fn changes_needed(self, count: usize) -> u32 {
+    pub(super) fn changes_needed(&self, count: usize) -> u32 {
         self.agreed.filter(|it| it.count != count).map_or(0, |it| it.changes.saturating_add(1))
     }
 
@@ -213,8 +226,9 @@ impl Division {
         let key = format!("{folder}/{KEY}");
         // Only the hosts that are waiting for others list all the keys as a routine.
         if occasion == Occasion::Routine
+            && !self.is_other_than(own)
             && !self.is_unfinished
-            && !self.has_passed_trial(Instant::now())
+            && !self.has_passed_trial()
         {
             let found = client.get(Keys::one(&key)).await?.pairs.iter().find_map(agreed);
             if found == self.agreed && found.is_some_and(|it| it.count == own) {
@@ -240,18 +254,26 @@ impl Division {
             if self.agreed.is_none() && next.agreed.count > 1 {
                 let lease = client.grant_lease(None, RETURN_TIME).await?;
                 writes.push(Step::put(&format!("{folder}/{NEW_KEY}"), "", Some(lease)));
+            } else if self.agreed.is_some_and(|it| it.contradicts(pairs.iter().find_map(agreed))) {
+                let lease = client.grant_lease(None, LEASE_TIME).await?;
+                let count = next.agreed.count.to_string();
+                writes.push(Step::put(&format!("{folder}/{LOST_KEY}"), count, Some(lease)));
             }
             if client.txn(Txn::new([unchanged], writes)).await?.has_succeeded {
                 self.is_unfinished |= self.agreed.is_none();
-                (self.agreed, self.behind_since) = (Some(next.agreed), None);
-                self.trial_ms = next.trial_ms;
+                (self.agreed, self.trial_ms) = (Some(next.agreed), next.trial_ms);
+                (self.behind_since, self.given_up_at) = (None, None);
             }
         }
     }
 
-    fn note_roll_call(&mut self, now: Instant, roll_call: Option<i64>) {
-        if roll_call != self.roll_call {
-            self.called_after = self.looked_at;
+    fn note_roll_call(&mut self, now: Instant, pairs: &[KeyValue]) {
+        let roll_call = pairs.iter().find_map(roll_call);
+        let written = listed_after(pairs, roll_call.unwrap_or(i64::MAX));
+        if written.values().all(|it| it.served.is_empty()) {
+            self.answered_after = Some(now);
+        } else if roll_call != self.roll_call {
+            self.answered_after = self.looked_at;
         }
         if roll_call.is_none() {
             self.repeats = 0;
@@ -259,18 +281,36 @@ impl Division {
         (self.roll_call, self.looked_at) = (roll_call, Some(now));
     }
 
+    /// Only a waiting host looks often enough to know who has vanished, and when.
+    fn note_hosts(&mut self, now: Instant, pairs: &[KeyValue], listing: &Listing, own: usize) {
+        if !self.is_other_than(own) {
+            self.heard = Heard::default();
+        }
+        self.heard.replace(now, listing.clone());
+        let count = pairs.iter().find_map(agreed).map(|it| it.count);
+        let lost = pairs.iter().find(|it| is_named(it, LOST_KEY));
+        let lost = lost.and_then(|it| str::from_utf8(&it.value).ok()?.parse().ok());
+        if count.is_some() && count != lost {
+            self.watched = count;
+        }
+        let whole = whole_counts(&self.heard.listing(now));
+        self.may_be_whole = count != self.watched || count.is_some_and(|it| whole.contains(&it));
+    }
+
     /// What to write, if anything.
     fn plan(
         &mut self,
-        now: Instant,
+        real_now: Instant,
         pairs: &[KeyValue],
         own: usize,
         mut occasion: Occasion,
     ) -> Option<Record> {
         let (listing, found) = (listed_after(pairs, 0), pairs.iter().find_map(agreed));
-        self.note_roll_call(now, pairs.iter().find_map(roll_call));
+        let (now, is_leaving) = (self.clock.tick(real_now), occasion == Occasion::Leaving);
+        self.note_roll_call(real_now, pairs);
+        self.note_hosts(now, pairs, &listing, own);
         if self.roll_call.is_some() {
-            // Whoever made it has found that the old hosts get no more time.
+            // Whoever made it has found the old division given up, or its time over.
             occasion = Occasion::Change { replaced: found.map(|it| it.count) };
         }
         let trial_ms = pairs.iter().find_map(record).and_then(|it| it.trial_ms);
@@ -288,31 +328,32 @@ impl Division {
             self.trial_ms = trial_ms;
         }
         let trusted = found.filter(|_| found == self.agreed);
-        let is_on_trial = trusted == Some(Agreed { count: own, changes: 0 });
-        self.whole_since = (is_on_trial && whole_counts(&listing).contains(&own))
+        let needs_date = trusted.is_some_and(|it| it.count == own && it.changes < DATE_MIN);
+        self.whole_since = (needs_date && !is_leaving && whole_counts(&listing).contains(&own))
             .then(|| self.whole_since.unwrap_or(now));
         let agreed = match (next, trusted, self.roll_call) {
             (Some(_), Some(agreed), None) => return Some(self.record_of(agreed, true)),
-            (Some(next), Some(agreed), Some(revision)) => {
+            (Some(next), Some(agreed), Some(_)) => {
+                // A key that is put back passes for an answer, so only a waiting host judges.
+                let revision = self.to_answer(own)?;
                 let count = *whole_counts(&listed_after(pairs, revision)).last()?;
                 let time = ANSWER_TIME * 2_u32.saturating_pow(self.repeats);
-                if self.called_after.is_none_or(|after| now - after > time) {
+                if self.answered_after.is_none_or(|after| real_now - after > time) {
                     self.repeats += 1;
                     return Some(self.record_of(agreed, true));
                 }
                 Agreed { count, ..next }
             }
             // The gap has closed, and an old answer must not count at the next.
-            (None, Some(agreed), Some(_)) => agreed,
-            _ if self.has_passed_trial(now) => {
-                Agreed { count: own, changes: changes_after_trial() }
-            }
+            (None, Some(agreed), Some(_)) if self.behind_since.is_none() => agreed,
+            _ if self.has_passed_trial() => Agreed { count: own, changes: changes_after_trial() },
             _ => next?,
         };
-        Some(self.record_of(agreed, false))
+        let is_known = self.agreed.is_some_and(|it| it.count == agreed.count);
+        (is_known || !is_leaving).then(|| self.record_of(agreed, false))
     }
 
-    fn record_of(self, agreed: Agreed, is_roll_call: bool) -> Record {
+    fn record_of(&self, agreed: Agreed, is_roll_call: bool) -> Record {
         Record { agreed, is_roll_call, trial_ms: self.trial_ms.filter(|_| agreed.changes == 0) }
     }
 
@@ -346,14 +387,21 @@ impl Division {
         self.is_unfinished = (self.is_unfinished || self.agreed != found)
             && found.is_some_and(|it| it.changes == 0)
             && !whole.contains(&count);
+        let is_withdrawn = |shards: &Shards| shards.count == count && shards.served.is_empty();
+        let is_given_up = match occasion {
+            Occasion::Change { replaced } if replaced == Some(count) => true,
+            Occasion::Change { .. } | Occasion::Leaving => listing.values().any(is_withdrawn),
+            Occasion::Routine | Occasion::Returning => false,
+        };
+        let earlier = self.given_up_at.filter(|&at| self.agreed == found && now < at + LEASE_TIME);
+        self.given_up_at =
+            is_given_up.then_some(now).or(earlier).filter(|_| !whole.contains(&count));
         self.agreed = found;
         let better = whole.last().copied().filter(|_| !whole.contains(&count));
         self.behind_since = better.and(self.behind_since.or(Some(now)));
         // A key that has vanished may only have lost its lease, so its host gets time to return.
         let has_lasted = now >= self.behind_since? + LEASE_TIME;
-        let is_withdrawn = |shards: &Shards| shards.count == count && shards.served.is_empty();
-        let is_given_up = matches!(occasion, Occasion::Change { replaced }
-            if replaced == Some(count) || listing.values().any(is_withdrawn));
+        let is_given_up = self.given_up_at.is_some() && !self.may_be_whole;
         Some(Agreed { count: better.filter(|_| is_given_up || has_lasted)?, changes })
     }
 }
@@ -527,16 +575,14 @@ mod tests {
         };
         for record in [settled(4, 0), settled(2, 9)] {
             let (mut host, pairs) = (Division::default(), keys(record, 1, &[(4, 0..4, 2)]));
-            let seconds = seconds_until(&mut |now| {
-                host.note_contact(now);
-                host.plan(now, &pairs, 4, Occasion::Routine).is_some()
-            });
+            let seconds =
+                seconds_until(&mut |now| host.plan(now, &pairs, 4, Occasion::Routine).is_some());
             assert_eq!(seconds, Some(118));
         }
         let mut told = Told { agreed: agreed(2, 9), ..Told::default() };
+        let mut clock = Clock::default();
         let seconds = seconds_until(&mut |now| {
-            told.note_contact(now);
-            told.hear(now, (&hosts(&[(4, 4)]), agreed(4, 0)));
+            told.hear(clock.tick(now), (&hosts(&[(4, 4)]), agreed(4, 0)));
             told.agreed == agreed(4, 0)
         });
         assert_eq!(seconds, Some(138));
@@ -544,6 +590,81 @@ mod tests {
 
     fn calling(count: usize, changes: u32) -> Option<Record> {
         settled(count, changes).map(|it| Record { is_roll_call: true, ..it })
+    }
+
+    #[test]
+    fn a_roll_call_that_was_just_seen_unanswered_is_not_made_again() {
+        let (mut host, start) = (Division::default(), Instant::now());
+        let mut plan = |seconds, record, revision, answered| {
+            let pairs = keys(record, revision, &[(4, 0..0, 5), (2, 0..2, answered)]);
+            host.plan(start + Duration::from_secs(seconds), &pairs, 2, Occasion::Routine)
+        };
+        assert_eq!(plan(0, settled(4, 9), 1, 2), None);
+        assert_eq!(plan(2, calling(4, 9), 4, 2), None);
+        assert_eq!(plan(2, calling(4, 9), 4, 6), settled(2, 10));
+    }
+
+    /// A host of 4 shards looks once a second. This is when it first writes, and what.
+    fn first_write(
+        host: &mut Division,
+        start: Instant,
+        pairs: &[KeyValue],
+    ) -> Option<(u64, Record)> {
+        (0..100).find_map(|it| {
+            Some((it, host.plan(start + Duration::from_secs(it), pairs, 4, Occasion::Routine)?))
+        })
+    }
+
+    #[test]
+    fn a_spare_that_withdraws_takes_no_time_from_hosts_that_have_vanished() {
+        let seconds_until_change = |other_serves| {
+            let (mut host, start) = (Division::default(), Instant::now());
+            let before = [(4, 0..4, 2), (2, 0..1, 2), (2, other_serves, 2)];
+            host.plan(start, &keys(settled(2, 9), 1, &before), 4, Occasion::Routine);
+            let after = keys(calling(2, 9), 4, &[(4, 0..4, 5), (2, 0..0, 3)]);
+            first_write(&mut host, start, &after).unwrap().0
+        };
+        assert_eq!([0..2, 1..2].map(seconds_until_change), [20, 0]);
+    }
+
+    /// A live replica of 2 shards has lapsed just before the new host's first look.
+    #[test]
+    #[ignore = "known bug: a-spare-gives-up-its-division"]
+    fn a_spare_that_withdraws_takes_no_time_from_a_host_that_no_new_one_has_seen() {
+        let pairs = keys(calling(2, 9), 4, &[(4, 0..4, 5), (2, 0..0, 3)]);
+        assert_eq!(first_write(&mut Division::default(), Instant::now(), &pairs).unwrap().0, 20);
+    }
+
+    #[test]
+    fn a_host_that_withdraws_neither_begins_nor_ends_a_trial() {
+        let (mut host, start) = (Division::default(), Instant::now());
+        assert_eq!(host.plan(start, &[], 4, Occasion::Leaving), None);
+        let pairs = keys(settled(4, 0), 1, &[(4, 0..4, 2)]);
+        let (seconds, _) = first_write(&mut host, start, &pairs).unwrap();
+        let end = start + Duration::from_secs(seconds);
+        assert_eq!(host.plan(end, &pairs, 4, Occasion::Leaving), None);
+    }
+
+    #[test]
+    fn a_division_that_replaced_one_on_trial_is_on_trial_until_it_gets_its_date() {
+        let (start, pairs) = (Instant::now(), keys(settled(4, 1), 1, &[(4, 0..4, 2)]));
+        let lost = agreed(2, changes_after_trial() - 60);
+        let (seconds, dated) = first_write(&mut Division::default(), start, &pairs).unwrap();
+        assert_eq!((seconds, dated.agreed.count), (20, 4));
+        assert!(!lost.unwrap().contradicts(Some(dated.agreed)));
+
+        let mut told = Told { agreed: lost, ..Told::default() };
+        told.hear(start, (&hosts(&[]), None));
+        told.hear(start + LEASE_TIME, (&hosts(&[(4, 4)]), agreed(4, 1)));
+        assert_eq!(told.agreed, lost);
+    }
+
+    #[test]
+    fn a_division_stays_given_up_when_new_hosts_take_its_addresses() {
+        let (mut host, start) = (Division::default(), Instant::now());
+        let pairs = |served| keys(settled(2, 9), 1, &[(4, 0..served, 2)]);
+        host.plan(start, &pairs(1), 4, Occasion::Change { replaced: Some(2) });
+        assert_eq!(first_write(&mut host, start, &pairs(4)), Some(0).zip(calling(2, 9)));
     }
 
     #[test]

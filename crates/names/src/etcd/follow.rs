@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use oncue_etcd::api::{Event, KeyValue, Keys};
 
 use super::Registry;
+use super::clock::Clock;
 use super::division::{self, Agreed, KEY, NEW_KEY, RETURN_TIME, Told, is_named};
 use super::heard::Heard;
 use super::watcher::{Listener, Subscription};
@@ -19,10 +20,11 @@ const WAIT_MAX: Duration = RETURN_TIME.saturating_mul(2);
 impl Registry {
     /// Lists the keys before it returns, and then watches them for as long as `feed` is wanted.
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
-        let (heard, told) = Default::default();
+        let (clock, heard, told) = Default::default();
         let (waiter, wait) = mpsc::sync_channel(0);
         let follower = Follower {
             feed,
+            clock,
             heard,
             told,
             found: None,
@@ -41,6 +43,7 @@ impl Registry {
 
 struct Follower {
     feed: Feed,
+    clock: Clock,
     heard: Heard,
     told: Told,
     /// The division that etcd has now.
@@ -69,7 +72,7 @@ impl Follower {
         } else if is_named(pair, NEW_KEY) {
             self.is_new = !is_deletion;
         } else if *is_deletion {
-            self.heard.lapse(Instant::now(), host(pair)?);
+            self.heard.lapse(self.clock.tick(Instant::now()), host(pair)?);
         } else {
             self.heard.announce(host(pair)?, shards(pair)?);
         }
@@ -84,7 +87,7 @@ impl Listener for Follower {
 
     fn replace(&mut self, pairs: &[KeyValue]) {
         let hosts = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?)));
-        self.heard.replace(Instant::now(), hosts.collect());
+        self.heard.replace(self.clock.tick(Instant::now()), hosts.collect());
         self.found = pairs.iter().find_map(division::agreed);
         self.is_new = pairs.iter().any(|it| is_named(it, NEW_KEY));
         self.first_listed_at.get_or_insert_with(Instant::now);
@@ -102,16 +105,17 @@ impl Listener for Follower {
         }
         self.waiter = None;
         if let Err(error) = result {
+            self.clock.stop();
             return self.feed.report(Err(format!("cannot use etcd: {error}")));
         }
-        self.told.note_contact(Instant::now());
+        let now = self.clock.tick(Instant::now());
         // What etcd no longer has is given up only as time passes.
         if self.heard.has_any_lapsed() || self.told.agreed != self.found {
             self.published = None;
         }
         let result = self.published.get_or_insert_with(|| {
-            let listing = self.heard.listing(Instant::now());
-            self.told.hear(Instant::now(), (&listing, self.found));
+            let listing = self.heard.listing(now);
+            self.told.hear(now, (&listing, self.found));
             let agreed = self.told.agreed.map(|it| (it.count, it.changes));
             self.feed.update(listing, agreed)
         });

@@ -1,4 +1,4 @@
-//! What a caller has heard from etcd, and how long it believes in a host whose key is gone.
+//! What a process has heard from etcd, and how long it believes in a host whose key is gone.
 //!
 //! A key vanishes when its host dies, but also when the host cannot reach etcd, or etcd loses its
 //! data. Calling a dead host costs little, and dropping live ones overloads the rest. So a host
@@ -12,7 +12,7 @@ use super::LEASE_TIME;
 use crate::Shards;
 use crate::table::Listing;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Heard {
     hosts: Listing,
     /// For each of those whose key is gone, since when it could have been announced again.

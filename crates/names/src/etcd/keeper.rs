@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use oncue_etcd::api::{Client, Status};
 use oncue_etcd::{Backoff, ErrorKind, Etcd};
+use parking_lot::Mutex;
 
 use super::announce::Entry;
 use super::watcher::Watcher;
 use super::{LEASE_TIME, renewal_wait, retry_wait};
 use crate::Error;
 
-/// A host that is stopping waits no longer for etcd. It tells its callers itself as it drains.
+/// A host that is stopping waits no longer for a silent etcd. It tells its callers as it drains.
 const WITHDRAW_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// A process's leases have IDs from one block of this size, so that it knows its earlier ones.
@@ -37,7 +38,11 @@ enum Order {
 /// and the first is waited for, and it asks for one renewal between two checks. That bounds the
 /// queue.
 #[derive(Clone)]
-pub(super) struct Keeper(Sender<(Order, SyncSender<()>)>);
+pub(super) struct Keeper {
+    orders: Sender<(Order, SyncSender<()>)>,
+    /// When etcd last answered the thread.
+    heard_at: Arc<Mutex<Option<Instant>>>,
+}
 
 /// One entry's place on the lease. Dropping it withdraws the entry.
 pub(crate) struct Lease(Keeper, u64);
@@ -52,8 +57,10 @@ impl Keeper {
     /// The thread ends with the last clone and the last [`Lease`].
     pub(super) fn start(watcher: Arc<Watcher>) -> Result<Self, Error> {
         let (sender, orders) = mpsc::channel();
-        crate::spawn("oncue-announce", move || Holder::default().run(&watcher.etcd, &orders))?;
-        Ok(Self(sender))
+        let holder = Holder::default();
+        let heard_at = Arc::clone(&holder.heard_at);
+        crate::spawn("oncue-announce", move || holder.run(&watcher.etcd, &orders))?;
+        Ok(Self { orders: sender, heard_at })
     }
 
     /// Blocks for one try.
@@ -68,10 +75,15 @@ impl Keeper {
         self.order(Order::Renew, Duration::ZERO);
     }
 
+    /// Waits until it is carried out, or etcd has been silent for `patience`.
     fn order(&self, order: Order, patience: Duration) {
         let (done, wait) = mpsc::sync_channel(0);
-        if self.0.send((order, done)).is_ok() {
-            let _ = wait.recv_timeout(patience);
+        if self.orders.send((order, done)).is_ok() {
+            let mut left = patience;
+            while !left.is_zero() && wait.recv_timeout(left) == Err(RecvTimeoutError::Timeout) {
+                left = patience
+                    .saturating_sub(self.heard_at.lock().map_or(patience, |at| at.elapsed()));
+            }
         }
     }
 }
@@ -90,6 +102,7 @@ struct Holder {
     is_lease_spent: Cell<bool>,
     backoff: Backoff,
     is_troubled: bool,
+    heard_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Holder {
@@ -136,6 +149,7 @@ impl Holder {
 
     fn renew_and_check(&self, etcd: &Etcd, new: Option<u64>) -> Result<(), oncue_etcd::Error> {
         let lease = etcd.call(async |client| self.live_lease(client).await)?;
+        self.note_answer();
         self.entries.iter().for_each(|(_, entry)| entry.note_contact());
         let (mut keys, mut result) = (BTreeSet::new(), Ok(()));
         let latest = self.entries.iter().rev().filter(|(_, entry)| keys.insert(&entry.key));
@@ -150,6 +164,7 @@ impl Holder {
                 Err(error) if error.kind() == ErrorKind::Refused => result = Err(error),
                 checked => checked?,
             }
+            self.note_answer();
         }
         result
     }
@@ -180,16 +195,21 @@ impl Holder {
         }
     }
 
+    fn note_answer(&self) {
+        *self.heard_at.lock() = Some(Instant::now());
+    }
+
     fn finish_withdrawals(&mut self, etcd: &Etcd) -> Result<(), oncue_etcd::Error> {
-        while let Some(first) = self.leaving.first_entry() {
+        while let Some(first) = self.leaving.values().next() {
             if let Some(lease) = self.lease.get() {
-                match etcd.call(async |client| first.get().withdraw(client, lease).await) {
+                match etcd.call(async |client| first.withdraw(client, lease).await) {
                     Err(error) if error.kind() != ErrorKind::Refused => return Err(error),
                     // A key that etcd refuses to change ends with its lease.
                     _ => self.is_lease_spent.set(true),
                 }
+                first.await_roll_call(etcd, || self.note_answer());
             }
-            first.remove();
+            self.leaving.pop_first();
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! is the key of the [`division`] that is in use.
 
 mod announce;
+mod clock;
 mod division;
 mod follow;
 mod heard;

@@ -132,3 +132,39 @@ fn a_restart_takes_no_caller_to_a_division_that_has_a_dead_host() {
     drop(old);
     wait_for_ports(&hosts, &[30, 31]);
 }
+
+/// The new host starts after the loss, so it has never seen the old one that is cut off.
+#[test]
+fn a_spare_that_leaves_an_emptied_etcd_gives_up_no_division() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let (names, gate) = etcd.names_behind_gate();
+    let _old = announce_whole(&names, 2);
+    let spare = announce(&etcd.names(), 20, Shards::of(2, 0..2));
+
+    let cut = gate.lock();
+    assert!(etcd.control("del --prefix /"));
+    wait_until("the spare is back", || !etcd.value("127.0.0.1:20").is_empty());
+    drop(spare);
+    let _new = announce_whole(&etcd.names(), 4);
+    drop(cut);
+    wait_until("the old host is back", || !etcd.value("127.0.0.1:2").is_empty());
+    assert!(etcd.value("shards").contains("count = 2"));
+}
+
+#[test]
+fn an_outage_of_etcd_does_not_use_up_a_vanished_hosts_time_at_a_caller() {
+    let Some(mut etcd) = Etcd::start_and_wait() else { return };
+    let put = |port| format!("put /oncue/map/services/a/127.0.0.1:{port} count=1\nserved=[0]");
+    assert!(etcd.control(&put(1)));
+    let (_caller, client) = caller();
+    let hosts = etcd.names().find("a", &client).unwrap();
+    wait_for_ports(&hosts, &[1]);
+    assert!(etcd.control("del --prefix /") && etcd.control(&put(2)));
+    wait_for_ports(&hosts, &[1, 2]);
+
+    etcd.process.kill();
+    std::thread::sleep(Duration::from_secs(21));
+    etcd.process.restart().unwrap();
+    wait_until("etcd is back", || etcd.control(&put(3)));
+    wait_for_ports(&hosts, &[1, 2, 3]);
+}

@@ -1,0 +1,17 @@
+# Draining a spare took all callers off a live division
+
+**How it showed.** A new division waited. etcd came back empty, and a redundant old replica was drained a second before the other old hosts were back. Callers switched for good. 3 runs of 3.
+
+**Who found it.** A model that tested the transport, and had not written the names.
+
+**Cause.** Any withdrawn key gave up its whole division, whoever had left the gap.
+
+**Fix.** A waiting host remembers vanished hosts for 20 s, with the code that callers use. It answers no roll call while those could make the division whole. A host that starts after a loss has no such memory. So whoever puts the key `shards` back also writes `lost`, on a lease of 20 s, and such a host waits for that to go.
+
+**Options that were turned down.** To give 20 s after every loss, whatever is withdrawn, fails reads in an orderly change although all hosts are back. To keep in a withdrawal what it served cannot show a vanished replica of the same shards. `lost` first named no division, and held up the change after the next too, in 1 run of 1.
+
+**What is still open.** A replica's lease may have lapsed, or a restored backup may lack it, before the new hosts start. They then hear just what they would in an orderly change. To tell the two apart, every host in use would have to watch all the others, whose cost grows with the square of their number. That was not built.
+
+**Test.** `a_spare_that_withdraws_takes_no_time_from_hosts_that_have_vanished`, `a_spare_that_leaves_an_emptied_etcd_gives_up_no_division`. `a_spare_that_withdraws_takes_no_time_from_a_host_that_no_new_one_has_seen` is expected to fail.
+
+**Cost.** A drained shard has no host for up to 20 s if its other replica lapsed that recently and is really dead, or if the new hosts started while `lost` was there. Earlier releases pass over that key.
