@@ -317,9 +317,11 @@ impl Division {
         let are_rival_trials = found
             .zip(self.agreed)
             .is_some_and(|(it, known)| it != known && it.changes == 0 && known.changes == 0);
-        // No newcomer has made that key, so etcd is restored. One without a date is from before the
-        // hosts were upgraded.
-        if are_rival_trials && trial_ms < self.trial_ms {
+        // No newcomer has made an earlier key, so etcd is restored. One without a date may be
+        // either, so it takes nobody from a whole division to part of one.
+        let is_whole = found.is_some_and(|it| whole_counts(&listing).contains(&it.count));
+        let has_claim = trial_ms.is_some() || is_whole || self.is_unfinished;
+        if are_rival_trials && trial_ms < self.trial_ms && has_claim {
             self.agreed = None;
         }
         let known = self.agreed;
@@ -551,11 +553,17 @@ mod tests {
     }
 
     #[test]
+    fn a_trial_without_a_date_takes_nobody_from_a_whole_division_to_part_of_one() {
+        assert_eq!(meet((5, 4), (None, 1)).0, settled(4, 1));
+        for (known, found) in [(1, 1), (4, 2)] {
+            assert_eq!(meet((5, known), (None, found)), (None, agreed(2, 0)));
+        }
+    }
+
+    #[test]
     fn of_two_trials_the_earlier_stands() {
         for (known, found) in [(1, 1), (4, 1), (4, 2)] {
-            for date in [Some(4), None] {
-                assert_eq!(meet((5, known), (date, found)), (None, agreed(2, 0)));
-            }
+            assert_eq!(meet((5, known), (Some(4), found)), (None, agreed(2, 0)));
             assert_eq!(meet((5, known), (Some(6), found)).0, settled(4, 1));
         }
     }
