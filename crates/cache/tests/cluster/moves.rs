@@ -225,15 +225,36 @@ fn a_leaver_keeps_what_may_be_the_last_copy() {
     assert!(values.any(|(key, value)| key == b"key" && value.bytes == b"value"), "it is erased");
 }
 
-#[test]
-fn a_running_leaver_keeps_the_keys_that_its_snapshot_has_lost() {
-    let mut cluster = Cluster::new(4, 1);
+fn with_a_rotten_snapshot() -> Cluster {
+    let cluster = Cluster::new(4, 1);
     let (session, snapshots) = (cluster.session(), cluster.folder(0).join("snapshots"));
     (0..20).for_each(|key| _ = write(&session, Write::set(format!("k{key}"), vec![key; 900_000])));
     let shard_id = cluster.map.shard_id(&cluster.map.caches[0], 0);
     let snapshot = snapshots.join(format!("{shard_id:016x}"));
     wait_until("it has a snapshot", || snapshot.exists());
     fs::write(snapshot, "rot").unwrap();
+    cluster
+}
+
+#[test]
+fn a_server_that_is_to_stop_waits_until_its_copy_is_mended() {
+    let mut cluster = with_a_rotten_snapshot();
+    start_move(&mut cluster, 0, 3);
+    cluster.map.record(0, 0, cluster.server(3).status()[0].roster);
+    cluster.map.version += 1;
+    let (server, map) = (cluster.server(0), &cluster.map);
+    std::thread::scope(|scope| {
+        scope.spawn(|| server.follow(map).unwrap());
+        wait_until("it has begun a copy", || !folders_set_aside(&cluster, 0).is_empty());
+        assert!(server.finish_copies(Duration::from_secs(60)));
+        let export = Export::read(&folders_set_aside(&cluster, 0)[0], None).unwrap();
+        assert_eq!(export.into_values().count(), 20);
+    });
+}
+
+#[test]
+fn a_running_leaver_keeps_the_keys_that_its_snapshot_has_lost() {
+    let mut cluster = with_a_rotten_snapshot();
     make_move(&mut cluster, 0, 3);
     let export = Export::read(&folders_set_aside(&cluster, 0)[0], None).unwrap();
     assert_eq!(export.into_values().count(), 20);
