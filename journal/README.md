@@ -76,6 +76,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
+- [one-home](one-home.md): which etcd a running process uses after `use-etcd`, and what a refill is worth.
 - [warrants](warrants.md): how long a pair may serve without its third, and what that costs.
 - [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.
 - [gateway](gateway.md): memcached's pipelines over independent calls.

@@ -23,7 +23,7 @@ Only the last two were built. The others were weighed by argument. With etcd and
 `trust` already needed an answer from every active server outside the shard, and writes its epoch to etcd first. Now it also has the replicas that it reaches await the epoch, and waits until each recorder names it and [has saved it](bugs/a-recorder-forgets-an-unsaved-epoch.md). From then on every answer stops the pair.
 A warrant counts from when its question was sent, so none outlasts that moment by over 3 s. A leader notices within 40 ms, and followers read for 900 ms more. With 6% for the clocks, `trust` waits 4.2 s.
 
-A recorder that has rebooted, and has since heard neither etcd nor all servers, may have an old map. It says so, and gives no warrant.
+A recorder that has rebooted, and has since heard neither etcd nor all servers, may have an old map. It says so, and gives no warrant. Nor does [one of the last release](bugs/an-old-recorder-gives-warrants.md), or [an etcd that the pair may have refilled](one-home.md).
 
 ## While nothing is wrong
 

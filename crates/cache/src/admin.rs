@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::server::roll_call;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, SET_ASIDE, SLOW_DISK,
-    STATUS, call_error, decompress, undecodable,
+    STATUS, WARRANTORS, call_error, decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -220,6 +220,26 @@ pub async fn is_disk_slow(client: &Client, server: SocketAddr) -> Outcome<bool> 
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
+/// Somebody outside a server's shards who has told it that they were not overruled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warrantor {
+    /// Its name, or `None` for etcd.
+    pub recorder: Option<String>,
+    /// The [ids](crate::ShardMap::shard_id) of the shards that it spoke for.
+    pub shard_ids: Vec<u64>,
+}
+
+/// Those whom a server has asked for warrants within `age`, and who gave some. The call has it ask
+/// them all, so repeat it. An earlier release answers [`ErrorKind::UnknownMethod`].
+pub async fn warrantors(
+    client: &Client,
+    server: SocketAddr,
+    age: Duration,
+) -> Outcome<Vec<Warrantor>> {
+    let outcome = call(client, server, WARRANTORS, &encode(&age)).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
 /// Fails with [`ErrorKind::Denied`] unless the caller has `admin` access to a cache or a service.
 /// An earlier release answers [`ErrorKind::UnknownMethod`].
 pub async fn check_admin(client: &Client, server: SocketAddr, service: &str) -> Outcome<()> {
@@ -308,9 +328,10 @@ pub(crate) struct Exchanged {
     /// For a roll call, the ids of the caller's shards whose records the answering server has lost.
     #[serde(default)]
     pub(crate) lost_records: Vec<u64>,
-    /// The ids of the caller's shards of which it may have missed or forgotten a new epoch.
+    /// The ids of the caller's shards of which it may have missed or forgotten a new epoch. An
+    /// earlier release does not tell.
     #[serde(default)]
-    pub(crate) unsure_of: Vec<u64>,
+    pub(crate) unsure_of: Option<Vec<u64>>,
 }
 
 /// [`compare`], with the entries that stewards record too.

@@ -18,6 +18,7 @@ pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replic
 /// Its answer is [compressed](compress).
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 pub(crate) const SLOW_DISK: RawMethod = Method::raw_read(STORE_SERVICE, "slow-disk");
+pub(crate) const WARRANTORS: RawMethod = Method::raw_read(STORE_SERVICE, "warrantors");
 pub(crate) const CHECK_ADMIN: RawMethod = Method::raw_read(STORE_SERVICE, "check-admin");
 /// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");

@@ -41,6 +41,11 @@ impl Etcd {
         &self.entry
     }
 
+    /// Has the next call start at another member, for a caller who cannot wait for a silent one.
+    pub fn pass_over_member(&self) {
+        self.favourite.fetch_add(1, Relaxed);
+    }
+
     /// Tries each endpoint once, so `request` may run more than once.
     pub fn call<Answer>(
         &self,

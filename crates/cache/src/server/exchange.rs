@@ -46,7 +46,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
         report,
         roll_call: roll_call.map(|answer| answer()),
         lost_records: lost_records.collect(),
-        unsure_of,
+        unsure_of: Some(unsure_of),
     })
 }
 

@@ -17,7 +17,7 @@ use super::inbox::Input;
 use super::recorder::{CALL_TIME, ROUND, rest};
 use super::shared::Shared;
 use super::slot::Slot;
-use crate::admin::{self, Exchange};
+use crate::admin::{self, Exchange, Exchanged, Warrantor};
 use crate::{ServerEntry, ShardMap};
 
 /// A replica that wakes waits only 300 ms for an answer.
@@ -29,6 +29,8 @@ pub(super) fn keep_asking(shared: &Shared, client: &Client) {
     while !shared.is_stopping() {
         rest(shared, Instant::now() + PAUSE);
         let now = crate::now();
+        let is_inquiry = shared.inquiry.lock().begin().is_some();
+        let wants_warrant = |slot: &Slot| is_inquiry || wants_warrant(slot);
         let is_due = |slot: &Arc<Slot>| {
             wants_warrant(slot) && now >= asked_at + CALL_TIME
                 || lacks_a_replica(slot) && now >= asked_at + ROUND
@@ -53,16 +55,28 @@ async fn ask(
 ) -> Option<()> {
     let shards = slots.iter().map(|slot| (slot.id, slot.latest().into())).collect();
     let (request, asked_at) = (Exchange { shards, ..Exchange::default() }, crate::now());
+    let inquired_at = shared.inquiry.lock().begin();
     let answer = admin::exchange(client, &shared.cluster, server, &request).await;
     let answer = answer.into_result().ok()?;
     exchange::take(shared, &answer.news).ok()?;
+    let has_etcd = shared.map.load().etcd.is_some();
     let would_know = |slot: &&Arc<Slot>| {
         server.state.takes_shards()
             && slot.roster().members.iter().all(|it| it.server != server.id())
-            && !answer.unsure_of.contains(&slot.id)
+            && is_sure(&answer, slot.id, has_etcd)
     };
+    let shard_ids = slots.iter().filter(would_know).map(|slot| slot.id).collect();
+    shared
+        .inquiry
+        .lock()
+        .note(inquired_at, Warrantor { recorder: Some(server.name.clone()), shard_ids });
     let warrant = |slot: &Arc<Slot>| shared.submit(Input::Warrant { slot: slot.index, asked_at });
     slots.iter().filter(would_know).try_for_each(warrant).ok()
+}
+
+/// An earlier release may have any old map. Without etcd, though, a pair can get no better word.
+fn is_sure(answer: &Exchanged, shard_id: u64, has_etcd: bool) -> bool {
+    answer.unsure_of.as_ref().map_or(!has_etcd, |ids| !ids.contains(&shard_id))
 }
 
 /// See [`Server::renew_warrants`](super::Server::renew_warrants).
@@ -71,13 +85,17 @@ pub(super) fn ask_home(
     read: impl FnOnce() -> Option<Arc<ShardMap>>,
 ) -> Result<(), Failure> {
     let (is_wanted, asked_at) = (shared.held_slots().any(|it| wants_warrant(&it)), crate::now());
+    let (inquired_at, mut shard_ids) = (shared.inquiry.lock().begin(), Vec::new());
+    let is_wanted = is_wanted || inquired_at.is_some();
     let Some(map) = is_wanted.then(read).flatten() else { return Ok(()) };
     for slot in shared.held_slots() {
         let has_it = |it: &&crate::CacheEntry| map.shard_id(it, slot.shard) == slot.id;
         let Some(cache) = map.cache(slot.cache).ok().filter(has_it) else { continue };
         exchange::take(shared, &[(slot.id, map.latest(cache, slot.shard).into())])?;
         shared.submit(Input::Warrant { slot: slot.index, asked_at })?;
+        shard_ids.push(slot.id);
     }
+    shared.inquiry.lock().note(inquired_at, Warrantor { recorder: None, shard_ids });
     Ok(())
 }
 
@@ -87,4 +105,20 @@ fn wants_warrant(slot: &Slot) -> bool {
 
 fn lacks_a_replica(slot: &Slot) -> bool {
     slot.status.load().as_ref().is_some_and(|status| !status.unheard.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use oncue_store::{decode_record, encode};
+
+    use super::*;
+
+    #[test]
+    fn a_recorder_of_an_earlier_release_gives_no_warrant_beside_etcd() {
+        // No news, no report and no roll call.
+        let old: Exchanged = decode_record(&[0, 0, 0]).unwrap();
+        assert!(!is_sure(&old, 1, true) && is_sure(&old, 1, false));
+        let new = decode_record(&encode(&Exchanged { unsure_of: Some(vec![2]), ..old })).unwrap();
+        assert!(is_sure(&new, 1, true) && !is_sure(&new, 2, true));
+    }
 }

@@ -51,6 +51,7 @@ mod holding;
 mod holdings;
 mod housekeeper;
 mod inbox;
+mod inquiry;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod inventory;

@@ -27,7 +27,7 @@ use super::{exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE,
-    SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, compress, join,
+    SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, WARRANTORS, compress, join,
 };
 
 /// More than the end of the largest request.
@@ -101,7 +101,7 @@ pub(super) fn store_service(
     let (for_room, inventory) = (Arc::clone(shared), Arc::clone(inventory));
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
-    let [for_scans, for_founder, for_slowness] = [(); 3].map(|()| Arc::clone(shared));
+    let [for_scans, for_founder, for_slowness, for_inquiry] = [(); 4].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -141,6 +141,7 @@ pub(super) fn store_service(
             async move { Ok(encode(&inventory.ask(shard_ids.map_err(malformed)?).await?).into()) }
         })
         .handle(SLOW_DISK, move |_, _| Ok(encode(&status::is_disk_slow(&for_slowness)).into()))
+        .handle(WARRANTORS, move |_, request| warrantors(&for_inquiry, &request))
         .handle(CHECK_ADMIN, |context, request| {
             context.check_access(decode(&request).map_err(malformed)?, Access::Admin)?;
             Ok(Buffer::new())
@@ -174,6 +175,12 @@ fn stage(shared: &Shared, context: &Context, payload: Buffer) -> Result<Buffer, 
         header.filter(|_| payload.len() <= STAGED_BYTES_MAX).ok_or_else(|| malformed(()))?;
     let slot = find_slot(shared, (context, Access::Write), header)?;
     shared.submit(Input::Stage { slot, payload }).map(|()| Buffer::new())
+}
+
+fn warrantors(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    let age = decode(request).map_err(malformed)?;
+    let heard = shared.inquiry.lock().answer(age);
+    Ok(encode(&heard).into())
 }
 
 /// Two followers hear nothing of each other, so only a call shows that they could.

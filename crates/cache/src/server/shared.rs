@@ -15,6 +15,7 @@ use super::disk::Verdict;
 use super::driver::Driver;
 use super::holding::Holding;
 use super::inbox::{Heard, Inbox, Input, LinksInbox, Order};
+use super::inquiry::Inquiry;
 use super::records::Records;
 use super::reservation::Reservation;
 use super::roll_call::{Clearance, RollCall};
@@ -40,6 +41,7 @@ pub(super) struct Shared {
     pub(super) is_loss_noted: AtomicBool,
     /// Of the reports that this process has made to recorders.
     pub(super) receipts: Mutex<Receipts>,
+    pub(super) inquiry: Mutex<Inquiry>,
     /// Nobody waits for this lock, since a later call or turn will do.
     pub(super) rebuffs: Mutex<Rebuffs>,
     pub(super) stopping: AtomicBool,
@@ -80,6 +82,7 @@ impl Shared {
             has_lost_records: AtomicBool::new(false),
             is_loss_noted: AtomicBool::new(false),
             receipts: Receipts::new(crate::unique::unique()).into(),
+            inquiry: Mutex::default(),
             rebuffs: Mutex::default(),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),

@@ -332,7 +332,7 @@ fn restore_former_servers() -> (Cluster, ShardMap) {
         wait_until("it has saved the map", || kept() == cluster.map);
     }
     cluster.stop_all();
-    for name in ["records", "records-copy"] {
+    for name in ["records", "records.new"] {
         (0..20).for_each(|server| _ = fs::remove_file(cluster.folder(server).join(name)));
     }
     FORMER.into_iter().for_each(|server| cluster.put_back(server));

@@ -101,6 +101,16 @@ impl Story {
         wait_until(reason, || complaint(self.run(words)).contains(reason));
     }
 
+    fn move_map(&self) {
+        let url = &self.cluster.nodes.etcd.as_ref().unwrap().url;
+        printed(self.run(&format!("cluster use-etcd {url} --key /new")));
+    }
+
+    fn etcdctl(&self, words: &[&str]) -> Output {
+        let url = &self.cluster.nodes.etcd.as_ref().unwrap().url;
+        Command::new("etcdctl").args(["--endpoints", url]).args(words).output().unwrap()
+    }
+
     /// Trusts the first of these servers that the command accepts.
     #[track_caller]
     fn trust_one_of(&self, servers: &[usize]) {

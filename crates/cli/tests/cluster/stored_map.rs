@@ -4,6 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -411,4 +413,113 @@ fn a_follower_that_loses_etcd_takes_no_answer_which_etcd_has_contradicted() {
     etcd.process.kill();
     std::thread::sleep(std::time::Duration::from_secs(7));
     assert_eq!(Vec::from_iter(addresses.try_iter()), [map.servers[0].address]);
+}
+
+impl Etcd {
+    /// Moves the map to the key `/new`, with a file that has `map`.
+    fn move_with(&self, map: &ShardMap) -> MapSource {
+        let (path, entry) = self.copy(map, &self.url);
+        MapSource::move_to_etcd(&path, EtcdEntry { key: "/new".into(), ..entry }).unwrap()
+    }
+
+    /// The URL of a proxy. Its connections fall silent when `era` changes, and new ones work.
+    fn member(&self, era: &'static AtomicUsize) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let address = self.url.replace("http://", "");
+        let pass_on = move |mut from: TcpStream, mut to: TcpStream| {
+            let (born_in, mut bytes) = (era.load(SeqCst), [0; 4096]);
+            thread::spawn(move || {
+                while let Ok(count @ 1..) = from.read(&mut bytes) {
+                    if era.load(SeqCst) == born_in {
+                        drop(to.write_all(&bytes[..count]));
+                    }
+                }
+            })
+        };
+        thread::spawn(move || -> io::Result<()> {
+            loop {
+                let (near, far) = (listener.accept()?.0, TcpStream::connect(&address)?);
+                pass_on(near.try_clone()?, far.try_clone()?);
+                pass_on(far, near);
+            }
+        });
+        url
+    }
+}
+
+#[test]
+fn a_home_that_was_empty_when_the_map_left_is_not_refilled() {
+    let Some(etcd) = Etcd::start() else { return };
+    let steward = etcd.store(&fleet(4));
+    let map = steward.refresh().unwrap();
+    etcd.run(&format!("del --prefix {KEY}"));
+    etcd.move_with(&map);
+    assert!(set_repair(&steward, 1).unwrap_err().to_string().contains("has moved"));
+}
+
+#[test]
+fn a_home_that_is_emptied_after_the_map_has_left_is_not_refilled() {
+    let Some(etcd) = Etcd::start() else { return };
+    let follower = etcd.store(&fleet(4));
+    follower.follow(|_| Ok(())).unwrap();
+    let moved = etcd.move_with(&follower.latest());
+    let onlooker = etcd.open(&follower.latest());
+    set_repair(&moved, 1).unwrap();
+    wait_until("it has followed", || follower.latest().repair_after_seconds == Some(1));
+    etcd.run(&format!("del --prefix {KEY}"));
+    assert!(set_repair(&onlooker, 2).is_err());
+    wait_until("it changes the map", || set_repair(&follower, 3).is_ok());
+    assert_eq!((etcd.count_keys(""), moved.refresh().unwrap().repair_after_seconds), (0, Some(3)));
+}
+
+#[test]
+fn an_interrupted_move_carries_the_latest_map_when_it_is_run_again() {
+    let Some(etcd) = Etcd::start() else { return };
+    let source = etcd.store(&fleet(4));
+    let old = source.latest();
+    set_repair(&source, 1).unwrap();
+    etcd.move_with(&old);
+    etcd.run("del --prefix /new");
+    assert_eq!(etcd.move_with(&old).latest().repair_after_seconds, Some(1));
+}
+
+#[test]
+fn a_follower_notices_that_a_move_was_undone() {
+    let Some(etcd) = Etcd::start() else { return };
+    let map = etcd.store(&fleet(4)).latest();
+    let open_head = etcd.run(&format!("get {KEY} --print-value-only"));
+    etcd.move_with(&map);
+    etcd.run("del --prefix /new");
+    let (report, reports) = std::sync::mpsc::sync_channel(16);
+    let take = move |map: &ShardMap| {
+        map.repair_after_seconds.inspect(|&seconds| _ = report.send(seconds));
+        Ok(())
+    };
+    etcd.open(&map).follow(take).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    // As a move that has failed does, with no word in the other home.
+    etcd.run(&format!("put {KEY} {}", open_head.trim()));
+    set_repair(&etcd.open(&map), 1).unwrap();
+    // Sooner than a watch is renewed.
+    assert_eq!(reports.recv_timeout(Duration::from_secs(20)), Ok(1));
+}
+
+#[test]
+fn a_silent_member_of_etcd_does_not_outlast_a_warrant() {
+    static ERA: AtomicUsize = AtomicUsize::new(0);
+    let Some(etcd) = Etcd::start() else { return };
+    let map = etcd.store(&fleet(4)).latest();
+    let (path, entry) = etcd.copy(&map, &etcd.url);
+    let entry = EtcdEntry { endpoints: (0..3).map(|_| etcd.member(&ERA)).collect(), ..entry };
+    ShardMap { etcd: Some(entry), ..ShardMap::clone(&map) }.save(&path).unwrap();
+    let (report, reports) = std::sync::mpsc::sync_channel(0);
+    let renew = move |read: &dyn Fn() -> Option<std::sync::Arc<ShardMap>>| {
+        read();
+        ERA.fetch_add(1, SeqCst);
+        let asked_at = std::time::Instant::now();
+        let _ = report.send(read().is_some() && asked_at.elapsed() < Duration::from_millis(1_500));
+    };
+    MapSource::open(&path, None).unwrap().keep_warranting("s0".into(), renew).unwrap();
+    wait_until("one reading is in time", || reports.recv().unwrap());
 }

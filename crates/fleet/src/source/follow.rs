@@ -12,8 +12,6 @@ use oncue_cache::ShardMap;
 use oncue_etcd::Backoff;
 use parking_lot::Mutex;
 
-use super::etcd::{Etcd, Stored};
-use super::moving::with_login_of;
 use super::{MapSource, file};
 use crate::Error;
 use crate::hosts::{self, Found, Hosts};
@@ -25,8 +23,6 @@ const LOOKUP_REST: Duration = Duration::from_millis(50);
 /// Once etcd is back, the stewards have this long to put a new address there.
 const ADDRESS_GRACE: Duration = Duration::from_secs(30);
 const FILE_RETRY: Duration = Duration::from_secs(1);
-/// Homes that name each other must not be asked without a pause.
-const HOMES_MAX: usize = 16;
 
 struct Follower<Take> {
     source: MapSource,
@@ -64,7 +60,7 @@ impl MapSource {
             let mut backoff = Backoff::default();
             loop {
                 let (Err(error), wait) = match &source.0.etcd {
-                    Some(etcd) => (follower.follow_etcd(etcd, &mut backoff), backoff.next_wait()),
+                    Some(_) => (follower.follow_etcd(&mut backoff), backoff.next_wait()),
                     None => (follower.follow_file(), FILE_RETRY),
                 };
                 if !follower.is_troubled.swap(true, Ordering::Relaxed) {
@@ -161,42 +157,15 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
         }
     }
 
-    /// For the time of one watch. If a server dies before all have restarted, its repair needs
-    /// those that have not, and they cannot restart without it.
-    fn follow_successor(&self, old: &Etcd, mut new: Etcd) -> Result<(), Error> {
-        let with_way_to = |etcd: &Etcd, map: &ShardMap| {
-            Arc::new(ShardMap { etcd: Some(etcd.entry().clone()), ..map.clone() })
-        };
-        let learn = |stored: &Stored| {
-            let map = stored.map().map(|map| with_way_to(old, map));
-            self.source.learn_stored(map.as_ref()).and_then(|()| self.hand_over())
-        };
-        for _ in 0..HOMES_MAX {
-            let stored = new.get(&with_way_to(&new, &self.source.latest()))?;
-            learn(&stored)?;
-            let Some(home) = stored.moved_to() else { return new.watch(stored, learn) };
-            new = Etcd::new(with_login_of(&new, home))?;
-        }
-        Err(crate::invalid("the map has moved too often; restart this with its latest copy".into()))
-    }
-
-    fn follow_etcd(
-        &self,
-        etcd: &Etcd,
-        backoff: &mut Backoff,
-    ) -> Result<std::convert::Infallible, Error> {
+    fn follow_etcd(&self, backoff: &mut Backoff) -> Result<std::convert::Infallible, Error> {
         // Each watch starts from a new reading. Another etcd may have taken the address during the
         // last, without a word, and a revision of the one before would mean nothing to it.
         loop {
-            let stored = self.source.ask(etcd)?;
-            if let Some(home) = stored.moved_to() {
-                self.give_news()?;
-                self.follow_successor(etcd, self.source.successor(etcd, home)?)?;
-                continue;
-            }
+            self.source.take_new_login();
+            let (etcd, stored) = self.source.ask_home()?;
             self.hand_over()?;
             etcd.watch(stored, |stored| {
-                self.source.learn_stored(stored.map()).and_then(|()| self.hand_over())
+                self.source.learn_stored(&etcd, stored).and_then(|()| self.hand_over())
             })?;
             // Not before, since an etcd that is overloaded may answer a read and drop the watch.
             backoff.reset();

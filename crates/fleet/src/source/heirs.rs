@@ -46,7 +46,7 @@ impl MapSource {
     }
 
     fn leave_note(&self, note: &str) -> Result<(), Error> {
-        if let Some(etcd) = &self.0.etcd {
+        if let Some(etcd) = self.etcd() {
             return etcd.note_replacement(note);
         }
         let path = self.notes_folder();
@@ -62,6 +62,6 @@ impl MapSource {
         if self.notes_folder().join(note).exists() {
             return Ok(true);
         }
-        self.0.etcd.as_ref().map_or(Ok(false), |etcd| etcd.has_replacement(note))
+        self.etcd().map_or(Ok(false), |etcd| etcd.has_replacement(note))
     }
 }

@@ -5,6 +5,7 @@ mod etcd;
 mod file;
 mod follow;
 mod heirs;
+mod home;
 mod lineage;
 mod moving;
 mod reached;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 
 use self::etcd::{Etcd, Stored};
 use self::file::MapFile;
+use self::home::Home;
 use self::lineage::{check_kin, count_relocations, describe_lag};
 use crate::hosts::{self, Hosts};
 use crate::{Error, invalid};
@@ -37,7 +39,7 @@ pub struct MapSource(Arc<Inner>);
 
 struct Inner {
     file: MapFile,
-    etcd: Option<Etcd>,
+    etcd: Option<Mutex<Home>>,
     latest: Mutex<Arc<ShardMap>>,
     is_confirmed: AtomicBool,
     /// What etcd lacked when it last answered.
@@ -57,7 +59,7 @@ impl MapSource {
         let file = MapFile::new(path);
         let source = Self::of(file.load()?, file)?;
         let other_copy = other_copy.and_then(|path| ShardMap::load(path).ok());
-        let Some(etcd) = &source.0.etcd else {
+        let Some(etcd) = &source.etcd() else {
             source.look_up_first(other_copy);
             return Ok(source);
         };
@@ -125,6 +127,7 @@ impl MapSource {
 
     fn of(map: ShardMap, file: MapFile) -> Result<Self, Error> {
         let etcd = map.etcd.clone().map(Etcd::new).transpose()?;
+        let etcd = etcd.map(|it| Mutex::new(Home::at(Arc::new(it))));
         let (latest, is_confirmed) = (Mutex::new(Arc::new(map)), etcd.is_none().into());
         let file_mark = Mutex::new(etcd.is_none().then(|| file::mark(&file.path)).flatten());
         Ok(Self(Arc::new(Inner {
@@ -167,7 +170,7 @@ impl MapSource {
     /// Fails if the map's file, or its etcd, is behind a version that somebody had read before this
     /// call. They take only a higher one, so a change there would reach none of them.
     pub fn check_not_set_back(&self, seen_version: u64) -> Result<(), Error> {
-        match &self.0.etcd {
+        match &self.etcd() {
             Some(_) if self.version() >= seen_version => Ok(()),
             // Such an etcd is a trouble of its own, and confirms no copy.
             Some(etcd) if self.ask(etcd).is_err() || self.etcd_lag().is_some() => Ok(()),
@@ -182,7 +185,7 @@ impl MapSource {
 
     /// Asks the file or etcd. What etcd says is kept in the file, for when etcd is down.
     pub fn refresh(&self) -> Result<Arc<ShardMap>, Error> {
-        match &self.0.etcd {
+        match &self.etcd() {
             Some(etcd) => {
                 self.ask(etcd)?;
                 self.keep_copy();
@@ -194,7 +197,7 @@ impl MapSource {
 
     /// The way to etcd stays as it was when this source was opened, whatever a file says.
     fn learn_copy(&self, map: ShardMap) -> Result<(), Error> {
-        let etcd = self.0.etcd.as_ref().map(|etcd| etcd.entry().clone());
+        let etcd = self.etcd().map(|etcd| etcd.entry().clone());
         self.learn(&Arc::new(ShardMap { etcd, ..map }))
     }
 
@@ -220,11 +223,13 @@ impl MapSource {
 
     fn ask(&self, etcd: &Etcd) -> Result<Stored, Error> {
         let stored = etcd.get(&self.latest())?;
-        self.learn_stored(stored.map()).map(|()| stored)
+        self.learn_stored(etcd, &stored).map(|()| stored)
     }
 
     /// Takes in what etcd holds.
-    fn learn_stored(&self, stored: Option<&Arc<ShardMap>>) -> Result<(), Error> {
+    fn learn_stored(&self, etcd: &Etcd, stored: &Stored) -> Result<(), Error> {
+        self.note_move(etcd, stored);
+        let stored = stored.map();
         if let Some(map) = stored {
             self.learn(map)?;
             let mut latest = self.0.latest.lock();
@@ -251,7 +256,18 @@ impl MapSource {
     ) -> Result<Arc<ShardMap>, Error> {
         if self.0.etcd.is_some() {
             let refuse = |own: &_, stored: Option<&_>| Err(invalid(describe_lag(stored, own)));
-            self.edit_in_etcd(refuse, change, Etcd::swap)?;
+            self.edit_in_etcd(refuse, change, |etcd, before, map| {
+                if before.moved_to().is_none()
+                    && let Some(home) = self.next_home(etcd, before)
+                {
+                    return Err(home::has_left_for(&home));
+                }
+                if !self.is_home(etcd) {
+                    return Ok(false);
+                }
+                let is_refill = before.map() != Some(&self.latest());
+                etcd.swap(before, map, is_refill || before.is_unchecked())
+            })?;
             self.keep_copy();
         } else {
             let seen = self.latest();
@@ -276,8 +292,8 @@ impl MapSource {
         mut change: impl FnMut(&mut ShardMap) -> Result<(), Error>,
         mut swap: impl FnMut(&Etcd, &Stored, &Arc<ShardMap>) -> Result<bool, Error>,
     ) -> Result<Arc<ShardMap>, Error> {
-        let etcd = self.0.etcd.as_ref().expect("the map lives in etcd");
         for _ in 0..SWAPS_MAX {
+            let etcd = &self.etcd().expect("the map lives in etcd");
             let stored = self.ask(etcd)?;
             let (in_etcd, before) = (stored.map().map(Arc::as_ref), self.latest());
             if !self.is_confirmed() {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use oncue_cache::{EtcdEntry, ShardMap};
 
 use super::MapSource;
-use super::etcd::Etcd;
+use super::etcd::Stored;
 use super::file::MapFile;
+use super::home::home_of;
 use super::lineage::{check_current, check_follows, check_unedited};
 use crate::steward::Survey;
 use crate::{Error, invalid};
@@ -15,6 +16,8 @@ use crate::{Error, invalid};
 const HAS_MOVED_ON: &str = "the map has moved elsewhere since this copy was made; run this on the \
     latest `last.toml` from the servers' data folders. If that etcd is gone for good, first delete \
     the key that the map left behind";
+/// Takes the place of a server's name, for the records that come from a former home.
+const CARRIER: &str = "use-etcd";
 
 impl MapSource {
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
@@ -42,27 +45,52 @@ impl MapSource {
             check_unedited(&own, latest).and_then(|()| check_current(latest, survey))
         };
 
-        let mut closed = None;
+        let new = source.etcd().expect("it was given an etcd");
+        let (mut closed, mut was_open) = (None, false);
         if is_moving {
             // Nothing is closed for the sake of an etcd that cannot be used.
-            let found = source.ask(source.0.etcd.as_ref().expect("it was given an etcd"))?;
-            closed = Self::close(&own, path, &home)?;
+            let found = source.ask(&new)?;
             // A home that the map has left is opened again only from where the map now is.
             let old_home = own.etcd.as_ref().map(home_of);
             let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
-            if closed.is_none() && found.moved_to().is_some_and(is_elsewhere) {
-                return Err(invalid(HAS_MOVED_ON.into()));
+            let version = |stored: &Stored| stored.map().map(|map| map.version);
+            match Self::ask_former_home(&own, path) {
+                Some((_, left)) if left.moved_to().is_some_and(|it| *it != home) => {
+                    return Err(invalid(HAS_MOVED_ON.into()));
+                }
+                // If it is closed already, this very move was interrupted.
+                Some((old, left)) if is_open(&left) || version(&left) > version(&found) => {
+                    (closed, was_open) = (Some(old.close(&own, &home)?), is_open(&left));
+                }
+                _ if found.moved_to().is_some_and(is_elsewhere) => {
+                    return Err(invalid(HAS_MOVED_ON.into()));
+                }
+                // A steward would refill an empty one.
+                Some((_, left)) if left.map().is_none() => {
+                    let mut map = ShardMap::clone(&source.latest());
+                    check(&mut map)?;
+                    map.etcd.clone_from(&own.etcd);
+                    closed = Some(Self::of(map.clone(), MapFile::new(path))?.close(&map, &home)?);
+                }
+                former => closed = former.map(|it| it.0).filter(|_| !is_open(&found)),
             }
         }
         // The two may be one etcd under two names, which this opens again.
-        let carried = closed.iter().try_for_each(|it| source.learn_copy((*it.latest()).clone()));
+        let carried = closed.iter().try_for_each(|old| {
+            source.learn_copy(ShardMap::clone(&old.latest()))?;
+            // First, since a server that finds the map there believes the record beside it.
+            match &old.etcd().expect("the map lived in etcd").all_reached()?[..] {
+                [] => Ok(()),
+                entries => new.add_reached(CARRIER, entries),
+            }
+        });
         let stored = carried.and_then(|()| {
             source.edit_in_etcd(check_follows, check, |etcd, before, map| match is_moving {
                 true => etcd.swap_home(before, map, None),
-                false => etcd.swap(before, map),
+                false => etcd.swap(before, map, false),
             })
         });
-        if let (Err(_), Some(old)) = (&stored, &closed) {
+        if let (Err(_), Some(old), true) = (&stored, &closed, was_open) {
             // If this fails too, whoever tries a change there is told how to finish.
             drop(old.set_home(&own, None));
         }
@@ -77,37 +105,26 @@ impl MapSource {
         Ok(source)
     }
 
-    /// The way to a map that has left `old`: that of this process's file, once that has changed,
-    /// and until then the old login. The old `ca_file` decides who may be shown that.
-    pub(super) fn successor(&self, old: &Etcd, moved_to: &EtcdEntry) -> Result<Etcd, Error> {
-        let in_file = self.0.file.load().ok().and_then(|map| map.etcd);
-        let changed = in_file.filter(|it| home_of(it) != home_of(old.entry()));
-        Etcd::new(changed.unwrap_or(with_login_of(old, moved_to)))
-    }
-
-    /// Closes the map in the etcd that `own` names. Returns that, unless it showed no open map.
-    fn close(own: &ShardMap, path: &Path, new_home: &EtcdEntry) -> Result<Option<Self>, Error> {
+    /// The etcd that `own` names, and what it holds, if it answers.
+    fn ask_former_home(own: &ShardMap, path: &Path) -> Option<(Self, Stored)> {
         // At version zero it takes what etcd has, so that no edit of the file is put there.
         let shown =
             Self::of(ShardMap { version: 0, ..own.clone() }, MapFile::new(path)).and_then(|old| {
-                let stored = old.ask(old.0.etcd.as_ref().expect("the map lives in etcd"))?;
-                Ok(stored.map().is_some().then(|| (old, stored.moved_to().cloned())))
+                let stored = old.ask(&old.etcd().expect("the map lives in etcd"))?;
+                Ok((old, stored))
             });
         let warn = |error: &Error| {
             oncue_log::say!("warning: the former etcd is not closed, so keep it stopped: {error}");
         };
-        let old = match shown.inspect_err(warn) {
-            Ok(Some((old, None))) => old,
-            Ok(Some((_, Some(home)))) if home != *new_home => {
-                return Err(invalid(HAS_MOVED_ON.into()));
-            }
-            _ => return Ok(None),
-        };
-        match old.set_home(own, Some(new_home)) {
+        shown.inspect_err(warn).ok()
+    }
+
+    fn close(self, own: &ShardMap, new_home: &EtcdEntry) -> Result<Self, Error> {
+        match self.set_home(own, Some(new_home)) {
             Err(Error::Etcd(text)) => {
                 Err(Error::Etcd(format!("{text}. To leave that etcd as it is, stop it first")))
             }
-            result => result.map(|_| Some(old)),
+            result => result.map(|_| self),
         }
     }
 
@@ -127,11 +144,6 @@ impl MapSource {
     }
 }
 
-/// Without the login, which is each machine's own.
-fn home_of(entry: &EtcdEntry) -> EtcdEntry {
-    EtcdEntry { endpoints: entry.endpoints.clone(), key: entry.key.clone(), ..Default::default() }
-}
-
-pub(super) fn with_login_of(old: &Etcd, home: &EtcdEntry) -> EtcdEntry {
-    EtcdEntry { endpoints: home.endpoints.clone(), key: home.key.clone(), ..old.entry().clone() }
+fn is_open(stored: &Stored) -> bool {
+    stored.map().is_some() && stored.moved_to().is_none()
 }

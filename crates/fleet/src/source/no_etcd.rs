@@ -17,6 +17,10 @@ pub(super) struct Stored {
 }
 
 impl Stored {
+    pub(super) fn is_unchecked(&self) -> bool {
+        match self.never {}
+    }
+
     pub(super) fn moved_to(&self) -> Option<&EtcdEntry> {
         match self.never {}
     }
@@ -31,6 +35,26 @@ impl Etcd {
         Err(invalid("the map lives in etcd; build oncue-fleet with its `etcd` feature".into()))
     }
 
+    pub(super) fn redirect(&self, _: EtcdEntry) -> Result<Self, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn way(&self) -> &EtcdEntry {
+        match self.never {}
+    }
+
+    pub(super) fn pass_over_member(&self) {
+        match self.never {}
+    }
+
+    pub(super) fn was_unchecked(&self) -> bool {
+        match self.never {}
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        match self.never {}
+    }
+
     pub(super) fn entry(&self) -> &EtcdEntry {
         match self.never {}
     }
@@ -39,7 +63,7 @@ impl Etcd {
         match self.never {}
     }
 
-    pub(super) fn swap(&self, _: &Stored, _: &Arc<ShardMap>) -> Result<bool, Error> {
+    pub(super) fn swap(&self, _: &Stored, _: &Arc<ShardMap>, _: bool) -> Result<bool, Error> {
         match self.never {}
     }
 

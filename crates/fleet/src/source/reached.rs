@@ -1,5 +1,6 @@
 //! etcd as the recorder of a cluster that is too small to give each shard three of its own.
 
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -66,10 +67,17 @@ impl MapSource {
     /// What all servers have [kept](Self::keep_entries), for
     /// [`Server::hear_of_entries`](oncue_cache::Server::hear_of_entries).
     pub fn kept_entries(&self) -> Result<Vec<(u64, Checkpoint)>, Error> {
-        self.recording_etcd().map_or(Ok(Vec::new()), Etcd::all_reached)
+        self.recording_etcd().map_or(Ok(Vec::new()), |_| self.ask_home()?.0.all_reached())
     }
 
-    fn recording_etcd(&self) -> Option<&Etcd> {
-        self.0.etcd.as_ref().filter(|_| self.latest().is_short_of_recorders())
+    /// Advice for an operator, if etcd is a recorder and has no room for a record.
+    pub fn unrecorded(&self) -> Option<String> {
+        let advice = "etcd is full, so it records no writes that a replica misses, and old disks \
+            could answer without them; make room, and run `etcdctl alarm disarm`";
+        self.recording_etcd()?.is_full().then(|| advice.into())
+    }
+
+    fn recording_etcd(&self) -> Option<Arc<Etcd>> {
+        self.etcd().filter(|_| self.latest().is_short_of_recorders())
     }
 }

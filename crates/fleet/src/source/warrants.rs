@@ -1,7 +1,8 @@
 //! etcd's word to a pair of replicas that nobody has overruled it.
 
 use std::sync::Arc;
-use std::thread::sleep;
+use std::sync::mpsc::sync_channel;
+use std::thread::{Builder, sleep};
 use std::time::Duration;
 
 use oncue_cache::ShardMap;
@@ -10,6 +11,8 @@ use super::MapSource;
 use crate::Error;
 
 const PAUSE: Duration = Duration::from_millis(200);
+/// A third of what is left of a warrant when the next is asked for.
+const MEMBER_PATIENCE: Duration = Duration::from_millis(600);
 
 impl MapSource {
     /// Keeps calling `renew` with a way to read the map from etcd, which it should pass to
@@ -26,7 +29,7 @@ impl MapSource {
         let source = self.clone();
         crate::spawn("map-warrants", move || {
             let is_in_place = source.place_of(name);
-            let read = || source.read_home().ok().flatten().filter(|map| is_in_place(map));
+            let read = || source.read_any_member().filter(|map| is_in_place(map));
             loop {
                 sleep(PAUSE);
                 renew(&read);
@@ -45,11 +48,46 @@ impl MapSource {
         move |map| own.contains(&address_in(map))
     }
 
-    /// The map as etcd has it now. One that is empty or behind says nothing.
-    fn read_home(&self) -> Result<Option<Arc<ShardMap>>, Error> {
-        let Some(etcd) = &self.0.etcd else { return Ok(None) };
-        let stored = self.ask(etcd)?;
-        let is_current = stored.moved_to().is_none() && self.etcd_lag().is_none();
-        Ok(stored.map().filter(|_| is_current).cloned())
+    /// A call waits longer for a silent member than a warrant lasts, so another is asked beside it.
+    fn read_any_member(&self) -> Option<Arc<ShardMap>> {
+        let etcd = self.etcd()?;
+        // One of any majority is sound, if etcd works at all.
+        let attempts = etcd.way().endpoints.len() / 2 + 1;
+        let (sender, answers) = sync_channel(attempts);
+        for attempt in 0..attempts {
+            if attempt > 0 {
+                etcd.pass_over_member();
+            }
+            let (source, sender) = (self.clone(), sender.clone());
+            Builder::new().spawn(move || drop(sender.send(source.read_home()))).ok()?;
+            if let Ok(answer) = answers.recv_timeout(MEMBER_PATIENCE) {
+                return answer;
+            }
+        }
+        drop(sender);
+        answers.iter().flatten().next()
+    }
+
+    /// The map as etcd has it now. One that is empty, behind or unchecked says nothing.
+    fn read_home(&self) -> Option<Arc<ShardMap>> {
+        let (_, stored) = self.ask_home().ok()?;
+        stored.map().filter(|&map| !stored.is_unchecked() && *map == self.latest()).cloned()
+    }
+
+    /// Advice for an operator, if etcd's map was unchecked when it last answered. Whoever refills
+    /// etcd may be an overruled pair, which must not take its own word for a warrant.
+    pub fn unchecked_refill(&self) -> Option<String> {
+        let advice = "etcd was refilled, and gives no warrants until a steward hears more \
+            servers; if this is the latest map, run `oncue cluster use-etcd` on it";
+        self.etcd()?.was_unchecked().then(|| advice.into())
+    }
+
+    /// Notes in etcd that `map` lacks no epoch, if that is the one which it has.
+    pub(crate) fn vouch_for(&self, map: &Arc<ShardMap>) -> Result<(), Error> {
+        let (etcd, stored) = self.ask_home()?;
+        if stored.map() == Some(map) {
+            etcd.swap(&stored, map, false)?;
+        }
+        Ok(())
     }
 }

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use oncue::{Client, ErrorKind, Unanswered};
 use oncue_cache::{CacheEntry, ReplicaStatus, Roster, ServerEntry, ShardMap, admin};
+use oncue_store::WarrantNeed;
 
 use super::cuts::{self, Pair};
 use super::survey::Survey;
-use super::unfounded;
+use super::{unfounded, warrants};
 
 const GET_THE_LATEST: &str = "get the latest map, which is `last.toml` in a server's data folder";
 
 /// Why the server `name` cannot be stopped now: a line for each shard that would stop with it.
 /// There are none if the other replicas that are ready form a majority in each of its shards, and
-/// reach each other.
+/// reach each other, and if each pair that is left gets its warrants from somebody else.
 ///
 /// It asks those servers, since two followers hear nothing of each other. Each has `time` for each
 /// of two attempts. `name` itself need not be running.
@@ -48,9 +49,13 @@ pub async fn reasons_not_to_stop(
         )];
     }
     let involved = shards_of(map, name).flat_map(|(cache, shard)| holders(cache, shard));
-    let involved = BTreeSet::from_iter(involved.chain([index]));
+    let needs_warrants = map.warrant_need() == WarrantNeed::Always;
+    let recorders = if needs_warrants { map.recorders() } else { Vec::new() };
+    // Any shard may depend on a recorder.
+    let asks_all = !is_reserved || recorders.contains(&index);
+    let involved = BTreeSet::from_iter(involved.chain([index]).chain(recorders));
     // If it does not say what it holds, only the others can show that this map is old.
-    let asked = (0..map.servers.len()).filter(|server| !is_reserved || involved.contains(server));
+    let asked = (0..map.servers.len()).filter(|server| asks_all || involved.contains(server));
     let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
     let mut survey = Survey::ask(&client, map, &servers, time).await;
     if is_reserved {
@@ -68,6 +73,20 @@ pub async fn reasons_not_to_stop(
     } else if reasons.is_empty() && is_reserved {
         reasons =
             cuts::shards_that_fall_apart(&client, map, pairs_left(map, &survey, name), time).await;
+    }
+    if reasons.is_empty() && is_reserved && needs_warrants {
+        let stays = |server: &str| {
+            let capacity = survey.capacities.get(server);
+            server != name && capacity.is_some_and(|it| !it.is_stopping && !it.is_reserved)
+        };
+        let matters = |shard: &(&CacheEntry, usize)| {
+            asks_all || holders(shard.0, shard.1).any(|it| it == index)
+        };
+        let pairs = all_shards(map)
+            .filter(matters)
+            .filter_map(|it| durable_pair(map, &survey, it, stays))
+            .collect();
+        reasons = warrants::shards_without_warrants(&client, pairs, stays, time).await;
     }
     if let Some(receipt) = receipt.filter(|_| !reasons.is_empty()) {
         // If this is lost, the reservation ends by itself.
@@ -99,6 +118,22 @@ fn pairs_left<'a>(map: &'a ShardMap, survey: &Survey, name: &str) -> Vec<Pair<'a
         Some(Pair { shard: format!("{}/{number}", cache.name), servers })
     };
     shards_of(map, name).filter(|&shard| !is_new(map, survey, shard)).filter_map(pair).collect()
+}
+
+/// The shard's id and its servers, if it is durable, and only two of three are ready and stay.
+fn durable_pair<'a>(
+    map: &'a ShardMap,
+    survey: &Survey,
+    shard @ (cache, number): (&CacheEntry, usize),
+    stays: impl Fn(&str) -> bool,
+) -> Option<(u64, Pair<'a>)> {
+    let serves = |it: &&ServerEntry| {
+        stays(&it.name) && survey.replica(&it.name, &cache.name, number).is_some_and(|it| it.ready)
+    };
+    let members =
+        Some(members(map, survey, shard)).filter(|it| it.len() > 2 && !cache.is_volatile())?;
+    let servers = Vec::from_iter(members.into_iter().flatten().filter(serves)).try_into().ok()?;
+    Some((map.shard_id(cache, number), Pair { shard: format!("{}/{number}", cache.name), servers }))
 }
 
 /// A line for each cache whose adding was left half done, with the next step. No steward can take
@@ -158,11 +193,14 @@ fn holders(cache: &CacheEntry, shard: usize) -> impl Iterator<Item = usize> {
     cache.shards[shard].iter().copied().chain(cache.moves.get(&shard).map(|entry| entry.to))
 }
 
+fn all_shards(map: &ShardMap) -> impl Iterator<Item = (&CacheEntry, usize)> {
+    map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |it| (cache, it)))
+}
+
 fn shards_of<'a>(map: &'a ShardMap, name: &str) -> impl Iterator<Item = (&'a CacheEntry, usize)> {
     let index = map.server_index(name).ok();
-    let all =
-        map.caches.iter().flat_map(|cache| (0..cache.shards.len()).map(move |it| (cache, it)));
-    all.filter(move |(cache, shard)| holders(cache, *shard).any(|server| Some(server) == index))
+    all_shards(map)
+        .filter(move |(cache, shard)| holders(cache, *shard).any(|server| Some(server) == index))
 }
 
 /// The servers of a shard's latest roster. `None` is one that this map does not show.

@@ -19,6 +19,7 @@ mod survey;
 mod tests;
 mod traffic;
 mod unfounded;
+mod warrants;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -68,7 +69,7 @@ pub fn stewards(map: &ShardMap) -> Vec<usize> {
 /// One thread talks to the servers and the other to etcd. Stragglers wait only briefly to be told
 /// of a later map, so a hung etcd must not hold that up. A third waits for DNS.
 pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Error> {
-    let (sender, rounds) = sync_channel::<Option<(Arc<ShardMap>, Survey)>>(0);
+    let (sender, rounds) = sync_channel::<Option<(Arc<ShardMap>, Survey, bool)>>(0);
     let mut steward = Steward::new(source.clone(), Instant::now());
     if source.latest().etcd.is_some() {
         let (source, client) = (source.clone(), client.clone());
@@ -84,8 +85,14 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
     spawn("steward", move || {
         for round in rounds {
             match round {
-                Some((map, survey)) => steward.act(&map, &survey, Instant::now()),
-                None => steward.ages = Ages::default(),
+                Some((map, survey, follows_refill)) => {
+                    if follows_refill && warrants::has_every_epoch(&map, &survey) {
+                        // If this fails, the next round tries again.
+                        drop(steward.source.vouch_for(&map));
+                    }
+                    steward.act(&map, &survey, Instant::now());
+                }
+                None => (steward.ages, steward.lacking_since) = Default::default(),
             }
         }
     })?;
@@ -93,11 +100,13 @@ pub fn start(source: MapSource, client: Client, name: String) -> Result<(), Erro
         loop {
             locator::settle_contests(&client, &source);
             let (is_confirmed, map) = (source.is_confirmed(), source.latest());
+            // A survey from before a refill could also be from before an epoch that it lacks.
+            let follows_refill = source.unchecked_refill().is_some();
             let survey = is_on_duty(&map, &name).then(|| Survey::take(&client, &map));
             survey.iter().for_each(|survey| survey.tell_stragglers(&client, &map));
             let interval = if is_moving(&map) { MOVING_INTERVAL } else { IDLE_INTERVAL };
             // Unconfirmed, it might fill an empty etcd with an old copy, and so vouch for that.
-            let round = survey.filter(|_| is_confirmed).map(|survey| (map, survey));
+            let round = survey.filter(|_| is_confirmed).map(|survey| (map, survey, follows_refill));
             // If the steward is still waiting for etcd, a later survey serves it better.
             drop(sender.try_send(round));
             sleep(interval.mul_f64(rand::random_range(0.5..1.5)));
@@ -179,6 +188,8 @@ impl Steward {
 
     fn act(&mut self, map: &ShardMap, survey: &Survey, now: Instant) {
         self.ages.update(map, survey, now);
+        // In a round that does not look, etcd may be refilled, and its next loss needs a new wait.
+        let lacking_since = self.lacking_since.take();
         if sharing::is_shared(map, survey, self.source.seen()) {
             self.shared_at = Some(now);
         }
@@ -201,7 +212,6 @@ impl Steward {
         if self.locator.as_ref().is_some_and(|it| it.relocate(&mut planned, survey)) {
             deeds.push(plan::Deed::Routine("a server's host name has a new address".into()));
         }
-        let lacking_since = self.lacking_since.take();
         if planned == *map && now - self.checked_at < CHECK_INTERVAL && lacking_since.is_none() {
             return;
         }

@@ -14,8 +14,9 @@ use super::open::Disk;
 use crate::server::records::Records;
 use crate::{Error, ShardMap};
 
-/// They are written in this order, so the first that is sound is the latest.
-const COPIES: [&str; 2] = ["records", "records-copy"];
+/// They are written in this order, so the first that is sound is the latest. An earlier release
+/// writes only the first. The second has the name of its draft, so that such a write removes it.
+const COPIES: [&str; 2] = ["records", "records.new"];
 const LOST_FILE: &str = "records-lost";
 
 impl Disk {
@@ -70,4 +71,19 @@ fn may_exist(path: &Path) -> bool {
 fn parse(bytes: &[u8]) -> Option<Records> {
     let (content, &checksum) = bytes.split_last_chunk()?;
     (xxh3_64(content) == u64::from_le_bytes(checksum)).then(|| decode_record(content).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_by_an_earlier_release_leaves_no_stale_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let exist = || COPIES.map(|name| folder.path().join(name).exists());
+        save(folder.path(), &Records::default()).unwrap();
+        assert_eq!(exist(), [true, true]);
+        oncue_files::replace(&folder.path().join("records"), |_| Ok(())).unwrap();
+        assert_eq!(exist(), [true, false]);
+    }
 }

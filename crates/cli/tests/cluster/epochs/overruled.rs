@@ -111,3 +111,38 @@ fn trust_beside_a_stand_in(servers: &str) {
     assert!(started.elapsed() >= WARRANT_WAIT);
     story.assert_all_are_read();
 }
+
+#[test]
+fn the_last_recorder_of_a_pair_can_stop_only_while_etcd_answers() {
+    let Some(mut story) = begin("4") else { return };
+    story.signal_etcd(SIGSTOP);
+    wait_until("s3 is enough", || story.cluster.http(2, "/can-stop").contains("HTTP/1.0 200"));
+    story.stop(2, SIGKILL);
+    story.outlast_warrants();
+    wait_until("it says why", || story.cluster.http(3, "/can-stop").contains("get no warrant"));
+    story.signal_etcd(SIGCONT);
+    wait_until("etcd is enough", || story.run("cluster can-stop s3").status.success());
+}
+
+#[test]
+fn a_pair_takes_its_warrants_from_the_maps_new_home() {
+    let Some(mut story) = begin("4") else { return };
+    (2..4).for_each(|server| story.stop(server, SIGKILL));
+    story.move_map();
+    story.outlast_warrants();
+}
+
+#[test]
+fn a_pair_takes_no_warrant_from_its_own_refill_until_a_recorder_has_been_heard() {
+    let Some(mut story) = begin("4") else { return };
+    (2..4).for_each(|server| story.stop(server, SIGKILL));
+    assert!(story.etcdctl(&["del", "--prefix", "/oncue/map"]).status.success());
+    let head = |story: &Story| crate::support::printed(story.etcdctl(&["get", "/oncue/map"]));
+    wait_until("it is refilled", || !head(&story).is_empty());
+    std::thread::sleep(WARRANT_WAIT);
+    story.assert_stands_still_for(story.cluster.connect(0));
+    story.restart(3, Kept);
+    wait_until("it is checked", || !head(&story).contains("is_unchecked"));
+    story.stop(3, SIGKILL);
+    story.outlast_warrants();
+}

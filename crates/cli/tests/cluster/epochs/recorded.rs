@@ -96,6 +96,16 @@ fn save_without_the_third(flags: &[&str]) -> Story {
     story
 }
 
+fn save_until_etcd_has_recorded(story: &mut Story) {
+    let source = MapSource::open(story.cluster.map.as_ref(), None).unwrap();
+    let mut seen = BTreeSet::new();
+    wait_until("etcd has had several records", || {
+        story.save("k", "second");
+        seen.insert(source.kept_entries().unwrap());
+        seen.len() > 3
+    });
+}
+
 fn cut_power(story: &mut Story, disks: [DiskState; 3]) {
     (0..3).for_each(|server| story.stop(server, SIGKILL));
     disks.into_iter().enumerate().for_each(|(server, disk)| story.reboot(server, disk));
@@ -110,13 +120,7 @@ fn etcd_stops_two_bad_disks_of_three_and_no_sound_ones() {
         [([Old, Old, Kept], true), ([Old, Empty, Kept], true), ([Empty, Kept, Kept], false)]
     {
         let mut story = save_without_the_third(&["--shards", "1", "--etcd"]);
-        let source = MapSource::open(story.cluster.map.as_ref(), None).unwrap();
-        let mut seen = BTreeSet::new();
-        wait_until("etcd has had several records", || {
-            story.save("k", "second");
-            seen.insert(source.kept_entries().unwrap());
-            seen.len() > 3
-        });
+        save_until_etcd_has_recorded(&mut story);
         cut_power(&mut story, disks);
         if stops {
             story.assert_stands_still();
@@ -125,6 +129,60 @@ fn etcd_stops_two_bad_disks_of_three_and_no_sound_ones() {
             story.assert_all_are_read();
         }
     }
+}
+
+#[test]
+fn the_record_in_etcd_moves_with_the_map() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    for moves_first in [true, false] {
+        let mut story = save_without_the_third(&["--shards", "1", "--etcd"]);
+        if moves_first {
+            story.move_map();
+        }
+        save_until_etcd_has_recorded(&mut story);
+        (0..2).for_each(|server| story.stop(server, SIGKILL));
+        story.move_map();
+        cut_power(&mut story, [Old, Old, Kept]);
+        story.assert_stands_still();
+        story.await_page(0, BEHIND);
+    }
+}
+
+/// Three servers, of which s2 is down.
+fn begin_with_a_full_etcd() -> (Story, oncue_rig::Process) {
+    let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
+    let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+    let (launch, url) = oncue_rig::etcd(ip.into(), &story.folder.path().join("small"));
+    let etcd = launch.args(["--quota-backend-bytes=1000000"]).spawn().unwrap();
+    story.cluster.nodes.etcd.as_mut().unwrap().url = url;
+    wait_until("it is up", || story.etcdctl(&["get", "x"]).status.success());
+    story.move_map();
+    story.stop(2, SIGKILL);
+    let ballast = "x".repeat(100_000);
+    wait_until("it is full", || !story.etcdctl(&["put", "x", &ballast]).status.success());
+    (story, etcd)
+}
+
+#[test]
+fn the_status_says_that_a_full_etcd_records_nothing() {
+    let Some((story, _etcd)) = require(Need::Etcd).then(begin_with_a_full_etcd) else { return };
+    wait_until("it says so", || {
+        String::from_utf8_lossy(&story.run("cluster status").stdout).contains("etcd is full")
+    });
+}
+
+#[test]
+#[ignore = "known bug: a-full-etcd-records-nothing"]
+fn two_old_disks_give_no_answer_although_etcd_is_full() {
+    let Some((mut story, _etcd)) = require(Need::Etcd).then(begin_with_a_full_etcd) else { return };
+    (0..2).for_each(|server| story.freeze_and_copy(server));
+    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.save("k", "second");
+    std::thread::sleep(super::STANDSTILL);
+    cut_power(&mut story, [Old, Old, Kept]);
+    (0..3).for_each(|_| story.assert_stands_still());
 }
 
 #[test]

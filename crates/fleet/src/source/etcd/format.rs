@@ -46,6 +46,9 @@ pub(super) struct Head {
     /// Where the map lives now, as endpoints and a key. Here it may then only be read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) moved_to: Option<EtcdEntry>,
+    /// The map was put back from one process's memory, and may lack an epoch that others know.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_unchecked: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -29,8 +29,12 @@ use self::format::{Head, Version};
 use self::keys::Keys;
 use crate::{Error, invalid};
 
+const FULL: &str = "database space exceeded";
+
 pub(super) struct Etcd {
     client: oncue_etcd::Etcd,
+    /// What the maps that it reads are given as their way to etcd.
+    entry: EtcdEntry,
     keys: Keys,
     /// What etcd last showed. It only spares fetching that again.
     known: Mutex<Stored>,
@@ -60,6 +64,10 @@ impl Stored {
         self.head.as_ref()?.0.moved_to.as_ref()
     }
 
+    pub(super) fn is_unchecked(&self) -> bool {
+        self.head.as_ref().is_some_and(|(head, _)| head.is_unchecked)
+    }
+
     /// The head, if a change can be added to what it names.
     fn sound_head(&self) -> Option<&(Head, String)> {
         self.head.as_ref().filter(|_| !self.lacks_data)
@@ -70,12 +78,38 @@ impl Etcd {
     /// Checks the settings. It does not connect yet.
     pub(super) fn new(entry: EtcdEntry) -> Result<Self, Error> {
         let keys = Keys { head: entry.key.clone() };
-        let client = oncue_etcd::Etcd::new(entry).map_err(|error| invalid(error.to_string()))?;
-        Ok(Self { client, keys, known: Mutex::default() })
+        let client =
+            oncue_etcd::Etcd::new(entry.clone()).map_err(|error| invalid(error.to_string()))?;
+        Ok(Self { client, entry, keys, known: Mutex::default() })
+    }
+
+    /// A client of the map's next home. Its maps keep this one's entry, so that they compare equal.
+    pub(super) fn redirect(&self, way: EtcdEntry) -> Result<Self, Error> {
+        Ok(Self { entry: self.entry.clone(), ..Self::new(way)? })
     }
 
     pub(super) fn entry(&self) -> &EtcdEntry {
+        &self.entry
+    }
+
+    /// Where its calls go.
+    pub(super) fn way(&self) -> &EtcdEntry {
         self.client.entry()
+    }
+
+    pub(super) fn pass_over_member(&self) {
+        self.client.pass_over_member();
+    }
+
+    pub(super) fn was_unchecked(&self) -> bool {
+        self.known.lock().is_unchecked()
+    }
+
+    /// Under its alarm, etcd refuses even a write whose condition cannot hold.
+    pub(super) fn is_full(&self) -> bool {
+        let key = &self.keys.reached();
+        let probe = Txn::new([Compare::written_at(key, -1)], [Step::put(key, "", None)]);
+        matches!(self.transact(&probe), Err(Error::Etcd(text)) if text.contains(FULL))
     }
 
     pub(super) fn note_replacement(&self, note: &str) -> Result<(), Error> {

@@ -7,7 +7,7 @@ use oncue_etcd::api::{Event, KeyValue, Keys, Listing, Step, Txn};
 
 use super::format::{Head, Snapshot, Version, damaged, hash};
 use super::write::CHANGE_BYTES_MAX;
-use super::{Etcd, Stored};
+use super::{Etcd, FULL, Stored};
 use crate::Error;
 
 /// Keeps each answer small enough to arrive within a call's time.
@@ -72,7 +72,7 @@ impl Etcd {
         let (seen_at, pairs) = match answer {
             Ok(answer) => (answer.header.revision, answer.into_reads().collect()),
             // When it is full, etcd 3.4.16 refuses even a transaction that only reads.
-            Err(Error::Etcd(text)) if text.contains("database space exceeded") => {
+            Err(Error::Etcd(text)) if text.contains(FULL) => {
                 let mut answer = self.fetch(&Keys::one(self.keys.head.clone()))?;
                 (answer.header.revision, vec![answer.pairs.pop()])
             }

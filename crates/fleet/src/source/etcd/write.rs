@@ -30,11 +30,12 @@ impl Etcd {
         &self,
         before: &Stored,
         map: &Arc<ShardMap>,
+        is_unchecked: bool,
     ) -> Result<bool, Error> {
         if let Some((head, _)) = before.head.as_ref().filter(|_| before.moved_to().is_some()) {
             head.check_writable()?;
         }
-        self.swap_home(before, map, None)
+        self.write(before, map, None, is_unchecked)
     }
 
     /// The same, but it also closes the map to changes if it has `moved_to` another etcd, and
@@ -45,9 +46,21 @@ impl Etcd {
         map: &Arc<ShardMap>,
         moved_to: Option<&EtcdEntry>,
     ) -> Result<bool, Error> {
+        self.write(before, map, moved_to, before.is_unchecked())
+    }
+
+    fn write(
+        &self,
+        before: &Stored,
+        map: &Arc<ShardMap>,
+        moved_to: Option<&EtcdEntry>,
+        is_unchecked: bool,
+    ) -> Result<bool, Error> {
         let head = before.sound_head().map(|(head, _)| head);
         let (mut history, ended) = history_after(before);
-        let is_there = before.map() == Some(map) && before.moved_to() == moved_to;
+        let is_there = before.map() == Some(map)
+            && before.moved_to() == moved_to
+            && before.is_unchecked() == is_unchecked;
         if head.is_some() && is_there && ended.is_none() {
             return Ok(true);
         }
@@ -94,6 +107,7 @@ impl Etcd {
             snapshot,
             history,
             moved_to: moved_to.cloned(),
+            is_unchecked,
         };
         head.history.written_bytes += (head.to_value(&change).len() + change.len()) as u64;
         let value = head.to_value(&change);

@@ -685,3 +685,17 @@ fn a_server_that_returns_with_a_rival_of_the_map_is_given_a_later_one() {
     }
     assert!(source.latest().version > rival.version);
 }
+
+#[test]
+fn a_round_that_does_not_look_at_etcd_ends_the_wait_for_a_refill() {
+    let server = |it: u16| ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into());
+    let mut map = ShardMap::spread((0..4).map(server).collect(), &["a"], 1);
+    let (folder, now) = (tempfile::tempdir().unwrap(), Instant::now());
+    let path = folder.path().join("map.toml");
+    map.save(&path).unwrap();
+    let mut steward = super::Steward::new(crate::MapSource::open(&path, None).unwrap(), now);
+    steward.lacking_since = Some(now);
+    map.caches[0].moves.insert(0, oncue_cache::MoveEntry { rank: 0, to: 3, is_called_off: false });
+    steward.act(&map, &Survey::default(), now);
+    assert_eq!(steward.lacking_since, None);
+}

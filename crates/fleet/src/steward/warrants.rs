@@ -1,0 +1,85 @@
+//! Who can tell a pair that it has not been overruled.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use oncue::{Client, ErrorKind, Outcome};
+use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
+
+use super::cuts::Pair;
+use super::survey::Survey;
+
+/// A server takes this long to begin asking, and to get past a silent member of etcd.
+const INQUIRY_TIME: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Whether no durable shard can have an epoch that `map` lacks. A forced epoch is known to the
+/// trusted replica, and to each recorder outside its shard.
+pub(super) fn has_every_epoch(map: &ShardMap, survey: &Survey) -> bool {
+    let hears = |server: &usize| survey.hears(&map.servers[*server].name);
+    let mut recorders = map.recorders();
+    recorders.retain(|it| hears(it) && map.servers[*it].state.takes_shards());
+    let is_later = |it: &ReplicaStatus| {
+        map.cache(&it.cache).is_ok_and(|cache| {
+            !cache.is_volatile() && it.latest_epoch.number > cache.epoch(it.shard).number
+        })
+    };
+    let mut shards =
+        map.caches.iter().filter(|it| !it.is_volatile()).flat_map(|it| it.shards.iter());
+    survey.latest_version() <= map.version
+        && !survey.servers.values().flatten().any(is_later)
+        && shards.all(|own| own.iter().all(hears) || recorders.iter().any(|it| !own.contains(it)))
+}
+
+/// A line for each pair of which one gets a warrant neither from etcd, nor from a recorder that
+/// `stays`. They are asked themselves, since this caller may reach an etcd that they do not.
+pub(super) async fn shards_without_warrants(
+    client: &Client,
+    mut pairs: Vec<(u64, Pair<'_>)>,
+    stays: impl Fn(&str) -> bool,
+    time: Duration,
+) -> Vec<String> {
+    let began_at = Instant::now();
+    while !pairs.is_empty() {
+        let age = began_at.elapsed();
+        let ask = async |server: &ServerEntry| {
+            (server.name.clone(), admin::warrantors(client, server.address, age).await)
+        };
+        let mut servers = Vec::from_iter(pairs.iter().flat_map(|it| it.1.servers));
+        servers.sort_by_key(|it| &it.name);
+        servers.dedup();
+        let answers = BTreeMap::from_iter(join_all(servers.into_iter().map(ask)).await);
+        let is_warranted = |server: &ServerEntry, shard_id| match &answers[&server.name] {
+            Outcome::Response(Ok(all)) => all.iter().any(|it| {
+                it.shard_ids.contains(&shard_id) && it.recorder.as_deref().is_none_or(&stays)
+            }),
+            // An earlier release needs none.
+            Outcome::Response(Err(error)) => error.kind == ErrorKind::UnknownMethod,
+            _ => false,
+        };
+        pairs.retain(|(id, pair)| !pair.servers.iter().all(|it| is_warranted(it, *id)));
+        if pairs.is_empty() || age > INQUIRY_TIME + time {
+            break;
+        }
+        pause().await;
+    }
+    let explain = |(_, Pair { shard, servers: [one, other] }): (u64, Pair<'_>)| {
+        format!(
+            "{shard} would stop: {} and {} would get no warrant; bring back etcd, or another \
+             server",
+            one.name, other.name
+        )
+    };
+    pairs.into_iter().map(explain).collect()
+}
+
+/// The caller's executor may have no timer, and must not be blocked.
+async fn pause() {
+    let (sender, ended) = futures_channel::oneshot::channel::<()>();
+    drop(std::thread::Builder::new().spawn(move || {
+        std::thread::sleep(POLL_INTERVAL);
+        drop(sender);
+    }));
+    let _ = ended.await;
+}
