@@ -20,3 +20,5 @@ The first shard now stays, and `status` asks for 71 MiB more. The second goes to
 **Cost.** One more small call to each server in each survey, while shards must move. A server that does not answer it gets no replica in that round.
 
 **Limits.** A server of `0be6ce6b` does not tell its room, and is treated as before. Servers that share a file system each count all of its free space.
+
+**What the first fix missed.** Another model showed that an automatic repair still filled a disk. It gave a server up and began its moves in one step, on a survey that had had no reason to ask about disks. No move starts on such a survey now, so a repair begins one survey later. The test is `a_repair_fills_no_disk_that_is_too_small`.

@@ -7,6 +7,18 @@ use crate::support::{Cluster, SmallDisk, kill, printed, respawn, run};
 
 #[test]
 fn a_drain_says_which_disk_is_too_small_and_ends_once_that_has_grown() {
+    empty_beside_a_small_disk(|cluster| _ = printed(run(cluster, "cluster drain s0 --no-wait")));
+}
+
+#[test]
+fn a_repair_fills_no_disk_that_is_too_small() {
+    empty_beside_a_small_disk(|cluster| {
+        printed(run(cluster, "cluster repair --after-seconds 5"));
+        kill(cluster.nodes.servers[0].pid);
+    });
+}
+
+fn empty_beside_a_small_disk(begin: impl Fn(&Cluster)) {
     if !require(Need::Shaping) {
         return;
     }
@@ -22,7 +34,7 @@ fn a_drain_says_which_disk_is_too_small_and_ends_once_that_has_grown() {
     let _spare = respawn(&spare.command);
     wait_until("its disk is not full", || cluster.http(3, "/ready").contains(" 200 "));
 
-    printed(run(&cluster, "cluster drain s0 --no-wait"));
+    begin(&cluster);
     wait_until("the status says why nothing moves", || {
         let status = String::from_utf8(run(&cluster, "cluster status").stdout).unwrap();
         assert!(!status.contains("moves from"), "{status}");

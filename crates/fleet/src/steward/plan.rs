@@ -34,7 +34,9 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
     settle_moves(map, survey, ages, &mut deeds);
     notice_absence(map, survey, ages, &mut deeds);
     unfounded::place_again(map, survey, &mut deeds);
-    placing::start_moves(map, survey, ages, &mut deeds);
+    if !survey.skips_disks {
+        placing::start_moves(map, survey, ages, &mut deeds);
+    }
     for index in (0..map.servers.len()).rev() {
         if matches!(map.servers[index].state, ServerState::ReplacedBy(_)) {
             let removed = crate::edits::take_out(map, index);

@@ -34,6 +34,8 @@ pub struct Survey {
     /// The [usable bytes](admin::usable_disk_bytes) of each one's disk, or `None` if that answer
     /// was lost. They are asked only while shards must move, and an earlier release has no entry.
     pub disks: BTreeMap<String, Option<u64>>,
+    /// Nobody was asked that, so no move may start on this survey.
+    pub skips_disks: bool,
     /// The caches that each of them started with. It can hold no shard of another.
     pub caches: BTreeMap<String, Vec<String>>,
     /// The map that each of them has read, of those that say.
@@ -51,7 +53,8 @@ impl Survey {
     /// The same, with this much time for each of two attempts.
     pub fn take_within(client: &Client, map: &ShardMap, time: Duration) -> Self {
         let mut survey = block_on(Self::ask(client, map, &Vec::from_iter(&map.servers), time));
-        if super::is_moving(map) || super::placing::has_work(map) {
+        survey.skips_disks = !(super::is_moving(map) || super::placing::has_work(map));
+        if !survey.skips_disks {
             block_on(survey.measure_disks(&client.with_timeout(time), map));
         }
         survey

@@ -14,6 +14,8 @@ use super::{Replica, raft_id};
 use crate::Time;
 use crate::state::Action;
 
+/// Disks that take longer to commit an entry would stop reads for seconds, if they had to elect.
+const DISK_TRIAL_MAX: Duration = Duration::from_secs(1);
 /// Writes are refused during a handover, so one that is not over in this time is called off.
 const HANDOVER_TIME_MAX: Duration = Duration::from_millis(50);
 /// The least time from taking the lead, or from a failed handover, to a handover.
@@ -228,7 +230,9 @@ impl Replica {
         if self.now <= due_at {
             self.leading.disk_trial = None;
         } else if self.propose(Action::Tick) {
-            self.leading.disk_trial = Some((self.log_end().index, self.now + FLUSH_STALL));
+            // The longer its own disk hangs, the slower a pair is still better.
+            let allowed = (self.flush_wait() / 2).clamp(FLUSH_STALL, DISK_TRIAL_MAX);
+            self.leading.disk_trial = Some((self.log_end().index, self.now + allowed));
         }
         self.now <= due_at
     }

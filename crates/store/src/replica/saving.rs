@@ -343,7 +343,7 @@ impl Replica {
         self.saving.flushes.is_empty()
     }
 
-    fn flush_wait(&self) -> Duration {
+    pub(super) fn flush_wait(&self) -> Duration {
         self.saving
             .flushes
             .front()

@@ -34,3 +34,17 @@ fn a_leader_whose_disk_still_hangs_hands_over_once_both_others_work() {
         world.check();
     }
 }
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_beside_one_that_is_merely_slow() {
+    for (seed, follower_ms) in (0..9).zip([160, 250, 400].into_iter().cycle()) {
+        let mut world = World::new(seed, 3);
+        world.run_ms(1_000 + 7 * seed);
+        world.servers[0].disk_hangs_until = world.now + Duration::from_secs(8);
+        world.servers[1 + seed as usize % 2].flush_time = Some(Duration::from_millis(follower_ms));
+        world.run_ms(7_000);
+        assert!(world.leader().is_some_and(|it| it != 0), "seed {seed}");
+        world.servers.iter_mut().for_each(|server| server.flush_time = None);
+        world.check();
+    }
+}
