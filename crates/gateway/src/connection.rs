@@ -19,6 +19,7 @@ use crate::memory::Account;
 use crate::parser::{Begun, Command, Parser, Request};
 use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
 use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
+use crate::postmarks::Postmarks;
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
@@ -64,7 +65,7 @@ enum Stage {
 }
 
 /// A memcached client.
-pub(crate) struct Connection<'a, Client, Session> {
+pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     shared: &'a Shared,
     socket: Socket<Client>,
     parser: Parser,
@@ -73,11 +74,10 @@ pub(crate) struct Connection<'a, Client, Session> {
     alarm: Alarm,
     /// Since when the value of a `noreply` write has been left in the socket, for want of memory.
     starved_since: Option<Time>,
-    /// A write for which the backlog has no room. Nothing behind it is parsed meanwhile.
-    deferred: Option<Box<Request>>,
-    /// Reading last stopped at such a write, or before its value.
+    /// Reading last stopped behind a write for which the backlog had no room, or before its value.
     is_backed_up: bool,
     arrivals: Arrivals<'a>,
+    postmarks: Postmarks,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
     stage: Stage,
@@ -110,9 +110,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             progress,
             alarm,
             starved_since,
-            deferred: None,
             is_backed_up: false,
             arrivals: Arrivals::new(&shared.pulse, opened_at),
+            postmarks: Postmarks::default(),
             may_never_read: true,
             stage: Stage::Open,
             peer_checked_at: oncue::now(),
@@ -135,6 +135,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
+        if (self.is_backed_up || self.starved_since.is_some())
+            && let Some(bytes) = self.socket.arrived_bytes()
+        {
+            self.postmarks.note((self.socket.last_arrival(), bytes));
+        }
         let is_sending = !self.socket.output.is_empty();
         let waits_for_memory = !is_sending
             && (self.is_leaving()
@@ -177,9 +182,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     /// That takes two system calls, which is too many for each time that the socket is empty.
     fn recount_segments(&mut self) {
-        // A flush that is yet to be parsed must not be taken to have come in the next segment.
-        if self.deferred.is_none()
-            && let Some(count) = self.socket.segments_received()
+        if let Some(count) = self.socket.segments_received()
             && self.socket.unread_bytes() == 0
         {
             self.arrivals.note_segments_read(count);
@@ -237,11 +240,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
         let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
         self.arrivals.look(self.pipeline.woken_at(now), now, unread);
-        if let Some(request) = self.deferred.take_if(|it| self.pipeline.can_take(it)) {
-            self.take_whole(*request, now);
-            self.parse_input(now, *clocks);
-            has_read = true;
-        }
         while self.has_room_in_backlog()
             && !self.is_leaving()
             && self.pipeline.has_room(now)
@@ -255,6 +253,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                         let is_reset = error.kind() != io::ErrorKind::UnexpectedEof;
                         if is_reset && self.pipeline.has_had_unheeded() {
                             self.shared.note_cut_short();
+                        }
+                        if error.kind() == io::ErrorKind::InvalidData {
+                            self.report_lost_input(&error.to_string());
                         }
                         self.stage = Stage::Leaving(EndedBy::Client);
                     }
@@ -302,11 +303,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         has_read | (self.is_leaving() && self.pipeline.end_batch())
     }
 
-    /// A full backlog stops the reading only at a write that would add to it.
+    /// A full backlog stops the reading only at a write that adds to it.
     fn has_room_in_backlog(&mut self) -> bool {
+        let is_overdrawn = self.pipeline.is_overdrawn();
         let lacks_room = |(key, bytes)| !self.pipeline.can_keep(key, bytes);
-        self.is_backed_up =
-            self.deferred.is_some() || self.parser.noreply_value().is_some_and(lacks_room);
+        self.is_backed_up = is_overdrawn || self.parser.noreply_value().is_some_and(lacks_room);
         !self.is_backed_up
     }
 
@@ -334,7 +335,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                     && self.pipeline.has_had_unheeded()
                     && self.parser.may_be_unheeded(&self.socket.input);
             match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
-                Verdict::Quiet if can_close && has_half_a_write => self.shared.note_cut_short(),
+                Verdict::Quiet if can_close && has_half_a_write => {
+                    self.shared.note_cut_short();
+                    self.report_lost_input("it fell silent within one after the gateway hung up");
+                }
                 Verdict::Quiet if can_close => {}
                 // Only a reset tells a client that never reads of a write that was dropped.
                 Verdict::Overdue
@@ -400,10 +404,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 let from = self.socket.last_arrival();
                 let doubt = self.arrivals.doubt(from, self.socket.segments_received());
                 self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
-            }
-            if !self.pipeline.can_take(&request) {
-                self.deferred = Some(Box::new(request));
-                return;
+            } else if request.is_unheeded()
+                && let Some(from) = self.postmarks.date(|| self.socket.parsed_bytes())
+            {
+                self.pipeline.count_wait(from, now);
             }
             self.take_whole(request, now);
         }
@@ -428,6 +432,27 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         // A client that has gone is still owed its writes, but no values.
         if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {
             self.pipeline.add(request, now);
+        }
+    }
+
+    /// How many writes it held is not known, so it counts as one.
+    fn report_lost_input(&self, why: &str) {
+        if self.pipeline.has_had_unheeded() || self.parser.noreply_value().is_some() {
+            tracing::warn!("closing a connection that may have sent more noreply writes: {why}");
+            self.shared.stats.add(Counter::UnreportedFailures, 1);
+        }
+    }
+}
+
+/// One that hoards memory, loses its seat or outlasts a stop is ended wherever it stands.
+impl<Client: Stream, Session: Store> Drop for Connection<'_, Client, Session> {
+    fn drop(&mut self) {
+        let has_input = !self.is_leaving()
+            && (Client::HELD_BYTES_MAX > 0 && !self.arrivals.was_drained()
+                || self.parser.begun(&self.socket.input) != Begun::Nothing
+                || self.socket.unread_bytes() > 0);
+        if has_input || self.pipeline.has_unstarted() {
+            self.report_lost_input("it was cut off before all its requests had started");
         }
     }
 }

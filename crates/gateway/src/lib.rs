@@ -19,6 +19,7 @@ mod order;
 pub mod parser;
 mod parting;
 mod pipeline;
+mod postmarks;
 mod queue;
 mod refresh;
 mod reply;
@@ -29,6 +30,8 @@ mod stats;
 mod step;
 mod store;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod turns;
 mod window;

@@ -66,6 +66,8 @@ pub(crate) struct Pipeline<'a, Session> {
     queue: Queue,
     has_dropped_write: bool,
     has_had_unheeded: bool,
+    /// The keys of the writes that were taken without room. One for every shard has no key.
+    overdrafts: Vec<Option<Box<[u8]>>>,
     /// These come after all that are in the queue.
     waiting: Waiting<'a>,
     pacer: Pacer<'a>,
@@ -117,6 +119,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             queue,
             has_dropped_write: false,
             has_had_unheeded: false,
+            overdrafts: Vec::new(),
             waiting: Waiting::default(),
             pacer: Pacer::new(&shared.window),
             lag: Duration::ZERO,
@@ -182,16 +185,34 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.calls.background.has_room_for(key, bytes)
     }
 
-    /// Whether the backlog can take all that this request may leave there.
-    pub(crate) fn can_take(&self, request: &Request) -> bool {
-        match &request.command {
-            _ if !request.is_unheeded() => true,
+    /// Whether it has taken a write for which the backlog had no room, and still has none.
+    pub(crate) fn is_overdrawn(&mut self) -> bool {
+        let background = &self.calls.background;
+        self.overdrafts.retain(|key| match key {
+            Some(key) => !background.has_room_for(key, 0),
+            None => background.is_full(),
+        });
+        !self.overdrafts.is_empty()
+    }
+
+    /// A write that has been read starts even without room, or later ones would pass it.
+    fn note_overdraft(&mut self, command: &Command) {
+        let (key, bytes) = match command {
+            _ if !self.calls.background.is_full() => return,
             Command::Write(write) | Command::MetaWrite { write, .. } => {
-                self.can_keep(&write.key, write.value_bytes())
+                (&write.key[..], write.value_bytes())
             }
-            Command::Oversized(key) => self.can_keep(key, 0),
-            command => self.steps_in(command) == 0 || !self.calls.background.is_full(),
+            Command::Oversized(key) => (&key[..], 0),
+            _ => return self.overdrafts.push(None),
+        };
+        if !self.can_keep(key, bytes) {
+            self.overdrafts.push(Some(key.into()));
         }
+    }
+
+    /// Whether it has read requests that are yet to start.
+    pub(crate) fn has_unstarted(&self) -> bool {
+        !self.waiting.is_empty() || self.order.has_waiting()
     }
 
     /// Whether what is read next could still be part of a short pipeline.
@@ -371,6 +392,11 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.timing = Some(timing);
     }
 
+    /// The next request has lain unread from then until `now`. Its dates are none the earlier.
+    pub(crate) fn count_wait(&mut self, from: Time, now: Time) {
+        self.timing.get_or_insert(Timing { unread: now - from, ..Timing::of_durations(from) });
+    }
+
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
         let timing = self.timing.take();
@@ -400,6 +426,9 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             self.last_write = request.command.is_write().then_some(is_unheeded);
         }
         self.has_had_unheeded |= is_unheeded;
+        if is_unheeded && steps > 0 {
+            self.note_overdraft(&request.command);
+        }
         let is_first = self.waiting.is_empty();
         if is_first && is_unheeded {
             self.start(request, (self.deadline, timing), now);

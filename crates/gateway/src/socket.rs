@@ -36,6 +36,11 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
 
     /// How much input it may have taken from that, and not given out yet.
     const HELD_BYTES_MAX: usize = 0;
+
+    /// Reads, and fails only once it has given out all that came before the failure.
+    fn poll_input(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(self).poll_read(context, buffer)
+    }
 }
 
 impl Stream for &mut TcpStream {
@@ -108,7 +113,7 @@ impl<Client: Stream> Socket<Client> {
         let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
         let size = if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { INPUT_BYTES_MAX };
         let mut buffer = ReadBuf::uninit(&mut space[..size.min(bytes_max)]);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+        ready!(self.stream.poll_input(context, &mut buffer))?;
         if !self.account.is_borrowing() {
             self.slow_since = None;
         }
@@ -127,6 +132,18 @@ impl<Client: Stream> Socket<Client> {
 
     pub(crate) fn unread_bytes(&self) -> usize {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
+    }
+
+    pub(crate) fn arrived_bytes(&self) -> Option<u64> {
+        tcp::arrived_bytes(self.tcp()?)
+    }
+
+    /// How many of those have been parsed, or more over TLS. The last may be left out, since the
+    /// client's end would otherwise pass for one.
+    pub(crate) fn parsed_bytes(&self) -> Option<u64> {
+        // In this order, what arrives in between only makes it more.
+        let left = self.unread_bytes() + self.input.len() + 1;
+        self.arrived_bytes()?.checked_sub(left as u64)
     }
 
     /// When the last input came, at the latest.

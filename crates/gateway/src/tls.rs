@@ -1,12 +1,15 @@
 //! A client that speaks TLS.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_lite::future::poll_once;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::Error;
 use tokio_rustls::server::TlsStream;
 
 use crate::socket::Stream;
@@ -25,6 +28,24 @@ impl Stream for &mut Secured<'_> {
 
     fn tcp(&self) -> Option<&TcpStream> {
         Some(self.get_ref().0)
+    }
+
+    /// tokio-rustls reports a failure ahead of the text that it decrypted in the same read, and
+    /// after that text it would wait for more. The session remembers the failure.
+    fn poll_input(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let result = Pin::new(&mut **self).poll_read(context, buffer);
+        let session = self.get_mut().1;
+        if let Poll::Ready(Ok(())) = result {
+            return result;
+        } else if session.reader().into_first_chunk().is_ok_and(|text| !text.is_empty()) {
+            return Pin::new(self).poll_read(context, buffer);
+        }
+        match session.process_new_packets() {
+            // OpenSSL answers a bare hang-up so. All that its client has sent has come before.
+            Err(Error::AlertReceived(_)) => Poll::Ready(Ok(())),
+            Err(error) => Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, error))),
+            Ok(_) => result,
+        }
     }
 }
 

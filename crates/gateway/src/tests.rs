@@ -1,0 +1,235 @@
+//! What becomes of `noreply` writes that have reached the gateway, and have not started.
+
+use std::io::Write as _;
+
+use bytes::Bytes;
+use oncue::Outcome;
+use oncue_cache::{Reply, Timing, Write, shard_of};
+use oncue_sync::plain::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto::ring};
+
+use super::*;
+use crate::background::{Permit, Share};
+
+const MS: Duration = Duration::from_millis(1);
+
+type Started = (Write, Option<Timing<Time>>);
+
+/// Has two shards, of which the first is away.
+#[derive(Clone, Default)]
+struct Recorder {
+    started: Arc<Mutex<Vec<Started>>>,
+    timing: Option<Timing<Time>>,
+}
+
+impl Store for Recorder {
+    fn shards(&self) -> usize {
+        2
+    }
+
+    fn write_by(&self, _: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
+        self.started.lock().push((write, self.timing));
+        match shard {
+            0 => Box::pin(std::future::pending()),
+            _ => Box::pin(async { Outcome::Response(Ok(Reply::Stored { cas: 1 })) }),
+        }
+    }
+
+    fn timed_from(&self, timing: Timing<Time>) -> Self {
+        Self { timing: Some(timing), ..self.clone() }
+    }
+
+    fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
+        Box::pin(futures_lite::stream::pending())
+    }
+}
+
+struct Rig {
+    shared: Arc<Shared>,
+    store: Recorder,
+}
+
+impl Rig {
+    fn new(tls: Option<TlsAcceptor>) -> Self {
+        let (store, limits) =
+            (Recorder::default(), Limits { timeout: 2000 * MS, ..Limits::default() });
+        Self { shared: Arc::new(Shared { tls, ..Shared::new(limits, store.clone()) }), store }
+    }
+
+    async fn connect(&self) -> (TcpStream, JoinHandle<io::Result<()>>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.set_nodelay(true).unwrap();
+        let stream = listener.accept().await.unwrap().0;
+        let (shared, store) = (Arc::clone(&self.shared), self.store.clone());
+        let served = async move { serve_tcp(stream, store, &shared, Progress::default()).await };
+        (client, tokio::spawn(served))
+    }
+
+    /// A client that has used its allowance, and what others have filled the backlog with.
+    async fn connect_without_room(&self) -> (TcpStream, JoinHandle<io::Result<()>>, Permit) {
+        let others = Share::new(&self.shared.background).admit(0, 65 << 20, Time::ZERO);
+        let (mut client, served) = self.connect().await;
+        send(&mut client, set(0, 0).repeat(8)).await;
+        self.await_writes(8).await;
+        (client, served, others)
+    }
+
+    async fn await_writes(&self, count: usize) {
+        let started = async {
+            while self.store.started.lock().len() < count {
+                sleep(MS).await;
+            }
+        };
+        timeout(10_000 * MS, started).await.expect("a write has not started");
+    }
+
+    async fn has_counted_a_failure(&self) -> bool {
+        let (mut client, mut stats) = (self.connect().await.0, String::new());
+        send(&mut client, "stats\r\nquit\r\n".into()).await;
+        tokio::io::AsyncReadExt::read_to_string(&mut client, &mut stats).await.unwrap();
+        stats.contains("STAT failed_noreply 1\r\n")
+    }
+}
+
+fn set(shard: usize, seconds: u64) -> String {
+    let key = (0..).map(|it| format!("k{it}")).find(|it| shard_of(it.as_bytes(), 2) == shard);
+    format!("set {} 0 {seconds} 1 noreply\r\nv\r\n", key.unwrap())
+}
+
+async fn send(client: &mut TcpStream, requests: String) {
+    client.write_all(requests.as_bytes()).await.unwrap();
+}
+
+#[allow(deprecated, reason = "ring is the provider that the gateway has")]
+fn tls_pair() -> (TlsAcceptor, TlsConnector) {
+    let own = rcgen::generate_simple_self_signed(["gateway".into()]).unwrap();
+    let (provider, mut roots) = (Arc::new(ring::default_provider()), RootCertStore::empty());
+    roots.add(own.cert.der().clone()).unwrap();
+    let server = ServerConfig::builder_with_provider(Arc::clone(&provider))
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![own.cert.der().clone()], own.signing_key.into())
+        .unwrap();
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    (Arc::new(server).into(), Arc::new(client).into())
+}
+
+#[tokio::test]
+async fn writes_that_come_together_with_a_tls_failure_are_all_taken() {
+    const DAMAGED_RECORD: &[u8] = b"\x17\x03\x03\x00\x14twenty bytes of junk";
+    for is_alert in [true, false] {
+        let (acceptor, connector) = tls_pair();
+        let rig = Rig::new(Some(acceptor));
+        let (client, served) = rig.connect().await;
+        let mut client = connector.connect("gateway".try_into().unwrap(), client).await.unwrap();
+        client.write_all(set(1, 0).as_bytes()).await.unwrap();
+        rig.await_writes(1).await;
+        let ((mut client, mut session), mut records) = (client.into_inner(), Vec::new());
+        session.writer().write_all(set(1, 0).repeat(50).as_bytes()).unwrap();
+        if is_alert {
+            session.read_tls(&mut { DAMAGED_RECORD }).unwrap();
+            session.process_new_packets().unwrap_err();
+        }
+        while session.wants_write() {
+            session.write_tls(&mut records).unwrap();
+        }
+        if !is_alert {
+            records.extend(DAMAGED_RECORD);
+        }
+        client.write_all(&records).await.unwrap();
+        timeout(10_000 * MS, served).await.expect("it stays open").unwrap().unwrap();
+        assert_eq!(rig.store.started.lock().len(), 51);
+        // Nothing can follow an alert, whereas a damaged record may have held writes.
+        assert_eq!(rig.shared.cut_short.load(Relaxed), usize::from(!is_alert));
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_loses_its_seat_with_writes_unread_counts_as_a_failure() {
+    let rig = Rig::new(None);
+    let (mut client, served, _others) = rig.connect_without_room().await;
+    send(&mut client, set(0, 0).repeat(50)).await;
+    sleep(100 * MS).await;
+    served.abort();
+    served.await.unwrap_err();
+    assert!(rig.has_counted_a_failure().await);
+}
+
+#[tokio::test]
+async fn a_write_that_is_read_together_with_one_that_has_no_room_starts_at_once() {
+    let rig = Rig::new(None);
+    let (mut client, _, _others) = rig.connect_without_room().await;
+    send(&mut client, set(0, 0).repeat(2) + &set(1, 0)).await;
+    rig.await_writes(11).await;
+}
+
+#[tokio::test]
+#[ignore = "known bug: an-unread-write-lands-after-later-ones"]
+async fn a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one() {
+    let rig = Rig::new(None);
+    let (mut client, served, others) = rig.connect_without_room().await;
+    send(&mut client, set(0, 0).repeat(20) + &set(1, 0) + "quit\r\n").await;
+    sleep(100 * MS).await;
+    let (mut later, answered) = rig.connect().await;
+    send(&mut later, set(1, 0).replace("1 noreply\r\nv", "3\r\nnew") + "quit\r\n").await;
+    answered.await.unwrap().unwrap();
+    drop(others);
+    served.await.unwrap().unwrap();
+    let started = rig.store.started.lock();
+    let last = started.iter().rfind(|it| shard_of(&it.0.key, 2) == 1).unwrap();
+    assert_eq!(last.0.value_bytes(), 3);
+}
+
+#[tokio::test]
+async fn a_time_to_live_counts_from_when_its_write_came_to_a_socket_that_is_left_unread() {
+    let rig = Rig::new(None);
+    let (mut client, _, others) = rig.connect_without_room().await;
+    send(&mut client, set(0, 0).repeat(20)).await;
+    let mut sent_at = Vec::new();
+    for seconds in [4, 4, stats::unix_time().as_secs() + 100] {
+        // Each sleep lets the connection look at its socket, however busy the machine is.
+        for _ in 0..6 {
+            sleep(60 * MS).await;
+        }
+        sent_at.push(oncue::now());
+        send(&mut client, set(1, seconds)).await;
+    }
+    drop((client, others));
+    rig.await_writes(31).await;
+    let started = rig.store.started.lock();
+    let live = started.iter().filter(|it| shard_of(&it.0.key, 2) == 1);
+    let timings = Vec::from_iter(live.map(|it| it.1.expect("it counts from when it was read")));
+    for (timing, sent_at) in timings.iter().zip(sent_at.windows(2)) {
+        assert!((sent_at[0] - 100 * MS..sent_at[1]).contains(&timing.from), "{timing:?}");
+    }
+    assert!(timings[2].is_date && timings[2].from >= sent_at[2]);
+}
+
+/// A stream in memory shows as little of what waits as a client's own kernel does.
+#[tokio::test]
+#[ignore = "known bug: a-write-without-room-restarts-its-time-to-live"]
+async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_shows_that() {
+    let (rig, (mut client, stream)) = (Rig::new(None), tokio::io::duplex(1 << 16));
+    let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
+    let requests = set(0, 0).repeat(30) + &set(1, 4) + "quit\r\n";
+    client.write_all(requests.as_bytes()).await.unwrap();
+    let (stream, store, now) = (socket::in_memory(stream), rig.store.clone(), oncue::now());
+    let served = Connection::serve(stream, now, store, &rig.shared, Progress::default());
+    let recovery = async {
+        sleep(1000 * MS).await;
+        drop(others);
+    };
+    tokio::join!(served, recovery).0.unwrap();
+    let timing = rig.store.started.lock().last().unwrap().1;
+    assert!(timing.is_some_and(|it| it.from < now + 500 * MS));
+}
