@@ -160,6 +160,20 @@ fn a_child_of_fork_gets_errors_from_its_parents_clients_and_hides_no_death() {
 }
 
 #[test]
+#[ignore = "known bug: a-forked-service-logs-nothing"]
+fn a_service_in_a_child_of_fork_logs_although_its_parent_has_run_one() {
+    if !require(Need::Compilers) {
+        return;
+    }
+    let scratch = Scratch::new().unwrap();
+    let source = Path::new(CRATE).join("tests/reruns.c");
+    let program = compile("gcc", "-std=c99", &source, scratch.path());
+    let output = Command::new(program).current_dir(scratch.path()).output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(["parent.sock", "child.sock"].map(|it| log.contains(it)), [true; 2], "{log}");
+}
+
+#[test]
 fn the_header_and_the_library_have_the_same_functions() {
     let names_in = |files: &[&str], before: &[&str]| {
         let read = |file| std::fs::read_to_string(format!("{CRATE}/{file}")).unwrap();
