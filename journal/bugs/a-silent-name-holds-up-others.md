@@ -6,10 +6,10 @@
 
 **Cause.** Each of 16 threads had a fixed share of the names, and asked for them in a row.
 
-**Fix.** The threads share one queue, and 16 more start every 25 ms while names wait in it, up to 256.
+**Fix.** The threads share one queue, and 16 more start every 25 ms while names wait in it, up to [a bound](a-dns-outage-uses-up-descriptors.md).
 
 **An option that was turned down.** A thread for each name would open a large fleet's sockets all at once, every second.
 
 **Test.** `silent_names_hold_up_no_other`.
 
-**Cost.** More threads while DNS is slow. 256 silent names of one service still hold up the rest.
+**Cost.** More threads while DNS is slow. 64 silent names of one service still hold up the rest, or as few as 16 if other services' are silent too.

@@ -14,4 +14,4 @@
 
 **Test.** `a_spare_that_withdraws_takes_no_time_from_hosts_that_have_vanished`, `a_spare_that_leaves_an_emptied_etcd_gives_up_no_division`. `a_spare_that_withdraws_takes_no_time_from_a_host_that_no_new_one_has_seen` is expected to fail.
 
-**Cost.** A drained shard has no host for up to 20 s if its other replica lapsed that recently and is really dead, or if the new hosts started while `lost` was there. Earlier releases pass over that key.
+**Cost.** A drained shard has no host for up to 20 s if its other replica lapsed that recently and is really dead, or if it was drained [before new hosts that started under `lost` were whole](a-reshard-waits-after-a-loss.md). Earlier releases pass over that key.

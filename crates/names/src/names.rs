@@ -98,8 +98,9 @@ impl Names {
 
 /// A host's word that it serves some shards. Drop it before the host drains, to withdraw that.
 /// Dropping waits for etcd until that has been silent for a second, and for callers to be moved if
-/// another number of shards is waiting. The host goes on answering for those shards until it
-/// stops, or announces others. A new host at its address declines them until it has announced them.
+/// another number of shards is waiting, which can take 20 s more just after etcd has lost its keys.
+/// The host goes on answering for those shards until it stops, or announces others. A new host at
+/// its address declines them until it has announced them.
 #[must_use = "dropping an announcement withdraws it"]
 pub struct Announcement {
     _lease: Option<Lease>,

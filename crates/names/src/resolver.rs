@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -11,10 +11,16 @@ use parking_lot::Mutex;
 /// So many threads are started at each step, for as long as names are waiting for one.
 const THREADS_A_STEP: usize = 16;
 const STEP: Duration = Duration::from_millis(25);
-/// Each has a socket open. A name is not asked for again while its lookup is open.
-const THREADS_MAX: usize = 256;
+/// A service may always have so many, so that another's silent names do not starve it.
+const OWN_THREADS: usize = 16;
+/// It gets more only while the process has fewer than this, since each may hold a socket for each
+/// of three nameservers. A name is not asked for again while its lookup is open.
+const SHARED_THREADS: usize = 64;
 /// A thread waits for the next look if there are more.
 const ANSWERS_MAX: usize = 4096;
+
+/// Each thread of every service holds a clone.
+static THREADS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 
 type Answer = (String, Result<Vec<SocketAddr>, String>);
 
@@ -89,12 +95,18 @@ impl Resolver {
 
     /// A silent name holds up its thread, so the others need more.
     fn ask(&self) -> Result<(), crate::Error> {
-        let room = THREADS_MAX + 1 - Arc::strong_count(&self.queue);
-        let wanted = self.queue.lock().len().min(THREADS_A_STEP).min(room);
+        let wanted = self.queue.lock().len().min(THREADS_A_STEP);
         (0..wanted).try_for_each(|_| {
+            let place = Arc::clone(&THREADS);
+            let (own, all) = (Arc::strong_count(&self.queue), Arc::strong_count(&place) - 1);
+            // Both count the one that would start.
+            if own > OWN_THREADS && all > SHARED_THREADS {
+                return Ok(());
+            }
             let (queue, answers, resolve) =
                 (Arc::clone(&self.queue), self.answers.0.clone(), self.resolve);
             crate::spawn("oncue-dns", move || {
+                let _place = place;
                 let _ = std::iter::from_fn(|| queue.lock().pop_front()).try_for_each(|name| {
                     let found = resolve(&name).map_err(|error| error.to_string());
                     answers.send((name, found))
@@ -148,6 +160,24 @@ mod tests {
         };
         assert!(is_kept(&[[true, false], [true, true], [false, false], [false, true]]));
         assert!(!is_kept(&[[true, false], [false, true]]));
+    }
+
+    #[test]
+    fn silent_services_share_one_bound_on_their_further_lookups() {
+        static DNS: Mutex<()> = Mutex::new(());
+        let _outage = DNS.lock();
+        let resolve = |_: &str| {
+            drop(DNS.lock());
+            Ok(Vec::new())
+        };
+        let threads = [(); 4].map(|()| {
+            let resolver = Resolver { resolve, ..Resolver::new() };
+            resolver.queue.lock().extend((0..300).map(|it| format!("h{it}")));
+            (0..20).for_each(|_| resolver.ask().unwrap());
+            Arc::strong_count(&resolver.queue) - 1
+        });
+        assert!(threads.iter().all(|&it| it >= 16), "one was starved: {threads:?}");
+        assert!(threads.iter().sum::<usize>() <= 128, "{threads:?}");
     }
 
     #[test]

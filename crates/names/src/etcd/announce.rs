@@ -178,6 +178,15 @@ impl Entry {
         })
     }
 
+    /// Whether it might leave a gap that the waiting hosts cannot fill yet.
+    pub(super) async fn must_stay(
+        &self,
+        client: &Client,
+        has_stayed: bool,
+    ) -> Result<bool, Status> {
+        division::is_change_held(client, (&self.folder, self.shards.count), has_stayed).await
+    }
+
     /// A key that vanishes may only have lost its lease, so callers are slow to believe that. A
     /// host that leaves says instead that it serves nothing, and lets that run out. It says nothing
     /// over a later announcement of its address, which is on another process's lease.

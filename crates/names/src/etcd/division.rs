@@ -74,6 +74,29 @@ fn listed_after(pairs: &[KeyValue], revision: i64) -> Listing {
     later.filter_map(|it| Some((host(it)?, shards(it)?))).collect()
 }
 
+/// The number of shards that was put back, while its hosts have time to return.
+fn lost(pairs: &[KeyValue]) -> Option<usize> {
+    let pair = pairs.iter().find(|it| is_named(it, LOST_KEY))?;
+    str::from_utf8(&pair.value).ok()?.parse().ok()
+}
+
+/// Whether a whole division is waiting to replace `own`, but may be held back by [`LOST_KEY`].
+pub(super) async fn is_change_held(
+    client: &Client,
+    (folder, own): (&str, usize),
+    was_held: bool,
+) -> Result<bool, Status> {
+    let found = client.get(Keys::one(format!("{folder}/{LOST_KEY}"))).await?;
+    let is_lost = lost(&found.pairs) == Some(own);
+    // A fleet that waits must not list all the keys at every look.
+    if was_held || !is_lost {
+        return Ok(is_lost);
+    }
+    let pairs = client.get(Keys::under(folder)).await?.pairs;
+    let is_in_use = pairs.iter().find_map(agreed).is_some_and(|it| it.count == own);
+    Ok(is_in_use && whole_counts(&listed_after(&pairs, 0)).iter().any(|&it| it != own))
+}
+
 /// A division that has passed its trial must count more changes than one that etcd has lost, and
 /// nobody knows how many that had. So it goes on from the date. A wrong clock can let a host that
 /// returns too late take all callers back to the older one, even if that has a gap.
@@ -288,9 +311,7 @@ impl Division {
         }
         self.heard.replace(now, listing.clone());
         let count = pairs.iter().find_map(agreed).map(|it| it.count);
-        let lost = pairs.iter().find(|it| is_named(it, LOST_KEY));
-        let lost = lost.and_then(|it| str::from_utf8(&it.value).ok()?.parse().ok());
-        if count.is_some() && count != lost {
+        if count.is_some() && count != lost(pairs) {
             self.watched = count;
         }
         let whole = whole_counts(&self.heard.listing(now));
@@ -583,6 +604,13 @@ mod tests {
         };
         for record in [settled(4, 0), settled(2, 9)] {
             let (mut host, pairs) = (Division::default(), keys(record, 1, &[(4, 0..4, 2)]));
+            let seconds = seconds_until(&mut |now| {
+                host.note_contact(now);
+                host.plan(now, &pairs, 4, Occasion::Routine).is_some()
+            });
+            assert_eq!(seconds, Some(118));
+            // No renewal comes before a withdrawal's look.
+            let mut host = Division::default();
             let seconds =
                 seconds_until(&mut |now| host.plan(now, &pairs, 4, Occasion::Routine).is_some());
             assert_eq!(seconds, Some(118));
@@ -641,6 +669,16 @@ mod tests {
     fn a_spare_that_withdraws_takes_no_time_from_a_host_that_no_new_one_has_seen() {
         let pairs = keys(calling(2, 9), 4, &[(4, 0..4, 5), (2, 0..0, 3)]);
         assert_eq!(first_write(&mut Division::default(), Instant::now(), &pairs).unwrap().0, 20);
+    }
+
+    #[test]
+    #[ignore = "known bug: a-reshard-waits-after-a-loss"]
+    fn hosts_that_start_after_a_loss_and_a_drain_get_callers_at_once() {
+        let mut pairs = keys(calling(2, 9), 4, &[(4, 0..4, 5), (2, 0..0, 3)]);
+        let key = format!("a/{LOST_KEY}").into();
+        pairs.push(KeyValue { key, value: "2".into(), ..KeyValue::default() });
+        let written = first_write(&mut Division::default(), Instant::now(), &pairs);
+        assert_eq!(written.map(|it| it.0), Some(0));
     }
 
     #[test]

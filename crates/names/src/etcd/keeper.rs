@@ -18,6 +18,10 @@ use crate::Error;
 
 /// A host that is stopping waits no longer for a silent etcd. It tells its callers as it drains.
 const WITHDRAW_TIME_MAX: Duration = Duration::from_secs(1);
+/// One that must stay asks again so often, which also shows that etcd is not silent.
+const STAY_STEP: Duration = Duration::from_millis(250);
+/// What it waits for is on a lease, which etcd ends a little late, or prolongs if it restarts.
+const STAY_TIME_MAX: Duration = LEASE_TIME.saturating_add(Duration::from_secs(2));
 
 /// A process's leases have IDs from one block of this size, so that it knows its earlier ones.
 const LEASE_BLOCK: i64 = 1 << 20;
@@ -88,11 +92,19 @@ impl Keeper {
     }
 }
 
+/// An order to withdraw an entry, which is announced as before until that is carried out.
+struct Stopping {
+    id: u64,
+    stays_since: Option<Instant>,
+    _done: SyncSender<()>,
+}
+
 /// The keeper's thread.
 #[derive(Default)]
 struct Holder {
     /// Oldest first, by their ids. Of those that have one key, only the last counts.
     entries: Vec<(u64, Box<Entry>)>,
+    stopping: Vec<Stopping>,
     /// Withdrawals that etcd has yet to hear of, by their keys. The lease would keep them listed.
     leaving: BTreeMap<String, Box<Entry>>,
     /// It is noted before it is used, since a write that times out may still be applied.
@@ -111,20 +123,42 @@ impl Holder {
         loop {
             let is_idle = self.entries.is_empty();
             let wait = if is_idle { Duration::MAX } else { renew_at - Instant::now() };
+            let wait = if self.stopping.is_empty() { wait } else { wait.min(STAY_STEP) };
             match orders.recv_timeout(wait) {
                 Ok((Order::Add(id, entry), _done)) => {
                     self.leaving.remove(&entry.key);
                     self.entries.push((id, entry));
                     renew_at = self.renew(etcd, Some(id));
                 }
-                Ok((Order::Withdraw(id), _done)) => self.withdraw(etcd, id),
+                Ok((Order::Withdraw(id), _done)) => {
+                    self.stopping.push(Stopping { id, stays_since: None, _done })
+                }
+                Err(RecvTimeoutError::Timeout) if Instant::now() < renew_at => {}
                 Ok((Order::Renew, _)) if is_idle => {}
                 Ok((Order::Renew, _)) | Err(RecvTimeoutError::Timeout) => {
                     renew_at = self.renew(etcd, None)
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
             }
+            for mut order in std::mem::take(&mut self.stopping) {
+                if self.must_stay(etcd, &order) {
+                    order.stays_since.get_or_insert_with(Instant::now);
+                    self.stopping.push(order);
+                } else {
+                    self.withdraw(etcd, order.id);
+                }
+            }
         }
+    }
+
+    fn must_stay(&self, etcd: &Etcd, &Stopping { id, stays_since, .. }: &Stopping) -> bool {
+        let Some((_, entry)) = self.entries.iter().find(|it| it.0 == id) else { return false };
+        let is_replaced = self.entries.iter().any(|it| it.0 != id && it.1.key == entry.key);
+        if is_replaced || stays_since.is_some_and(|since| since.elapsed() > STAY_TIME_MAX) {
+            return false;
+        }
+        let answer = etcd.call(async |client| entry.must_stay(client, stays_since.is_some()).await);
+        answer.inspect(|_| self.note_answer()).unwrap_or(false)
     }
 
     /// Returns when to renew again. `new` is the id of an entry that has just come.
