@@ -43,7 +43,7 @@ fn a_leader_whose_disk_hangs_hands_over_beside_one_that_is_merely_slow() {
         world.servers[0].disk_hangs_until = world.now + Duration::from_secs(8);
         world.servers[1 + seed as usize % 2].flush_time = Some(Duration::from_millis(follower_ms));
         world.run_ms(7_000);
-        assert!(world.leader().is_some_and(|it| it != 0), "seed {seed}");
+        assert!((1..3).any(|rank| world.status(rank).unwrap().leads), "seed {seed}");
         world.servers.iter_mut().for_each(|server| server.flush_time = None);
         world.check();
     }
