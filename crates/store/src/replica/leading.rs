@@ -230,8 +230,8 @@ impl Replica {
         if self.now <= due_at {
             self.leading.disk_trial = None;
         } else if self.propose(Action::Tick) {
-            // The longer its own disk hangs, the slower a pair is still better.
-            let allowed = (self.flush_wait() / 2).clamp(FLUSH_STALL, DISK_TRIAL_MAX);
+            // A slow pair's election stops reads, so its own disk must be far worse.
+            let allowed = (self.flush_wait() / 8).clamp(FLUSH_STALL, DISK_TRIAL_MAX);
             self.leading.disk_trial = Some((self.log_end().index, self.now + allowed));
         }
         self.now <= due_at

@@ -7,7 +7,9 @@ use crate::world::World;
 #[test]
 fn reads_go_on_beside_the_slow_disks_of_a_leader_and_a_follower() {
     let flushes_ms = [(3_000, 3_000), (1_200, 1_200), (3_000, 1_100), (700, 3_000), (9_000, 9_000)];
-    for (seed, (leader_ms, follower_ms)) in (0..20).zip(flushes_ms.into_iter().cycle()) {
+    let uneven_ms = [(3_000, 900), (3_000, 600), (2_000, 400), (1_000, 300)];
+    let cases = flushes_ms.into_iter().cycle().take(20).chain(uneven_ms);
+    for (seed, (leader_ms, follower_ms)) in (0..).zip(cases) {
         let mut world = World::new(seed, 3);
         world.run_ms(1_000 + 7 * seed);
         world.servers[0].flush_time = Some(Duration::from_millis(leader_ms));
