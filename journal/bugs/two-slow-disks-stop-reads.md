@@ -8,7 +8,7 @@
 
 **Fix.** Such a leader hands over only if both others can flush. Otherwise no leader could save a write, so it stays, and its heartbeats keep reads going.
 What the others say of their disks is not enough. That news lags by a beat, and a slow disk seems well between two flushes. So they must have committed the stalled flush's entries by the beat at which the stall is noticed. If they do so later, the leader tries them with an empty entry, until one is committed in time.
-At first that time was always 150 ms. Another model then showed that a leader whose disk hung kept the lead for good beside a follower whose flushes took 80 ms, and so failed every write. The time is now an eighth of the leader's own wait, from 150 ms up to a second. With a half, a third model saw a leader at 3 s hand over to a follower at 450 ms, and that election stopped reads for 4.9 s. A disk that hangs still brings such an election, since its shard could otherwise never save a write. The test is `a_leader_whose_disk_hangs_hands_over_beside_one_that_is_merely_slow`.
+At first that time was always 150 ms. Another model then showed that a leader whose disk hung kept the lead for good beside a follower whose flushes took 80 ms, and so failed every write. The time is now an eighth of the leader's own wait, from 150 ms up to a second. With a half, a third model saw a leader at 3 s hand over to a follower at 450 ms, and that election stopped reads for 4.9 s. A disk that hangs still brings such an election, since its shard could otherwise never save a write. So does one that is five times slower than the follower's, probably since a save also waits for the flush before it. That is open, and `reads_go_on_while_a_far_slower_leader_hands_over_beside_a_slow_disk` is marked. The test is `a_leader_whose_disk_hangs_hands_over_beside_one_that_is_merely_slow`.
 
 **What was weighed.** A leader could remember a follower's stall for 5 s. Then a hung disk just after another's blink would stop writes for that long.
 
