@@ -20,8 +20,12 @@ These are the failures in a second on one real core of a busy machine, one run e
 | those, and a starving request may join a queue of one handler | 2 | 6,932 | 17,174 | 1,272 |
 | **those, and new requests give way**, in two runs | 0, 0 | 0, 0 | 1, 0 | 1, 781 |
 
+**That left callers whose timeouts differ**, as a second model found. Only the eldest request was judged, by its own timeout, so a patient one at the head hid all behind it.
+The line is now also kept in order of when half of each timeout is gone, and a starving request takes the place of an eldest that is not. Ordering the whole line that way was not tried: it would put patient requests last even when nobody starves.
+On real processes, four callers with 20 ms and four with 100 had 73,000 failures in two seconds of reads of 200 µs. They now have none, nor with 30 or 1,000 ms, nor with reads of 400 or 600 µs.
+
 **What is left.** A call can still wait for half of its timeout, and then for those before it. To count the line's work towards that half should help the last column, and has not been tried.
 
-**Test.** `deferred_requests_are_recalled_although_handlers_keep_each_datagram_waiting` fails without the first part, and `only_a_higher_class_passes_slow_requests_that_have_waited_for_half_of_their_time` without the second.
+**Test.** `deferred_requests_are_recalled_although_handlers_keep_each_datagram_waiting` fails without the first part, and `only_a_higher_class_passes_slow_requests_that_have_waited_for_half_of_their_time` without the second. `a_patient_request_at_the_head_of_the_line_hides_no_starving_one` is for timeouts that differ.
 
-**Cost.** A lane that has just been behind makes up to four more sends a millisecond. Late in a long burst of slow calls, a new call waits for the rest of it.
+**Cost.** A lane that has just been behind makes up to four more sends a millisecond. Late in a long burst of slow calls, a new call waits for the rest of it. Each deferred request is in a second ordered set.

@@ -271,9 +271,10 @@ impl Server {
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
         if session.has_forgotten(attempt) || attempt == u64::MAX {
-            let never_ran = session.turned_away.contains(attempt);
-            let reason = if never_ran { Reason::Full } else { Reason::Forgotten };
-            return self.turn_away(session_key, attempt, reason);
+            return match session.turned_away.contains(attempt) {
+                true => self.turn_away_as_full(session_key, announce),
+                false => self.turn_away(session_key, attempt, Reason::Forgotten),
+            };
         }
         session.gaps.fill(attempt);
         self.make_record(at, session_key, announce, target)
@@ -297,7 +298,7 @@ impl Server {
             }
             self.counters.turned_away += 1;
             target.inspect(|&it| self.note_loss(at, it, announce.timeout));
-            return self.turn_away(session_key, attempt, Reason::Full);
+            return self.turn_away_as_full(session_key, announce);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
         self.next_serial += 1;
@@ -330,6 +331,19 @@ impl Server {
         self.sessions.peers.charge(account, Table::Records, 0, 1);
         self.set_timer(key, at + TEND_EVERY);
         Some(key)
+    }
+
+    /// A whole page can be read between two sends, and each of its calls needs its refusal.
+    fn turn_away_as_full(&mut self, key: usize, announce: &Announce) -> Option<usize> {
+        let session = &mut self.sessions[key];
+        // A write or a short header names this incarnation. Any other may be a copy from a forged
+        // source, which must not draw a flood.
+        if announce.kind != Kind::Write && !session.header.is_short {
+            return self.turn_away(key, announce.attempt, Reason::Full);
+        }
+        self.counters.unanswered += u64::from(session.owed_full.insert(announce.attempt));
+        self.sessions.ready.join(key);
+        None
     }
 
     pub(super) fn turn_away(

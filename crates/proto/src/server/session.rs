@@ -48,7 +48,11 @@ pub(super) struct Session {
     /// it never runs.
     pub(super) forgotten_before: u64,
     pub(super) gaps: Gaps,
+    /// Writes that found no room. The watermark cannot tell them from writes that ran, so this lets
+    /// a lost refusal be said again.
     pub(super) turned_away: TurnedAway,
+    /// Attempts that found no room, and whose caller is yet to be told.
+    pub(super) owed_full: TurnedAway,
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
@@ -228,6 +232,7 @@ impl Sessions {
             forgotten_before: 0,
             gaps: Gaps::default(),
             turned_away: TurnedAway::default(),
+            owed_full: TurnedAway::default(),
             swept_to: 0,
             running: 0,
             recalled: Recalled::default(),

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use super::request::{Request, Stage};
+use super::turned_away::TurnedAway;
 use super::{Drain, Server};
 use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
-use crate::wire::{Frame, Packer, Report, short_micros};
+use crate::wire::{Frame, Packer, Reason, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
 
 /// More responses than this do not wait on one lane. The rest join the link's own queue.
@@ -97,6 +98,7 @@ impl Server {
         let pong = session.owes_pong.take().map(|echo| Frame::Pong { echo });
         pong.into_iter().chain(session.words.drain(..)).for_each(|frame| packer.frame(frame));
         self.replies.pack(key, &reporter, &mut packer);
+        pack_full_refusals(&mut packer, &mut session.owed_full);
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
         {
@@ -151,10 +153,18 @@ impl Server {
         }
         pack_cutoffs(&mut packer, link.cutoffs(now));
         let wrote = packer.finish();
-        if !session.sending.is_empty() {
+        if !session.sending.is_empty() || !session.owed_full.is_empty() {
             self.sessions.ready.join(key);
         }
         wrote
+    }
+}
+
+fn pack_full_refusals(packer: &mut Packer<'_>, owed: &mut TurnedAway) {
+    while packer.has_room()
+        && let Some(attempt) = owed.pop_first()
+    {
+        packer.frame(Frame::refusal(attempt, Reason::Full));
     }
 }
 

@@ -284,17 +284,26 @@ fn a_write_whose_last_byte_never_left_is_refused_although_its_server_has_died() 
 
 /// Callers that wait for their answers bring a call for each that ends, and a few more are deferred
 /// at the start. The core reads its socket only between turns, so every datagram has waited.
-fn failures_beside_calls_that_fill_each_turn(method: MethodId, cost_us: u64) -> usize {
+/// Before all of them come some `patient` calls.
+fn failures_beside_calls_that_fill_each_turn(
+    method: MethodId,
+    cost_us: u64,
+    patient: u64,
+) -> usize {
     let mut world = world();
     world.host.workers.set_cost_us(cost_us);
     let calls_a_turn = 300_u64.div_ceil(cost_us);
     for turn in 0..100 {
         world.stall_server(micros(calls_a_turn * cost_us));
+        for _ in 0..if turn == 0 { patient } else { 0 } {
+            let deadline = world.now + micros(500_000);
+            world.call_with(0, method, (50, 8), |it| Call { priority: 128, deadline, ..it });
+        }
         for _ in 0..calls_a_turn + if turn == 0 { 6 } else { 0 } {
             world.call_with(0, method, (50, 8), |it| Call { priority: 128, ..it });
         }
         world.run_for(micros(calls_a_turn * cost_us));
-        while world.clients[0].caller.open_calls() as u64 > 6 + 2 * calls_a_turn {
+        while world.clients[0].caller.open_calls() as u64 > patient + 6 + 2 * calls_a_turn {
             world.stall_server(micros(cost_us));
             world.run_for(micros(cost_us));
         }
@@ -306,7 +315,7 @@ fn failures_beside_calls_that_fill_each_turn(method: MethodId, cost_us: u64) -> 
 #[test]
 fn deferred_requests_are_recalled_although_handlers_keep_each_datagram_waiting() {
     let failures = [READ, WRITE].map(|method| {
-        [200, 300, 400, 600].map(|cost| failures_beside_calls_that_fill_each_turn(method, cost))
+        [200, 300, 400, 600].map(|cost| failures_beside_calls_that_fill_each_turn(method, cost, 0))
     });
     assert_eq!(failures, [[0; 4]; 2]);
 }
@@ -326,4 +335,37 @@ fn only_a_higher_class_passes_slow_requests_that_have_waited_for_half_of_their_t
     };
     let ever_passes = |priority| (0..20).any(|step| passes(priority, 10_500 + 30 * step));
     assert_eq!([200, 250, u8::MAX].map(ever_passes), [false, true, true]);
+}
+
+#[test]
+fn a_patient_request_at_the_head_of_the_line_hides_no_starving_one() {
+    for method in [READ, WRITE] {
+        let mut world = world();
+        world.host.workers.set_cost_us(200);
+        world.host.workers.set_start_us(method, 2000);
+        let deadline = world.now + micros(500_000);
+        let patient =
+            world.call_with(0, method, (50, 8), |it| Call { priority: 128, deadline, ..it });
+        world.run_for(micros(100));
+        let hasty = world.call_with(0, method, (50, 8), |it| Call { priority: 128, ..it });
+        world.run_for(micros(1000));
+        // New requests may join a queue this long, and of the deferred only those that starve.
+        world.host.workers.set_start_us(method, 340);
+        world.run_for(micros(20_000));
+        assert_eq!([patient, hasty].map(|call| world.is_answered(call)), [false, true]);
+        world.run_for(micros(480_000));
+        assert!(world.is_answered(patient));
+    }
+}
+
+/// At its deepest the queue needs half of the shorter timeout.
+#[test]
+#[ignore = "known bug: a-deep-closed-loop-has-holes"]
+fn a_deep_loop_of_slow_calls_with_mixed_timeouts_loses_none() {
+    let failures = [READ, WRITE].map(|method| {
+        [200, 300, 400, 600].map(|cost| {
+            [4, 8].map(|patient| failures_beside_calls_that_fill_each_turn(method, cost, patient))
+        })
+    });
+    assert_eq!(failures, [[[0; 2]; 4]; 2]);
 }

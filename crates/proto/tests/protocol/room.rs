@@ -233,3 +233,21 @@ fn every_write_that_finds_its_table_full_is_refused() {
     assert_eq!(others.iter().filter(|&&call| !world.is_answered(call)).count(), 0);
     assert!(refused.len() > 1000 && refused.iter().all(|&it| world.records[it].runs.is_empty()));
 }
+
+#[test]
+fn a_page_that_finds_its_table_full_is_refused_at_once_although_it_is_read_in_one_go() {
+    for method in [WRITE, READ] {
+        let mut world = World::new(1, Settings::default(), 1);
+        world.warm_up();
+        world.handler_time = 2 * SECOND;
+        for _ in 0..16_384 {
+            world.call_with(0, WRITE, (8, 8), within(&world, 9 * SECOND));
+        }
+        world.run_for(SECOND);
+        world.stall_server(micros(200));
+        let calls = [(); 100].map(|()| world.call(0, method, (8, 8)));
+        world.run_for(micros(1000));
+        let refused = calls.iter().filter(|&&call| world.is_refused(call)).count();
+        assert_eq!((refused, world.counters().unanswered), (100, 0), "{method:?}");
+    }
+}
