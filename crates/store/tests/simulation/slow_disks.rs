@@ -13,7 +13,7 @@ fn reads_go_on_beside_the_slow_disks_of_a_leader_and_a_follower() {
 #[test]
 #[ignore = "known bug: two-slow-disks-stop-reads"]
 fn reads_go_on_while_a_far_slower_leader_hands_over_beside_a_slow_disk() {
-    expect_reads([(3_000, 600), (9_000, 900)].into_iter());
+    expect_reads(std::iter::repeat_n((3_000, 600), 24));
 }
 
 fn expect_reads(cases: impl Iterator<Item = (u64, u64)>) {
