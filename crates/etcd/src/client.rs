@@ -64,8 +64,12 @@ impl Etcd {
             let endpoint = &*endpoints[number % endpoints.len()];
             match self.call_at(endpoint, &request) {
                 Ok(answered) => {
-                    self.connections.lock().retain(|it| it.endpoint == endpoint);
-                    self.favourite.store(number % endpoints.len(), Relaxed);
+                    let mut connections = self.connections.lock();
+                    // The later of two answers must not drop the connection of the earlier.
+                    if connections.iter().any(|it| Arc::ptr_eq(it, &answered.1)) {
+                        connections.retain(|it| it.endpoint == endpoint);
+                        self.favourite.store(number % endpoints.len(), Relaxed);
+                    }
                     return Ok(answered);
                 }
                 Err(failure) if failure.is_of_permission() => {

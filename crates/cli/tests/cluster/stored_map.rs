@@ -1,5 +1,7 @@
 //! How the map is stored in etcd: its size, its traffic, and writers that die.
 
+mod moves;
+
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
@@ -498,7 +500,7 @@ fn a_follower_notices_that_a_move_was_undone() {
     };
     etcd.open(&map).follow(take).unwrap();
     thread::sleep(Duration::from_secs(1));
-    // As a move that has failed does, with no word in the other home.
+    // As when a move is given up, with no word in the other home.
     etcd.run(&format!("put {KEY} {}", open_head.trim()));
     set_repair(&etcd.open(&map), 1).unwrap();
     // Sooner than a watch is renewed.

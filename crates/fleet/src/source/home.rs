@@ -12,7 +12,7 @@ use super::etcd::{Etcd, Stored};
 use crate::{Error, invalid};
 
 /// Homes that name each other must not be asked without a pause.
-const HOMES_MAX: usize = 16;
+pub(super) const HOMES_MAX: usize = 16;
 
 pub(super) struct Home {
     etcd: Arc<Etcd>,
@@ -81,9 +81,13 @@ impl MapSource {
     /// middle of a move. That move may yet be undone, so the next call begins at the old one.
     pub(super) fn ask_home(&self) -> Result<(Arc<Etcd>, Stored), Error> {
         let first = self.etcd().expect("the map lives in etcd");
-        let mut etcd = Arc::clone(&first);
+        let (mut etcd, mut has_tried_file) = (Arc::clone(&first), false);
         for _ in 0..HOMES_MAX {
-            let stored = self.ask(&etcd)?;
+            let stored = self.ask(&etcd).or_else(|error| {
+                // One that is down tells no more than an empty one, and may be left likewise.
+                let nothing = Stored::default();
+                self.next_home(&etcd, &nothing).map(|_| nothing).ok_or(error)
+            })?;
             let Some(home) = self.next_home(&etcd, &stored) else {
                 if !Arc::ptr_eq(&etcd, &first) {
                     if stored.map() != Some(&self.latest()) {
@@ -95,7 +99,10 @@ impl MapSource {
             };
             // Until the file has changed, the old `ca_file` decides who is shown the old login.
             let in_file = self.new_way(&etcd).filter(|it| home_of(it) != home_of(etcd.way()));
-            let in_file = in_file.filter(|it| etcd.way() == etcd.entry() || home_of(it) == home);
+            // The file may know better than the first home, unless it has only led back there.
+            let trusts_file = etcd.way() == etcd.entry() && !has_tried_file;
+            has_tried_file |= trusts_file;
+            let in_file = in_file.filter(|it| trusts_file || home_of(it) == home);
             let EtcdEntry { endpoints, key, .. } = home;
             let way = in_file.unwrap_or(EtcdEntry { endpoints, key, ..etcd.way().clone() });
             etcd = Arc::new(etcd.redirect(way)?);

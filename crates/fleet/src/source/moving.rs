@@ -1,21 +1,24 @@
 //! Giving the map a new home in etcd. It must never have two in which it can be changed.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use oncue_cache::{EtcdEntry, ShardMap};
 
 use super::MapSource;
 use super::etcd::Stored;
 use super::file::MapFile;
-use super::home::home_of;
+use super::home::{HOMES_MAX, home_of};
 use super::lineage::{check_current, check_follows, check_unedited};
 use crate::steward::Survey;
 use crate::{Error, invalid};
 
 const HAS_MOVED_ON: &str = "the map has moved elsewhere since this copy was made; run this on the \
-    latest `last.toml` from the servers' data folders. If that etcd is gone for good, first delete \
-    the key that the map left behind";
+    latest `last.toml` from the servers' data folders, with the `[etcd]` table that `use-etcd` \
+    last wrote. If that etcd is gone for good, first delete the key that the map left behind";
+const STAYS_CLOSED: &str = "The former etcd stays closed, since the new one may have the map, so \
+    run this again. To give the move up, stop the new etcd for good, run `oncue cluster status` on \
+    this file, delete the map's key in the former etcd, run `use-etcd` with that one, and restart \
+    the nodes";
 /// Takes the place of a server's name, for the records that come from a former home.
 const CARRIER: &str = "use-etcd";
 
@@ -25,7 +28,7 @@ impl MapSource {
     /// that would lose an edit of the file, or undo what etcd has of the shards and servers.
     ///
     /// If the file names another etcd, and that answers, its map counts likewise, and can no longer
-    /// be changed there.
+    /// be changed there, even if the move then fails.
     pub fn move_to_etcd(path: &Path, entry: EtcdEntry) -> Result<Self, Error> {
         Self::move_to_etcd_after(&Survey::default(), path, entry)
     }
@@ -37,38 +40,50 @@ impl MapSource {
         entry: EtcdEntry,
     ) -> Result<Self, Error> {
         let file = MapFile::new(path);
-        let own = file.load()?;
+        let mut own = file.load()?;
         let home = home_of(&entry);
         let is_moving = own.etcd.as_ref().is_some_and(|old| home_of(old) != home);
         let source = Self::of(ShardMap { etcd: Some(entry), ..own.clone() }, file)?;
+        let given = own.clone();
         let check = |latest: &mut ShardMap| {
-            check_unedited(&own, latest).and_then(|()| check_current(latest, survey))
+            check_unedited(&given, latest).and_then(|()| check_current(latest, survey))
         };
 
         let new = source.etcd().expect("it was given an etcd");
-        let (mut closed, mut was_open) = (None, false);
+        let (mut closed, mut left_for) = (None, None);
         if is_moving {
             // Nothing is closed for the sake of an etcd that cannot be used.
             let found = source.ask(&new)?;
+            left_for = found.moved_to().cloned();
+            new.check_takes_writes()?;
+            let former = Self::ask_last_home(&mut own, path, &home)?;
             // A home that the map has left is opened again only from where the map now is.
             let old_home = own.etcd.as_ref().map(home_of);
             let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
             let version = |stored: &Stored| stored.map().map(|map| map.version);
-            match Self::ask_former_home(&own, path) {
-                Some((_, left)) if left.moved_to().is_some_and(|it| *it != home) => {
-                    return Err(invalid(HAS_MOVED_ON.into()));
-                }
+            // Nor for a map that would be refused there.
+            let rehearse = |old: &Self| {
+                let map = ShardMap { etcd: Some(new.entry().clone()), ..given.clone() };
+                let trial = Self::of(map, MapFile::new(path))?;
+                trial.ask(&trial.etcd().expect("it was given an etcd"))?;
+                trial.learn_copy(ShardMap::clone(&old.latest()))?;
+                trial.edit_in_etcd(check_follows, check, |_, _, map| {
+                    Ok(map.check().map(|()| true)?)
+                })
+            };
+            match former {
                 // If it is closed already, this very move was interrupted.
                 Some((old, left)) if is_open(&left) || version(&left) > version(&found) => {
-                    (closed, was_open) = (Some(old.close(&own, &home)?), is_open(&left));
+                    rehearse(&old)?;
+                    closed = Some(old.close(&own, &home)?);
                 }
                 _ if found.moved_to().is_some_and(is_elsewhere) => {
                     return Err(invalid(HAS_MOVED_ON.into()));
                 }
                 // A steward would refill an empty one.
                 Some((_, left)) if left.map().is_none() => {
+                    rehearse(&source)?;
                     let mut map = ShardMap::clone(&source.latest());
-                    check(&mut map)?;
                     map.etcd.clone_from(&own.etcd);
                     closed = Some(Self::of(map.clone(), MapFile::new(path))?.close(&map, &home)?);
                 }
@@ -86,23 +101,51 @@ impl MapSource {
         });
         let stored = carried.and_then(|()| {
             source.edit_in_etcd(check_follows, check, |etcd, before, map| match is_moving {
+                // Another command has finished this move meanwhile, and a third has moved on.
+                true if leads_past(before, &home) && before.moved_to() != left_for.as_ref() => {
+                    Err(invalid(HAS_MOVED_ON.into()))
+                }
                 true => etcd.swap_home(before, map, None),
                 false => etcd.swap(before, map, false),
             })
         });
-        if let (Err(_), Some(old), true) = (&stored, &closed, was_open) {
-            // If this fails too, whoever tries a change there is told how to finish.
-            drop(old.set_home(&own, None));
-        }
-        let stored = stored?;
-        source.0.file.swap(|kept| {
-            if kept.version > stored.version || kept.is_foreign_to(&stored) {
-                let path = path.display();
+        let stored = stored.map_err(|error| match error {
+            Error::Etcd(text) if closed.is_some() => Error::Etcd(format!("{text}. {STAYS_CLOSED}")),
+            error => error,
+        })?;
+        source.rewrite_file(&stored).map(|()| source)
+    }
+
+    fn rewrite_file(&self, stored: &ShardMap) -> Result<(), Error> {
+        self.0.file.swap(|kept| {
+            if kept.version > stored.version || kept.is_foreign_to(stored) {
+                let path = self.0.file.path.display();
                 return Err(invalid(format!("{path} has just changed; run this again")));
             }
-            Ok(ShardMap::clone(&stored))
+            Ok(ShardMap::clone(stored))
         })?;
-        Ok(source)
+        Ok(())
+    }
+
+    /// The home that the map leaves for `home`, which `own` then names. A server's copy names the
+    /// one that it started with, so this follows earlier moves, but only if they lead to `home`.
+    fn ask_last_home(
+        own: &mut ShardMap,
+        path: &Path,
+        home: &EtcdEntry,
+    ) -> Result<Option<(Self, Stored)>, Error> {
+        for moves in 0..HOMES_MAX {
+            let former = Self::ask_former_home(own, path);
+            match former.as_ref().and_then(|it| it.1.moved_to().cloned()) {
+                Some(next) if next != *home => {
+                    let EtcdEntry { endpoints, key, .. } = next;
+                    own.etcd = own.etcd.take().map(|login| EtcdEntry { endpoints, key, ..login });
+                }
+                None if moves > 0 => break,
+                _ => return Ok(former),
+            }
+        }
+        Err(invalid(HAS_MOVED_ON.into()))
     }
 
     /// The etcd that `own` names, and what it holds, if it answers.
@@ -119,29 +162,30 @@ impl MapSource {
         shown.inspect_err(warn).ok()
     }
 
+    /// Leaves the map itself as it is. Fails if neither it nor `own` comes from the other.
     fn close(self, own: &ShardMap, new_home: &EtcdEntry) -> Result<Self, Error> {
-        match self.set_home(own, Some(new_home)) {
+        let check = |stored: &mut ShardMap| match stored.version > own.version || stored == own {
+            true => check_unedited(own, stored),
+            false => check_follows(own, Some(stored)),
+        };
+        let closed =
+            self.edit_in_etcd(check_follows, check, |etcd, before, map| {
+                match leads_past(before, new_home) {
+                    true => Err(invalid(HAS_MOVED_ON.into())),
+                    false => etcd.swap_home(before, map, Some(new_home)),
+                }
+            });
+        match closed {
             Err(Error::Etcd(text)) => {
                 Err(Error::Etcd(format!("{text}. To leave that etcd as it is, stop it first")))
             }
             result => result.map(|_| self),
         }
     }
+}
 
-    /// Leaves the map itself as it is. Fails if neither it nor `own` comes from the other.
-    fn set_home(
-        &self,
-        own: &ShardMap,
-        moved_to: Option<&EtcdEntry>,
-    ) -> Result<Arc<ShardMap>, Error> {
-        let check = |stored: &mut ShardMap| match stored.version > own.version || stored == own {
-            true => check_unedited(own, stored),
-            false => check_follows(own, Some(stored)),
-        };
-        self.edit_in_etcd(check_follows, check, |etcd, before, map| {
-            etcd.swap_home(before, map, moved_to)
-        })
-    }
+fn leads_past(stored: &Stored, home: &EtcdEntry) -> bool {
+    stored.moved_to().is_some_and(|it| it != home)
 }
 
 fn is_open(stored: &Stored) -> bool {

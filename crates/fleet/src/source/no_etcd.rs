@@ -12,21 +12,20 @@ pub(super) struct Etcd {
     never: Infallible,
 }
 
-pub(super) struct Stored {
-    never: Infallible,
-}
+#[derive(Default)]
+pub(super) struct Stored {}
 
 impl Stored {
     pub(super) fn is_unchecked(&self) -> bool {
-        match self.never {}
+        false
     }
 
     pub(super) fn moved_to(&self) -> Option<&EtcdEntry> {
-        match self.never {}
+        None
     }
 
     pub(super) fn map(&self) -> Option<&Arc<ShardMap>> {
-        match self.never {}
+        None
     }
 }
 
@@ -48,6 +47,10 @@ impl Etcd {
     }
 
     pub(super) fn was_unchecked(&self) -> bool {
+        match self.never {}
+    }
+
+    pub(super) fn check_takes_writes(&self) -> Result<(), Error> {
         match self.never {}
     }
 

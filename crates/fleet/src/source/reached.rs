@@ -34,18 +34,26 @@ impl MapSource {
         }
         let source = self.clone();
         crate::spawn("map-reached", move || {
-            let (mut stored, mut has_failed) = (Vec::new(), false);
+            let (mut stored, mut home, mut has_failed) = (Vec::new(), None, false);
             let is_in_place = source.place_of(name.clone());
             for pauses in 1.. {
                 if pauses % PAUSES_TO_REPEAT == 0 {
                     stored.clear();
                 }
                 sleep(PAUSE);
-                let Some(etcd) = source.recording_etcd() else { continue };
+                if source.recording_etcd().is_none() {
+                    continue;
+                }
                 let entries = entries();
                 // What a replaced server stored would stop the true shard.
                 if entries.is_empty() || !is_in_place(&source.latest()) {
                     continue;
+                }
+                // If a move is unfinished, the old home takes the record, which its end carries.
+                let followed = source.ask_home().map(drop);
+                let etcd = source.etcd().expect("the map lives in etcd");
+                if home.replace(Arc::clone(&etcd)).is_some_and(|it| !Arc::ptr_eq(&it, &etcd)) {
+                    stored.clear();
                 }
                 let result = etcd.all_reached().and_then(|mut kept| {
                     kept.retain(|(shard_id, _)| entries.iter().any(|it| it.0 == *shard_id));
@@ -53,7 +61,7 @@ impl MapSource {
                     let is_stored = entries.iter().all(|it| stored.contains(it));
                     if is_stored { Ok(()) } else { etcd.add_reached(&name, &entries) }
                 });
-                match result {
+                match result.and(followed) {
                     Ok(()) => (stored, has_failed) = (entries, false),
                     Err(error) if !std::mem::replace(&mut has_failed, true) => tracing::warn!(
                         "cannot record how far its shards have come, and keeps trying: {error}"

@@ -1,9 +1,10 @@
 //! etcd's word to a pair of replicas that nobody has overruled it.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::thread::{Builder, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use oncue_cache::ShardMap;
 
@@ -29,7 +30,8 @@ impl MapSource {
         let source = self.clone();
         crate::spawn("map-warrants", move || {
             let is_in_place = source.place_of(name);
-            let read = || source.read_any_member().filter(|map| is_in_place(map));
+            let last_took = Cell::default();
+            let read = || source.read_any_member(&last_took).filter(|map| is_in_place(map));
             loop {
                 sleep(PAUSE);
                 renew(&read);
@@ -49,23 +51,28 @@ impl MapSource {
     }
 
     /// A call waits longer for a silent member than a warrant lasts, so another is asked beside it.
-    fn read_any_member(&self) -> Option<Arc<ShardMap>> {
+    /// One that takes as long as the last reading did is only far away.
+    fn read_any_member(&self, last_took: &Cell<Duration>) -> Option<Arc<ShardMap>> {
         let etcd = self.etcd()?;
         // One of any majority is sound, if etcd works at all.
         let attempts = etcd.way().endpoints.len() / 2 + 1;
         let (sender, answers) = sync_channel(attempts);
+        let patience = MEMBER_PATIENCE + last_took.take();
+        let note = |(map, took): (Option<_>, _)| map.inspect(|_| last_took.set(took));
         for attempt in 0..attempts {
             if attempt > 0 {
                 etcd.pass_over_member();
             }
             let (source, sender) = (self.clone(), sender.clone());
-            Builder::new().spawn(move || drop(sender.send(source.read_home()))).ok()?;
-            if let Ok(answer) = answers.recv_timeout(MEMBER_PATIENCE) {
-                return answer;
+            let asked_at = Instant::now();
+            let read = move || drop(sender.send((source.read_home(), asked_at.elapsed())));
+            Builder::new().spawn(read).ok()?;
+            if let Ok(answer) = answers.recv_timeout(patience) {
+                return note(answer);
             }
         }
         drop(sender);
-        answers.iter().flatten().next()
+        answers.iter().find_map(note)
     }
 
     /// The map as etcd has it now. One that is empty, behind or unchecked says nothing.

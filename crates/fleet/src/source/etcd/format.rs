@@ -126,7 +126,8 @@ impl Head {
         let home = format!("the key {} at {}", home.key, home.endpoints.join(" "));
         Err(invalid(format!(
             "the map has moved to {home}; run `oncue cluster use-etcd` with that on this file, and \
-             restart whatever uses the file. To stay with this etcd, delete its key first"
+             restart whatever uses the file. To stay with this etcd, make sure that nothing uses \
+             the other home, and delete the key here first"
         )))
     }
 }

@@ -105,11 +105,15 @@ impl Etcd {
         self.known.lock().is_unchecked()
     }
 
-    /// Under its alarm, etcd refuses even a write whose condition cannot hold.
-    pub(super) fn is_full(&self) -> bool {
+    /// Under its alarm, or without the right, etcd refuses even a write whose condition fails.
+    pub(super) fn check_takes_writes(&self) -> Result<(), Error> {
         let key = &self.keys.reached();
         let probe = Txn::new([Compare::written_at(key, -1)], [Step::put(key, "", None)]);
-        matches!(self.transact(&probe), Err(Error::Etcd(text)) if text.contains(FULL))
+        self.transact(&probe).map(drop)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        matches!(self.check_takes_writes(), Err(Error::Etcd(text)) if text.contains(FULL))
     }
 
     pub(super) fn note_replacement(&self, note: &str) -> Result<(), Error> {

@@ -39,14 +39,14 @@ impl Etcd {
     }
 
     /// The same, but it also closes the map to changes if it has `moved_to` another etcd, and
-    /// otherwise opens it.
+    /// otherwise opens it. The operator's word counts as a check of the map.
     pub(in crate::source) fn swap_home(
         &self,
         before: &Stored,
         map: &Arc<ShardMap>,
         moved_to: Option<&EtcdEntry>,
     ) -> Result<bool, Error> {
-        self.write(before, map, moved_to, before.is_unchecked())
+        self.write(before, map, moved_to, false)
     }
 
     fn write(

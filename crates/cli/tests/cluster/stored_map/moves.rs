@@ -1,0 +1,220 @@
+//! Moves of the map that fail, race or follow one another, and an etcd that is far away.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::thread;
+use std::time::Duration;
+
+use oncue_cache::{EtcdEntry, ShardMap};
+use oncue_fleet::{Error, MapSource};
+use oncue_testing::wait_until;
+
+use super::{Etcd, KEY, fleet, set_repair};
+
+/// A shard, and a checkpoint of its log.
+const ENTRY: &str = "[1, [[1, 1, 1], 0, 1, [0, 0, 0, 0, 0, 0, 0, 0]]]";
+
+impl Etcd {
+    /// The URL of a proxy, which asks `passes` about all that it reads from either side.
+    fn filter(&self, passes: impl Fn(&str) -> bool + Clone + Send + 'static) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let address = self.url.replace("http://", "");
+        let pass_on = move |mut from: TcpStream, mut to: TcpStream| {
+            let (passes, mut bytes) = (passes.clone(), vec![0; 1 << 16]);
+            thread::spawn(move || {
+                while let Ok(count @ 1..) = from.read(&mut bytes) {
+                    if passes(&String::from_utf8_lossy(&bytes[..count])) {
+                        drop(to.write_all(&bytes[..count]));
+                    }
+                }
+            })
+        };
+        thread::spawn(move || -> io::Result<()> {
+            loop {
+                let (near, far) = (listener.accept()?.0, TcpStream::connect(&address)?);
+                pass_on(near.try_clone()?, far.try_clone()?);
+                pass_on(far, near);
+            }
+        });
+        url
+    }
+}
+
+fn begin(servers: u16) -> Option<(Etcd, Arc<ShardMap>)> {
+    let etcd = Etcd::start()?;
+    let map = etcd.store(&fleet(servers)).latest();
+    Some((etcd, map))
+}
+
+fn move_to(path: &Path, url: &str, key: &str) -> Result<MapSource, Error> {
+    let entry = EtcdEntry { endpoints: vec![url.into()], key: key.into(), ..Default::default() };
+    MapSource::move_to_etcd(path, entry)
+}
+
+#[test]
+fn a_move_whose_answer_is_lost_leaves_one_home() {
+    static IS_WRITTEN: AtomicBool = AtomicBool::new(false);
+    let Some((etcd, map)) = begin(4) else { return };
+    let url = etcd.filter(|text| !IS_WRITTEN.fetch_or(text.contains("read_format"), SeqCst));
+    let error = move_to(&etcd.copy(&map, &etcd.url).0, &url, "/new").err().unwrap();
+    assert!(set_repair(&etcd.open(&map), 1).is_err());
+    assert!(error.to_string().contains("run this again"), "{error}");
+    // The way back that it advises.
+    etcd.run(&format!("del {KEY}"));
+    set_repair(&etcd.store(&map), 1).unwrap();
+}
+
+#[test]
+fn no_home_is_closed_for_an_etcd_that_takes_no_writes() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+    let (launch, url) = oncue_rig::etcd(ip.into(), &folder.path().join("etcd"));
+    let process = launch.args(["--quota-backend-bytes=1000000"]).spawn().unwrap();
+    let full = Etcd { process, url, folder };
+    let succeeds = |words: &str| full.ctl(words).output().unwrap().status.success();
+    wait_until("it is up", || succeeds("get x"));
+    wait_until("it is full", || {
+        !succeeds(&format!("put x {}", "x".repeat(100_000))) && !full.run("alarm list").is_empty()
+    });
+    etcd.run(&format!("del --prefix {KEY}"));
+    assert!(move_to(&etcd.copy(&map, &etcd.url).0, &full.url, KEY).is_err());
+    assert_eq!(etcd.count_keys(""), 0);
+}
+
+#[test]
+fn of_two_moves_at_once_only_one_succeeds() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let (rivals_file, url) = (etcd.copy(&map, &etcd.url).0, etcd.url.clone());
+    let overtaken = etcd.filter(move |text| {
+        if text.contains("moved_to") {
+            move_to(&rivals_file, &url, "/winner").unwrap();
+        }
+        true
+    });
+    assert!(move_to(&etcd.copy(&map, &overtaken).0, &etcd.url, "/loser").is_err());
+    assert_eq!(etcd.run("get /loser"), "");
+}
+
+#[test]
+fn a_move_back_to_a_refilled_etcd_counts_as_its_check() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let steward = etcd.open(&map);
+    etcd.run(&format!("del --prefix {KEY}"));
+    let path = etcd.copy(&steward.edit(|_| Ok(())).unwrap(), &etcd.url).0;
+    let is_unchecked = || steward.refresh().map(|_| steward.unchecked_refill()).unwrap().is_some();
+    assert!(is_unchecked());
+    for key in ["/new", KEY] {
+        move_to(&path, &etcd.url, key).unwrap();
+    }
+    assert!(!is_unchecked());
+}
+
+#[test]
+fn a_process_whose_file_names_a_home_that_was_left_again_follows_the_map() {
+    let Some((etcd, map)) = begin(3) else { return };
+    let [own, operators] = [(); 2].map(|()| etcd.copy(&map, &etcd.url).0);
+    let server = MapSource::open(&own, None).unwrap();
+    move_to(&operators, &etcd.url, "/second").unwrap();
+    std::fs::copy(&operators, own).unwrap();
+    move_to(&operators, &etcd.url, KEY).unwrap();
+    set_repair(&move_to(&operators, &etcd.url, "/third").unwrap(), 1).unwrap();
+    server.kept_entries().unwrap();
+    assert_eq!(server.latest().repair_after_seconds, Some(1));
+}
+
+#[test]
+fn a_copy_that_names_the_first_of_three_homes_refills_the_last() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let path = etcd.copy(&map, &etcd.url).0;
+    move_to(&path, &etcd.url, "/second").unwrap();
+    let third = move_to(&path, &etcd.url, "/third").unwrap();
+    set_repair(&third, 1).unwrap();
+    etcd.run("del --prefix /third");
+    let refilled = move_to(&etcd.copy(&third.latest(), &etcd.url).0, &etcd.url, "/third").unwrap();
+    assert_eq!(refilled.refresh().unwrap().repair_after_seconds, Some(1));
+    assert!(refilled.is_confirmed());
+}
+
+/// Starts a server's recording, with no follower, and waits for its key in the home `/new`.
+fn await_record(etcd: &Etcd, server: &MapSource) {
+    server
+        .keep_entries("s0".into(), || vec![serde_json::from_str(ENTRY).unwrap()], |_| Ok(()))
+        .unwrap();
+    wait_until("it is recorded", || !etcd.run("get --keys-only /new/data/reached/s0").is_empty());
+}
+
+#[test]
+fn a_server_records_in_the_new_home_before_its_follower_is_there() {
+    let Some((etcd, map)) = begin(3) else { return };
+    let server = etcd.open(&map);
+    etcd.move_with(&map);
+    await_record(&etcd, &server);
+}
+
+#[test]
+fn a_server_whose_old_etcd_is_dead_records_in_the_one_that_its_file_names() {
+    let (Some((mut old, map)), Some(new)) = (begin(3), Etcd::start()) else { return };
+    let path = old.copy(&map, &old.url).0;
+    let server = MapSource::open(&path, None).unwrap();
+    old.process.kill();
+    move_to(&path, &new.url, "/new").unwrap();
+    await_record(&new, &server);
+}
+
+#[test]
+#[ignore = "known bug: a-process-can-miss-a-move"]
+fn what_a_server_records_while_it_cannot_follow_a_move_is_not_lost() {
+    static IS_REACHED: AtomicBool = AtomicBool::new(true);
+    let Some((etcd, map)) = begin(3) else { return };
+    let (server, url) = (etcd.open(&map), etcd.filter(|_| IS_REACHED.load(SeqCst)));
+    let moved = move_to(&etcd.copy(&map, &etcd.url).0, &url, "/new").unwrap();
+    IS_REACHED.store(false, SeqCst);
+    let entries =
+        || Vec::from_iter((!IS_REACHED.load(SeqCst)).then(|| serde_json::from_str(ENTRY).unwrap()));
+    server.keep_entries("s0".into(), entries, |_| Ok(())).unwrap();
+    wait_until("the closed home has it", || etcd.count_keys("data/reached") > 0);
+    IS_REACHED.store(true, SeqCst);
+    assert_eq!(moved.kept_entries().unwrap().len(), 1);
+}
+
+#[test]
+fn a_distant_etcd_is_not_connected_to_without_end() {
+    static CONNECTIONS: AtomicUsize = AtomicUsize::new(0);
+    let Some((etcd, map)) = begin(4) else { return };
+    let delay = |text: &str| {
+        CONNECTIONS.fetch_add(text.starts_with("PRI * HTTP/2").into(), SeqCst);
+        if text.contains(KEY) {
+            thread::sleep(Duration::from_millis(700));
+        }
+        true
+    };
+    let (path, entry) = etcd.copy(&map, &etcd.url);
+    let entry = EtcdEntry { endpoints: (0..3).map(|_| etcd.filter(delay)).collect(), ..entry };
+    ShardMap { etcd: Some(entry), ..ShardMap::clone(&map) }.save(&path).unwrap();
+    let (report, reports) = std::sync::mpsc::sync_channel(0);
+    let renew = move |read: &dyn Fn() -> Option<Arc<ShardMap>>| {
+        let before = CONNECTIONS.load(SeqCst);
+        let _ = report.send((0..3).all(|_| read().is_some()) && CONNECTIONS.load(SeqCst) == before);
+    };
+    MapSource::open(&path, None).unwrap().keep_warranting("s0".into(), renew).unwrap();
+    wait_until("three readings need no new connection", || reports.recv().unwrap());
+}
+
+#[test]
+#[ignore = "known bug: a-restored-etcd-warrants-an-overruled-pair"]
+fn an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let (pair, backup) = (etcd.open(&map), etcd.run(&format!("get {KEY} --print-value-only")));
+    // For all that the pair knows, this change is a `trust`.
+    set_repair(&etcd.open(&map), 1).unwrap();
+    etcd.run(&format!("put {KEY} {}", backup.trim()));
+    let (report, reports) = std::sync::mpsc::sync_channel(0);
+    pair.keep_warranting("s0".into(), move |read| _ = report.send(read().is_some())).unwrap();
+    assert!(!reports.recv().unwrap());
+}
