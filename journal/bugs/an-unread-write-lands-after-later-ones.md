@@ -21,4 +21,4 @@
 | Refuse all other connections' writes while one is left unread. | One client's writes to one dead shard would stop every shard's for a minute. |
 | Give up the writes that have no room, and read on. | It loses writes that would have been saved. |
 | Peek at the socket for its keys. | It sees neither through TLS nor into the client's kernel. |
-| Remember the keys that are written meanwhile, and drop an older write to one when it is read. | It is the one to try next, now that [unread writes have dates](a-write-without-room-restarts-its-time-to-live.md). It needs a bound on a minute of keys, is right only where the later write replaces the whole value, and misses writes that were still in the client's kernel. |
+| Remember the keys that are written meanwhile, and drop an older write to one when it is read. | It is the one to try next. It needs [dates for unread writes](a-write-without-room-restarts-its-time-to-live.md) and a bound on a minute of keys, is right only where the later write replaces the whole value, and misses writes that were still in the client's kernel. |

@@ -19,7 +19,6 @@ use crate::memory::Account;
 use crate::parser::{Begun, Command, Parser, Request};
 use crate::parting::{LAST_REPLY_TIME, LAST_REQUEST_TIME, Parting, Verdict};
 use crate::pipeline::{Pipeline, SHORT_PIPELINE_BYTES_MAX};
-use crate::postmarks::Postmarks;
 use crate::seats::Progress;
 use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
@@ -77,9 +76,10 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     /// Reading last stopped behind a write for which the backlog had no room, or before its value.
     is_backed_up: bool,
     arrivals: Arrivals<'a>,
-    postmarks: Postmarks,
     /// It speaks only the classic text protocol, or has used that one's `noreply`.
     may_never_read: bool,
+    /// Its last request was a write that wants no reply.
+    is_unfenced: bool,
     stage: Stage,
     peer_checked_at: Time,
 }
@@ -112,8 +112,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             starved_since,
             is_backed_up: false,
             arrivals: Arrivals::new(&shared.pulse, opened_at),
-            postmarks: Postmarks::default(),
             may_never_read: true,
+            is_unfenced: false,
             stage: Stage::Open,
             peer_checked_at: oncue::now(),
         };
@@ -135,11 +135,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
-        if (self.is_backed_up || self.starved_since.is_some())
-            && let Some(bytes) = self.socket.arrived_bytes()
-        {
-            self.postmarks.note((self.socket.last_arrival(), bytes));
-        }
         let is_sending = !self.socket.output.is_empty();
         let waits_for_memory = !is_sending
             && (self.is_leaving()
@@ -207,7 +202,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 if self.may_leave_writes() {
                     return Poll::Ready(());
                 }
-                self.socket.hang_up(context, self.may_never_read);
+                self.hang_up(context);
                 return Poll::Pending;
             } else if !has_replied && !has_read {
                 return Poll::Pending;
@@ -222,12 +217,27 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             let wait = if self.pipeline.owes_close() { Duration::ZERO } else { LAST_WORD_TIME };
             self.stage = Stage::HangingUp(now + wait);
         }
+        // Over TLS there are two ways to hang up, and a fence that follows shows which is right.
+        let is_in_doubt = Client::HELD_BYTES_MAX > 0
+            && !self.may_never_read
+            && self.may_have_closed()
+            && !self.pipeline.owes_close();
         match self.stage {
             Stage::HangingUp(at) if now < at => return self.alarm.ring_within(at - now, context),
+            Stage::HangingUp(at) if is_in_doubt && now < at + LAST_REQUEST_TIME => return,
             Stage::HangingUp(_) => self.stage = Stage::Parting(Parting::new(now)),
             _ => {}
         }
-        self.socket.hang_up(context, self.may_never_read);
+        self.hang_up(context);
+    }
+
+    fn hang_up(&mut self, context: &mut Context) {
+        self.socket.hang_up(context, self.may_never_read || self.may_have_closed());
+    }
+
+    /// Whether a stop finds the client within quiet writes, after which it need not read.
+    fn may_have_closed(&self) -> bool {
+        self.shared.is_stopping() && (self.is_unfenced || self.parser.noreply_value().is_some())
     }
 
     fn is_leaving(&self) -> bool {
@@ -250,12 +260,15 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                     Poll::Ready(Ok(0)) => self.stage = Stage::Leaving(EndedBy::Client),
                     Poll::Ready(Err(error)) => {
                         // The client's kernel has dropped whatever it had yet to send.
-                        let is_reset = error.kind() != io::ErrorKind::UnexpectedEof;
-                        if is_reset && self.pipeline.has_had_unheeded() {
+                        let is_cut_short = error.kind() != io::ErrorKind::UnexpectedEof
+                            && self.pipeline.has_had_unheeded();
+                        if is_cut_short {
                             self.shared.note_cut_short();
                         }
                         if error.kind() == io::ErrorKind::InvalidData {
                             self.report_lost_input(&error.to_string());
+                        } else if is_cut_short {
+                            tracing::warn!("a client may have had more noreply writes: {error}");
                         }
                         self.stage = Stage::Leaving(EndedBy::Client);
                     }
@@ -404,10 +417,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 let from = self.socket.last_arrival();
                 let doubt = self.arrivals.doubt(from, self.socket.segments_received());
                 self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
-            } else if request.is_unheeded()
-                && let Some(from) = self.postmarks.date(|| self.socket.parsed_bytes())
-            {
-                self.pipeline.count_wait(from, now);
             }
             self.take_whole(request, now);
         }
@@ -428,6 +437,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let is_classic = request.frame.is_none()
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
+        self.is_unfenced = request.is_unheeded();
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.
         if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {

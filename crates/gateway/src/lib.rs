@@ -19,7 +19,6 @@ mod order;
 pub mod parser;
 mod parting;
 mod pipeline;
-mod postmarks;
 mod queue;
 mod refresh;
 mod reply;

@@ -392,11 +392,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.timing = Some(timing);
     }
 
-    /// The next request has lain unread from then until `now`. Its dates are none the earlier.
-    pub(crate) fn count_wait(&mut self, from: Time, now: Time) {
-        self.timing.get_or_insert(Timing { unread: now - from, ..Timing::of_durations(from) });
-    }
-
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
         let timing = self.timing.take();

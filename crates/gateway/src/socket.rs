@@ -77,6 +77,8 @@ pub(crate) struct Socket<Client> {
     sent_bytes: usize,
     /// The client takes no more output. What it sent before it left can still be read.
     is_deaf: bool,
+    /// The kernel reports a reset only once. If a write has met it, reads find a plain end.
+    reset: Option<io::ErrorKind>,
     /// Since when the client has taken none of the output.
     blocked_since: Option<Time>,
     /// When it was first slow since a request was last whole, or still small. Bytes that trickle
@@ -98,6 +100,7 @@ impl<Client: Stream> Socket<Client> {
             unanswered_bytes: 0,
             sent_bytes: 0,
             is_deaf: false,
+            reset: None,
             blocked_since: None,
             slow_since: None,
             hoarding_timer: None,
@@ -113,7 +116,11 @@ impl<Client: Stream> Socket<Client> {
         let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
         let size = if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { INPUT_BYTES_MAX };
         let mut buffer = ReadBuf::uninit(&mut space[..size.min(bytes_max)]);
-        ready!(self.stream.poll_input(context, &mut buffer))?;
+        let result = ready!(self.stream.poll_input(context, &mut buffer));
+        if let Some(kind) = self.reset.filter(|_| buffer.filled().is_empty()) {
+            return Poll::Ready(Err(kind.into()));
+        }
+        result?;
         if !self.account.is_borrowing() {
             self.slow_since = None;
         }
@@ -132,18 +139,6 @@ impl<Client: Stream> Socket<Client> {
 
     pub(crate) fn unread_bytes(&self) -> usize {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
-    }
-
-    pub(crate) fn arrived_bytes(&self) -> Option<u64> {
-        tcp::arrived_bytes(self.tcp()?)
-    }
-
-    /// How many of those have been parsed, or more over TLS. The last may be left out, since the
-    /// client's end would otherwise pass for one.
-    pub(crate) fn parsed_bytes(&self) -> Option<u64> {
-        // In this order, what arrives in between only makes it more.
-        let left = self.unread_bytes() + self.input.len() + 1;
-        self.arrived_bytes()?.checked_sub(left as u64)
     }
 
     /// When the last input came, at the latest.
@@ -211,7 +206,8 @@ impl<Client: Stream> Socket<Client> {
     pub(crate) fn poll_send(&mut self, context: &mut Context) -> Poll<()> {
         while self.sent_bytes < self.output.len() && !self.is_deaf {
             match Pin::new(&mut self.stream).poll_write(context, &self.output[self.sent_bytes..]) {
-                Poll::Ready(Ok(0) | Err(_)) => self.is_deaf = true,
+                Poll::Ready(Ok(0)) => self.is_deaf = true,
+                Poll::Ready(Err(error)) => self.note_failed_write(&error),
                 Poll::Ready(Ok(bytes)) => {
                     self.sent_bytes += bytes;
                     self.blocked_since = None;
@@ -225,11 +221,19 @@ impl<Client: Stream> Socket<Client> {
             let Poll::Ready(flushed) = Pin::new(&mut self.stream).poll_flush(context) else {
                 return self.note_blocked();
             };
-            self.is_deaf = flushed.is_err();
+            flushed.unwrap_or_else(|error| self.note_failed_write(&error));
         }
         (self.output, self.sent_bytes, self.blocked_since) = (Vec::new(), 0, None);
         self.output_charge.set(0);
         Poll::Ready(())
+    }
+
+    fn note_failed_write(&mut self, error: &io::Error) {
+        self.is_deaf = true;
+        // The first follows the client's own end, and the second leaves its cause for a read.
+        if !matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::NotConnected) {
+            self.reset = Some(error.kind());
+        }
     }
 
     fn note_blocked(&mut self) -> Poll<()> {
@@ -245,13 +249,13 @@ impl<Client: Stream> Socket<Client> {
         if self.is_deaf {
             return;
         }
-        self.is_deaf = match self.stream.tcp().filter(|_| may_never_read) {
-            Some(stream) => {
-                tcp::stop_sending(stream);
-                true
-            }
-            None => Pin::new(&mut self.stream).poll_shutdown(context).is_ready(),
-        };
+        if let Some(stream) = self.stream.tcp().filter(|_| may_never_read) {
+            tcp::stop_sending(stream);
+            self.is_deaf = true;
+        } else if let Poll::Ready(result) = Pin::new(&mut self.stream).poll_shutdown(context) {
+            self.is_deaf = true;
+            result.unwrap_or_else(|error| self.note_failed_write(&error));
+        }
     }
 
     /// A client may be as slow as it likes, unless it holds memory that others need.

@@ -55,11 +55,8 @@ pub struct InfoStart {
     _last_ack_sent_ms: u32,
     last_data_received_ms: u32,
     last_ack_received_ms: u32,
-    _more: [u32; 17],
-    bytes_received: u64,
-    _segments: [u32; 4],
+    _more: [u32; 23],
     data_segments_received: u32,
-    _data_segments_sent: u32,
 }
 
 impl InfoStart {
@@ -145,11 +142,6 @@ pub(crate) fn stop_handshakes(listener: &TcpListener) -> io::Result<()> {
 
 pub(crate) fn stop_sending(stream: &TcpStream) {
     let _ = SockRef::from(stream).shutdown(Shutdown::Write);
-}
-
-/// How much has arrived in all. The client's end counts as a byte.
-pub(crate) fn arrived_bytes(stream: &TcpStream) -> Option<u64> {
-    getsockopt(stream, Info).ok().map(|info| info.bytes_received)
 }
 
 /// How long ago, at least, all that has arrived did so.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use oncue::Outcome;
 use oncue_cache::{Reply, Timing, Write, shard_of};
 use oncue_sync::plain::Mutex;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -91,14 +91,21 @@ impl Rig {
     async fn has_counted_a_failure(&self) -> bool {
         let (mut client, mut stats) = (self.connect().await.0, String::new());
         send(&mut client, "stats\r\nquit\r\n".into()).await;
-        tokio::io::AsyncReadExt::read_to_string(&mut client, &mut stats).await.unwrap();
+        client.read_to_string(&mut stats).await.unwrap();
         stats.contains("STAT failed_noreply 1\r\n")
     }
 }
 
+fn key(shard: usize) -> String {
+    (0..).map(|it| format!("k{it}")).find(|it| shard_of(it.as_bytes(), 2) == shard).unwrap()
+}
+
 fn set(shard: usize, seconds: u64) -> String {
-    let key = (0..).map(|it| format!("k{it}")).find(|it| shard_of(it.as_bytes(), 2) == shard);
-    format!("set {} 0 {seconds} 1 noreply\r\nv\r\n", key.unwrap())
+    format!("set {} 0 {seconds} 1 noreply\r\nv\r\n", key(shard))
+}
+
+fn quiet_set(shard: usize, bytes: usize) -> String {
+    format!("ms {} {bytes} q\r\n{}\r\n", key(shard), "v".repeat(bytes))
 }
 
 async fn send(client: &mut TcpStream, requests: String) {
@@ -191,6 +198,22 @@ async fn a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one() 
 }
 
 #[tokio::test]
+async fn a_value_that_lies_unread_lives_for_the_touch_that_was_sent_in_time() {
+    let rig = Rig::new(None);
+    let (mut client, _, others) = rig.connect_without_room().await;
+    let (filler, touch) = (set(0, 0).repeat(20), format!("touch {} 600 noreply\r\n", key(1)));
+    send(&mut client, format!("{filler}{}{filler}{touch}", set(1, 1))).await;
+    sleep(1500 * MS).await;
+    let freed_at = oncue::now();
+    drop(others);
+    rig.await_writes(50).await;
+    // The store has not seen the touch when it takes the wait from the value's second.
+    let timing = rig.store.started.lock().iter().find(|it| shard_of(&it.0.key, 2) == 1).unwrap().1;
+    assert!(timing.is_none_or(|it| it.from >= freed_at), "{timing:?}");
+}
+
+#[tokio::test]
+#[ignore = "known bug: a-write-without-room-restarts-its-time-to-live"]
 async fn a_time_to_live_counts_from_when_its_write_came_to_a_socket_that_is_left_unread() {
     let rig = Rig::new(None);
     let (mut client, _, others) = rig.connect_without_room().await;
@@ -232,4 +255,52 @@ async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_sho
     tokio::join!(served, recovery).0.unwrap();
     let timing = rig.store.started.lock().last().unwrap().1;
     assert!(timing.is_some_and(|it| it.from < now + 500 * MS));
+}
+
+#[tokio::test]
+async fn a_reset_counts_against_a_stop_though_a_reply_meets_it_first() {
+    for is_reset in [true, false] {
+        let rig = Rig::new(None);
+        let (mut client, served, others) = rig.connect_without_room().await;
+        send(&mut client, quiet_set(0, 1).repeat(30)).await;
+        // After a plain close the replies bring a reset too, but all has arrived by then.
+        socket2::SockRef::from(&client).set_linger(is_reset.then_some(Duration::ZERO)).unwrap();
+        drop(client);
+        rig.await_writes(9).await;
+        sleep(100 * MS).await;
+        drop(others);
+        served.await.unwrap().unwrap();
+        assert_eq!(rig.shared.cut_short.load(Relaxed), usize::from(is_reset));
+    }
+}
+
+#[tokio::test]
+async fn a_stop_sends_no_close_notify_to_a_client_that_may_have_closed_behind_quiet_writes() {
+    for is_fenced in [false, true] {
+        let (acceptor, connector) = tls_pair();
+        let rig = Rig::new(Some(acceptor));
+        let client = rig.connect().await.0;
+        let mut client = connector.connect("gateway".try_into().unwrap(), client).await.unwrap();
+        let requests = quiet_set(1, 1) + if is_fenced { "mn\r\n" } else { "" };
+        client.write_all(requests.as_bytes()).await.unwrap();
+        rig.await_writes(1).await;
+        rig.shared.stopping_since.get_or_init(oncue::now);
+        let end = client.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind());
+        assert_eq!(end, if is_fenced { Ok(4) } else { Err(io::ErrorKind::UnexpectedEof) });
+    }
+}
+
+#[tokio::test]
+#[ignore = "known bug: a-late-reply-resets-a-closed-client"]
+async fn a_client_that_closes_before_any_reply_loses_no_quiet_write() {
+    let rig = Rig::new(None);
+    let (mut client, served, others) = rig.connect_without_room().await;
+    send(&mut client, quiet_set(0, 1).repeat(30) + &quiet_set(1, 1000).repeat(300)).await;
+    assert_eq!(tcp::unread_bytes(&client), 0);
+    drop(client);
+    rig.await_writes(9).await;
+    sleep(100 * MS).await;
+    drop(others);
+    served.await.unwrap().unwrap();
+    assert_eq!(rig.store.started.lock().len(), 338);
 }

@@ -543,21 +543,6 @@ fn a_flush_that_falls_due_while_it_waits_runs_where_it_was_due() {
 }
 
 #[test]
-fn an_overdue_flush_passes_no_write_that_was_read_after_it_was_due() {
-    let (mut world, write) = (warm_world(), Write::set("k", "v"));
-    let from = world.now;
-    world.push(flush(2), Retry::Patiently);
-    world.run(LEADERLESS, 3000);
-    let timing = Timing { unread: world.now - from, ..Timing::of_durations(from) };
-    let (deadline, tag) = (world.now + RETRY_TIME, world.pushed.len());
-    world.pushed.push((write.clone(), Retry::Patiently, deadline));
-    world.writers.push_timed((write.clone(), Some(timing)), deadline, Retry::Patiently, tag);
-    world.run(LEADERLESS, 500);
-    world.run(Health::Well, 500);
-    assert!(world.shard.log == [flush(0), write]);
-}
-
-#[test]
 fn a_late_expiry_is_put_off_only_for_a_write_that_needs_it() {
     let touch =
         |seconds: Option<u64>| Write::new("k", Change::Touch(seconds.map(Duration::from_secs)));

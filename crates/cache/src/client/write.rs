@@ -375,11 +375,10 @@ impl ShardWriter {
             Retry::Patiently => crate::now() + RETRY_TIME,
             _ => oncue_store::Time::from_nanos(deadline.as_nanos()),
         };
-        let timing = timing.map(|Timing { from, is_date, doubt, unread }| Timing {
+        let timing = timing.map(|Timing { from, is_date, doubt }| Timing {
             from: oncue_store::Time::from_nanos(from.as_nanos()),
             is_date,
             doubt,
-            unread,
         });
         writers.push_timed((write, timing), deadline, retry, caller)
     }

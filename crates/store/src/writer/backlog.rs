@@ -96,7 +96,7 @@ impl<Tag> Backlog<Tag> {
     pub(super) fn put_off_flush(&mut self, flush: DelayedFlush) {
         let Some(start) = self.place_of(flush.number) else { return };
         let is_earlier = |it: &Callers<Tag>| {
-            it.number <= flush.last_number || it.read_at().is_some_and(|at| at < flush.due_at)
+            it.number <= flush.last_number || it.timed_at().is_some_and(|at| at < flush.due_at)
         };
         let behind = self.writes.range(start + 1..);
         let earlier = behind.take_while(|(write, callers)| !is_flush(write) && is_earlier(callers));

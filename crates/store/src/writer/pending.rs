@@ -64,9 +64,8 @@ pub(super) struct Callers<Tag> {
     timed_at: Option<Time>,
     /// Its caller has named that time, so even a short wait counts.
     is_timed_exactly: bool,
-    /// These two are as in its [`Timing`].
+    /// As in its [`Timing`].
     doubt: Duration,
-    unread: Duration,
     /// Those times as they were given, once any has been shortened.
     full_times: Option<Box<[Duration]>>,
     pub(super) reliance: Option<Reliance>,
@@ -93,7 +92,6 @@ impl<Tag> Callers<Tag> {
             timed_at: timing.map(|it| it.from).or(pushed_at),
             is_timed_exactly: timing.is_some(),
             doubt: timing.map_or(Duration::ZERO, |it| it.doubt),
-            unread: timing.map_or(Duration::ZERO, |it| it.unread),
             full_times: None,
             reliance: None,
             is_replaced: false,
@@ -105,10 +103,6 @@ impl<Tag> Callers<Tag> {
 
     pub(super) fn timed_at(&self) -> Option<Time> {
         self.timed_at
-    }
-
-    pub(super) fn read_at(&self) -> Option<Time> {
-        self.timed_at.map(|it| it.saturating_add(self.unread))
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -36,15 +36,12 @@ pub struct Timing<Moment = Time> {
     /// A flush may have been sent this much sooner. That never brings it forward, but counts
     /// towards how late it is.
     pub doubt: Duration,
-    /// It lay unread for this long after that moment. A flush that lay unread too may be dated too
-    /// late, so one that fell due meanwhile is not put behind it.
-    pub unread: Duration,
 }
 
 impl<Moment> Timing<Moment> {
     /// For times that were given as durations.
     pub fn of_durations(from: Moment) -> Self {
-        Self { from, is_date: false, doubt: Duration::ZERO, unread: Duration::ZERO }
+        Self { from, is_date: false, doubt: Duration::ZERO }
     }
 
     /// For times that were given as dates.
