@@ -15,6 +15,8 @@ use crate::{Error, invalid};
 const HAS_MOVED_ON: &str = "the map has moved elsewhere since this copy was made; run this on the \
     latest `last.toml` from the servers' data folders, with the `[etcd]` table that `use-etcd` \
     last wrote. If that etcd is gone for good, first delete the key that the map left behind";
+const MAY_BE_CLOSED: &str = "The former etcd may be closed already, so run this again. If that \
+    keeps failing there, stop it first, and keep it stopped";
 const STAYS_CLOSED: &str = "The former etcd stays closed, since the new one may have the map, so \
     run this again. To give the move up, stop the new etcd for good, run `oncue cluster status` on \
     this file, delete the map's key in the former etcd, run `use-etcd` with that one, and restart \
@@ -52,17 +54,16 @@ impl MapSource {
         let new = source.etcd().expect("it was given an etcd");
         let (mut closed, mut left_for) = (None, None);
         if is_moving {
-            // Nothing is closed for the sake of an etcd that cannot be used.
             let found = source.ask(&new)?;
             left_for = found.moved_to().cloned();
-            new.check_takes_writes()?;
             let former = Self::ask_last_home(&mut own, path, &home)?;
             // A home that the map has left is opened again only from where the map now is.
             let old_home = own.etcd.as_ref().map(home_of);
             let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
             let version = |stored: &Stored| stored.map().map(|map| map.version);
-            // Nor for a map that would be refused there.
+            // Nothing is closed for the sake of an etcd that takes no writes, or not this map.
             let rehearse = |old: &Self| {
+                new.check_takes_writes()?;
                 let map = ShardMap { etcd: Some(new.entry().clone()), ..given.clone() };
                 let trial = Self::of(map, MapFile::new(path))?;
                 trial.ask(&trial.etcd().expect("it was given an etcd"))?;
@@ -176,9 +177,7 @@ impl MapSource {
                 }
             });
         match closed {
-            Err(Error::Etcd(text)) => {
-                Err(Error::Etcd(format!("{text}. To leave that etcd as it is, stop it first")))
-            }
+            Err(Error::Etcd(text)) => Err(Error::Etcd(format!("{text}. {MAY_BE_CLOSED}"))),
             result => result.map(|_| self),
         }
     }

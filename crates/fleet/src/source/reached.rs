@@ -1,6 +1,7 @@
 //! etcd as the recorder of a cluster that is too small to give each shard three of its own.
 
 use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -15,6 +16,9 @@ const PAUSE: Duration = Duration::from_millis(600);
 
 /// etcd may have lost a record, or be a new one, so each is stored again after so many pauses.
 const PAUSES_TO_REPEAT: u64 = 8;
+
+/// A round waits no longer for a search of the map's home, so that it still ends within a second.
+const SEARCH_WAIT: Duration = Duration::from_millis(150);
 
 impl MapSource {
     /// Keeps storing what `entries` gives, which is the [unwitnessed entries] of the server `name`,
@@ -32,7 +36,7 @@ impl MapSource {
         if self.0.etcd.is_none() {
             return Ok(());
         }
-        let source = self.clone();
+        let (source, searcher) = (self.clone(), self.start_searcher()?);
         crate::spawn("map-reached", move || {
             let (mut stored, mut home, mut has_failed) = (Vec::new(), None, false);
             let is_in_place = source.place_of(name.clone());
@@ -50,7 +54,10 @@ impl MapSource {
                     continue;
                 }
                 // If a move is unfinished, the old home takes the record, which its end carries.
-                let followed = source.ask_home().map(drop);
+                let (done, wait) = sync_channel(0);
+                if searcher.try_send(done).is_ok() {
+                    let _ = wait.recv_timeout(SEARCH_WAIT);
+                }
                 let etcd = source.etcd().expect("the map lives in etcd");
                 if home.replace(Arc::clone(&etcd)).is_some_and(|it| !Arc::ptr_eq(&it, &etcd)) {
                     stored.clear();
@@ -61,7 +68,7 @@ impl MapSource {
                     let is_stored = entries.iter().all(|it| stored.contains(it));
                     if is_stored { Ok(()) } else { etcd.add_reached(&name, &entries) }
                 });
-                match result.and(followed) {
+                match result {
                     Ok(()) => (stored, has_failed) = (entries, false),
                     Err(error) if !std::mem::replace(&mut has_failed, true) => tracing::warn!(
                         "cannot record how far its shards have come, and keeps trying: {error}"
@@ -70,6 +77,25 @@ impl MapSource {
                 }
             }
         })
+    }
+
+    /// Looks for the map's home on a thread of its own, since a new one that is silent must not
+    /// hold up records in the old. It takes an order only while idle, and closes that when done.
+    fn start_searcher(&self) -> Result<SyncSender<SyncSender<()>>, Error> {
+        let (source, (searcher, orders)) = (self.clone(), sync_channel(0));
+        crate::spawn("map-searcher", move || {
+            let mut has_failed = false;
+            for _done in orders {
+                match source.ask_home() {
+                    Ok(_) => has_failed = false,
+                    Err(error) if !std::mem::replace(&mut has_failed, true) => tracing::warn!(
+                        "cannot reach the map's home to record there, and keeps trying: {error}"
+                    ),
+                    Err(_) => {}
+                }
+            }
+        })?;
+        Ok(searcher)
     }
 
     /// What all servers have [kept](Self::keep_entries), for

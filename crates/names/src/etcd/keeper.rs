@@ -40,7 +40,7 @@ enum Order {
 
 /// The thread closes an order's channel once it has carried that out. An entry has only two orders,
 /// and the first is waited for, and it asks for one renewal between two checks. That bounds the
-/// queue.
+/// queue. It sends on the channel once, if the host must stay.
 #[derive(Clone)]
 pub(super) struct Keeper {
     orders: Sender<(Order, SyncSender<()>)>,
@@ -79,14 +79,20 @@ impl Keeper {
         self.order(Order::Renew, Duration::ZERO);
     }
 
-    /// Waits until it is carried out, or etcd has been silent for `patience`.
+    /// Waits until it is carried out, or etcd has been silent for `patience`. A host that stays
+    /// waits through silence: if it left without a word, callers would wait out its lease, and then
+    /// its time to return.
     fn order(&self, order: Order, patience: Duration) {
-        let (done, wait) = mpsc::sync_channel(0);
+        let (done, wait) = mpsc::sync_channel(1);
         if self.orders.send((order, done)).is_ok() {
             let mut left = patience;
-            while !left.is_zero() && wait.recv_timeout(left) == Err(RecvTimeoutError::Timeout) {
-                left = patience
-                    .saturating_sub(self.heard_at.lock().map_or(patience, |at| at.elapsed()));
+            while !left.is_zero() {
+                left = match wait.recv_timeout(left) {
+                    Ok(()) => STAY_TIME_MAX,
+                    Err(RecvTimeoutError::Timeout) => patience
+                        .saturating_sub(self.heard_at.lock().map_or(patience, |at| at.elapsed())),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                };
             }
         }
     }
@@ -96,7 +102,7 @@ impl Keeper {
 struct Stopping {
     id: u64,
     stays_since: Option<Instant>,
-    _done: SyncSender<()>,
+    done: SyncSender<()>,
 }
 
 /// The keeper's thread.
@@ -130,8 +136,8 @@ impl Holder {
                     self.entries.push((id, entry));
                     renew_at = self.renew(etcd, Some(id));
                 }
-                Ok((Order::Withdraw(id), _done)) => {
-                    self.stopping.push(Stopping { id, stays_since: None, _done })
+                Ok((Order::Withdraw(id), done)) => {
+                    self.stopping.push(Stopping { id, stays_since: None, done })
                 }
                 Err(RecvTimeoutError::Timeout) if Instant::now() < renew_at => {}
                 Ok((Order::Renew, _)) if is_idle => {}
@@ -142,7 +148,10 @@ impl Holder {
             }
             for mut order in std::mem::take(&mut self.stopping) {
                 if self.must_stay(etcd, &order) {
-                    order.stays_since.get_or_insert_with(Instant::now);
+                    if order.stays_since.is_none() {
+                        order.stays_since = Some(Instant::now());
+                        let _ = order.done.try_send(());
+                    }
                     self.stopping.push(order);
                 } else {
                     self.withdraw(etcd, order.id);
@@ -158,7 +167,7 @@ impl Holder {
             return false;
         }
         let answer = etcd.call(async |client| entry.must_stay(client, stays_since.is_some()).await);
-        answer.inspect(|_| self.note_answer()).unwrap_or(false)
+        answer.inspect(|_| self.note_answer()).unwrap_or(stays_since.is_some())
     }
 
     /// Returns when to renew again. `new` is the id of an entry that has just come.

@@ -17,6 +17,8 @@ use super::{Etcd, KEY, fleet, set_repair};
 
 /// A shard, and a checkpoint of its log.
 const ENTRY: &str = "[1, [[1, 1, 1], 0, 1, [0, 0, 0, 0, 0, 0, 0, 0]]]";
+/// In the head of a closed home.
+const MARK: &str = r#""moved_to":{"#;
 
 impl Etcd {
     /// The URL of a proxy, which asks `passes` about all that it reads from either side.
@@ -70,8 +72,21 @@ fn a_move_whose_answer_is_lost_leaves_one_home() {
 }
 
 #[test]
-fn no_home_is_closed_for_an_etcd_that_takes_no_writes() {
+fn a_move_whose_closing_goes_unanswered_is_to_be_run_again() {
+    static IS_CLOSED: AtomicBool = AtomicBool::new(false);
+    static IS_HEALED: AtomicBool = AtomicBool::new(false);
     let Some((etcd, map)) = begin(4) else { return };
+    let url = etcd
+        .filter(|text| !IS_CLOSED.fetch_or(text.contains(MARK), SeqCst) || IS_HEALED.load(SeqCst));
+    let path = etcd.copy(&map, &url).0;
+    let error = move_to(&path, &etcd.url, "/new").err().unwrap();
+    assert!(error.to_string().contains("run this again"), "{error}");
+    IS_HEALED.store(true, SeqCst);
+    set_repair(&move_to(&path, &etcd.url, "/new").unwrap(), 1).unwrap();
+}
+
+/// An etcd that takes no writes, except those of `prepare`, which gets its URL.
+fn full_etcd(prepare: impl FnOnce(&str)) -> Etcd {
     let folder = tempfile::tempdir().unwrap();
     let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
     let (launch, url) = oncue_rig::etcd(ip.into(), &folder.path().join("etcd"));
@@ -79,12 +94,49 @@ fn no_home_is_closed_for_an_etcd_that_takes_no_writes() {
     let full = Etcd { process, url, folder };
     let succeeds = |words: &str| full.ctl(words).output().unwrap().status.success();
     wait_until("it is up", || succeeds("get x"));
+    prepare(&full.url);
     wait_until("it is full", || {
         !succeeds(&format!("put x {}", "x".repeat(100_000))) && !full.run("alarm list").is_empty()
     });
+    full
+}
+
+#[test]
+fn no_home_is_closed_for_an_etcd_that_takes_no_writes() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let full = full_etcd(|_| ());
     etcd.run(&format!("del --prefix {KEY}"));
     assert!(move_to(&etcd.copy(&map, &etcd.url).0, &full.url, KEY).is_err());
     assert_eq!(etcd.count_keys(""), 0);
+}
+
+#[test]
+fn a_file_follows_a_finished_move_without_a_write() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let follow = |url: &str| drop(move_to(&etcd.copy(&map, &etcd.url).0, url, KEY).unwrap());
+    follow(&full_etcd(follow).url);
+}
+
+#[test]
+#[ignore = "known bug: crossing-moves-leave-two-homes"]
+fn a_move_back_that_crosses_a_repeated_move_leaves_one_home() {
+    static IS_DUE: AtomicBool = AtomicBool::new(false);
+    let Some((etcd, map)) = begin(4) else { return };
+    let [own, stale] = [(); 2].map(|()| etcd.copy(&map, &etcd.url).0);
+    let (rivals_file, url) = (stale.clone(), etcd.url.clone());
+    let first = etcd.filter(move |text| {
+        let opens = text.contains("read_format") && !text.contains(MARK);
+        if opens && IS_DUE.swap(false, SeqCst) {
+            drop(move_to(&rivals_file, &url, "/second"));
+        }
+        true
+    });
+    move_to(&own, &first, "/first").unwrap();
+    std::fs::copy(&own, stale).unwrap();
+    let second = move_to(&own, &etcd.url, "/second").unwrap();
+    IS_DUE.store(true, SeqCst);
+    let is_back = move_to(&own, &first, "/first").is_ok_and(|it| set_repair(&it, 1).is_ok());
+    assert_ne!(is_back, set_repair(&second, 2).is_ok());
 }
 
 #[test]
@@ -165,6 +217,30 @@ fn a_server_whose_old_etcd_is_dead_records_in_the_one_that_its_file_names() {
     old.process.kill();
     move_to(&path, &new.url, "/new").unwrap();
     await_record(&new, &server);
+}
+
+#[test]
+fn a_silent_new_home_holds_up_no_record_in_the_old_one() {
+    const MEMBERS: usize = 8;
+    static IS_SILENT: AtomicBool = AtomicBool::new(false);
+    static TRIED: AtomicUsize = AtomicUsize::new(0);
+    let Some((etcd, map)) = begin(3) else { return };
+    let passes = |text: &str| {
+        let is_silent = IS_SILENT.load(SeqCst);
+        TRIED.fetch_add((is_silent && text.starts_with("PRI * HTTP/2")).into(), SeqCst);
+        !is_silent
+    };
+    let endpoints = (0..MEMBERS).map(|_| etcd.filter(passes)).collect();
+    let entry = EtcdEntry { endpoints, key: "/new".into(), ..Default::default() };
+    let server = etcd.open(&map);
+    MapSource::move_to_etcd(&etcd.copy(&map, &etcd.url).0, entry).unwrap();
+    IS_SILENT.store(true, SeqCst);
+    let entries = || vec![serde_json::from_str(ENTRY).unwrap()];
+    server.keep_entries("s0".into(), entries, |_| Ok(())).unwrap();
+    wait_until("the closed home has it", || {
+        assert!(TRIED.load(SeqCst) < MEMBERS, "it waits for each member of the new one");
+        etcd.count_keys("data/reached") > 0
+    });
 }
 
 #[test]

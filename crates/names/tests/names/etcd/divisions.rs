@@ -166,6 +166,25 @@ fn a_host_that_leaves_soon_after_a_loss_stays_until_the_new_ones_can_take_over()
 }
 
 #[test]
+fn a_host_that_stays_does_so_through_a_pause_of_etcd() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let old = announce_whole(&etcd.names(), 2);
+    assert!(etcd.control("del --prefix /"));
+    wait_until("the old host is back", || !etcd.value("127.0.0.1:2").is_empty());
+    let _new = announce_whole(&etcd.names(), 4);
+    let leaver = std::thread::spawn(|| drop(old));
+    // By then it has either decided to stay, or left.
+    std::thread::sleep(Duration::from_secs(2));
+    etcd.process.pause();
+    // Long enough for a call to fail.
+    std::thread::sleep(Duration::from_secs(4));
+    etcd.process.resume();
+    leaver.join().unwrap();
+    assert_eq!(etcd.value("lost"), "", "it left while nobody could take over");
+    wait_until("callers are moved", || etcd.value("shards").contains("count = 4"));
+}
+
+#[test]
 fn an_outage_of_etcd_does_not_use_up_a_vanished_hosts_time_at_a_caller() {
     let Some(mut etcd) = Etcd::start_and_wait() else { return };
     let put = |port| format!("put /oncue/map/services/a/127.0.0.1:{port} count=1\nserved=[0]");
