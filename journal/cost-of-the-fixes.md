@@ -2,6 +2,18 @@
 
 [Each bug's page](bugs/README.md) has its own cost. This is all of them together, against the release before. Nothing was tuned.
 
+## At `deb7821b`, against `0be6ce6b`
+
+[The results](../docs/results.md) have the method, and the later `f7a69af0`. By the medians, a write of `writes` took 1.5 times as long here and 1.8 times there. The release was slower there too, so the load was nearer to capacity. The two were not compared with each other.
+
+| | `0be6ce6b` | `deb7821b` |
+|---|---|---|
+| `peak`: median call, µs | 551, 563, 555 | 583, 571, 547 |
+| its median write, µs | 1,679, 1,799, 1,399 | 2,943, 3,599, 2,351 |
+| % of its calls within 2 ms | 99.89, 99.82, 99.95 | 99.72, 99.74, 99.81: **missed** |
+| `writes`: median write, µs | 4,831, 3,711, 3,439 | 5,631, 5,695, 4,735 |
+| % of those saved within 10 ms | 96.67, 99.39, 99.32 | 95.96, 93.72, 98.71: **missed** |
+
 ## At `1828e28`, against `67ca83f`
 
 We suspected the sockets' error queue and backlog signal, MTU probes, a read's look-up of its slot, and larger envelopes. The two took turns on a quiet AMD EPYC guest of 32 vCPUs, in three runs of 3 s each, with new seeds. Every run is shown.
