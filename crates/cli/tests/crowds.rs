@@ -9,11 +9,12 @@
 mod support;
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use oncue_rig::{Launch, Scratch};
+use oncue_testing::free_address;
 
 use crate::support::{Cluster, Memcached, ONCUE};
 
@@ -62,8 +63,7 @@ fn press(mut stream: TcpStream, requests: &str, end: Instant) -> Duration {
 
 /// How a lone client fares at a gateway that `connections` press, and at one that none does.
 fn beside(cluster: &Cluster, connections: usize, requests: &str) -> [Shares; 2] {
-    let addresses = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses = addresses.map(|listener| listener.local_addr().unwrap());
+    let addresses = [(); 2].map(|()| free_address());
     let _gateways = addresses.map(|address| {
         // A crowded machine gives an idle process a CPU at once and makes a busy one wait, which no
         // control can show. So both outrank whatever else runs, if they may.
@@ -114,7 +114,7 @@ fn gateways_that_share_two_cpus_reply_in_time_in_a_flood() {
     let cpus = (0..nix::sched::CpuSet::count()).filter(|&cpu| allowed.is_set(cpu).unwrap());
     let cpus = Vec::from_iter(cpus.take(2).map(|cpu| cpu.to_string())).join(",");
     let gateways = [(); 2].map(|()| {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = free_address();
         let launch = Launch::new("taskset").args(["-c", &cpus, ONCUE, "gateway"]);
         let launch = launch.args(["--map", &cluster.map, "--listen", &address.to_string()]);
         let gateway = launch.spawn().unwrap();

@@ -13,9 +13,12 @@
 use std::fmt::Debug;
 use std::fs::OpenOptions;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
+
+use socket2::{Domain, Socket, Type};
 
 /// The environment variable that names the file in which skipped tests list themselves.
 pub const SKIP_LOG_VARIABLE: &str = "ONCUE_SKIP_LOG";
@@ -238,6 +241,22 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// An address on which a program that the test starts can listen for TCP, as often as it likes.
+///
+/// A socket stays bound to it until this process ends, or the kernel could give the port to another
+/// test meanwhile. That socket never listens, so it is no obstacle to one with `SO_REUSEADDR`.
+///
+/// # Panics
+/// If the machine has no port left.
+pub fn free_address() -> SocketAddr {
+    let holder = Socket::new(Domain::IPV4, Type::STREAM, None).expect("a socket opens");
+    holder.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).expect("a port is free");
+    holder.set_reuse_address(true).expect("a socket has options");
+    let address = holder.local_addr().ok().and_then(|it| it.as_socket());
+    std::mem::forget(holder);
+    address.expect("a bound socket has an address")
+}
+
 /// Tries to `bind` a port that the test has just closed, until that works. A child process of
 /// another test holds every socket between its fork and its exec.
 #[track_caller]
@@ -254,4 +273,23 @@ pub fn rebind<Bound, Error: Debug>(mut bind: impl FnMut() -> Result<Bound, Error
 
 fn succeeds(command: &[&str]) -> bool {
     Command::new(command[0]).args(&command[1..]).output().is_ok_and(|run| run.status.success())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_free_address_goes_to_nobody_else_and_can_be_listened_on() {
+        let addresses = [(); 100].map(|()| free_address());
+        for _ in 0..10_000 {
+            let other = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+            assert!(!addresses.contains(&other));
+        }
+        assert!(TcpStream::connect(addresses[0]).is_err());
+        let _listener = TcpListener::bind(addresses[0]).unwrap();
+        TcpStream::connect(addresses[0]).unwrap();
+    }
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use oncue_rig::Launch;
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, free_address, require, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::hostile::{Gateway, free_address};
+use crate::hostile::Gateway;
 use crate::support::{Memcached, is_frozen, is_gone, signal};
 
 const GET: u8 = 0x00;

@@ -1,11 +1,10 @@
 //! Quotas, volatile caches, and caches that are added to a running cluster.
 
-use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use oncue_rig::Process;
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, free_address, require, wait_until};
 
 use crate::support::{
     Cluster, Memcached, ONCUE, is_gone, kill, oncue, printed, respawn, run, signal,
@@ -21,7 +20,7 @@ fn listed(cluster: &Cluster, cache: &str) -> [u64; 3] {
 }
 
 fn gateway(cluster: &Cluster, cache: &str) -> (Process, Memcached) {
-    let address: SocketAddr = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = free_address();
     let flags = format!("--timeout-ms 5000 --core-wait-max-ms 5000 --listen {address}");
     let words = format!("{ONCUE} gateway --map {} --cache {cache} {flags}", cluster.map);
     (respawn(&Vec::from_iter(words.split(' ').map(String::from))), Memcached::connect(address))

@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
-use oncue_testing::wait_until;
+use oncue_testing::{free_address, wait_until};
 use socket2::{Domain, Socket, Type};
 
-use crate::hostile::free_address;
 use crate::production::{check_with_promtool, metric};
 use crate::support::{ONCUE, http, oncue, printed, signal};
 

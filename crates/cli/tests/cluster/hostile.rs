@@ -1,13 +1,13 @@
 //! The gateway and the HTTP endpoints, under clients that mean them harm.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::Duration;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, free_address, require, wait_until};
 use socket2::{Domain, Socket, Type};
 
 use crate::support::{Cluster, Memcached, ONCUE, oncue, printed, signal};
@@ -19,10 +19,6 @@ pub(crate) struct Gateway {
     pub(crate) process: Process,
     pub(crate) address: SocketAddr,
     pub(crate) cluster: (Cluster, Scratch),
-}
-
-pub(crate) fn free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
 }
 
 impl Gateway {

@@ -1,12 +1,11 @@
 //! The meta commands and `gat`, held against a real memcached and against rival clients.
 
 use std::collections::HashMap;
-use std::net::TcpListener;
 use std::thread;
 
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Scratch, ServerEntry};
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, free_address, require, wait_until};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -90,7 +89,7 @@ fn compare(requests: impl IntoIterator<Item = String>) {
     }
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = free_address();
     let flags = ["-u", "root", "-l", "127.0.0.1", "-p", &address.port().to_string()];
     // While one of these threads holds a counter, memcached counts in a copy, which has no marks.
     let no_threads = ["-o", "no_lru_maintainer,no_lru_crawler"];

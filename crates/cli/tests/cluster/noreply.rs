@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Process, Scratch};
-use oncue_testing::wait_until;
+use oncue_testing::{free_address, wait_until};
 
 use crate::support::{Cluster, Memcached, ONCUE, is_frozen, signal};
 
@@ -26,7 +26,7 @@ impl Outage {
     fn begin(gateway_flags: &[&str]) -> Self {
         let folder = Scratch::new().unwrap();
         let cluster = Cluster::start(folder.path(), &["--shards", "3"]);
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = free_address();
         let launch =
             Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]).args(gateway_flags);
         let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);

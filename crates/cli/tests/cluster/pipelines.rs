@@ -3,7 +3,6 @@
 //! The promise is 50 ms for a timeout of 40 ms. These tests hold a longer timeout to the same
 //! ratio, so that they do not depend on the machine being quiet.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
@@ -13,7 +12,7 @@ use nix::sys::signal::Signal;
 use oncue::{Config, Host, Outcome, Secret};
 use oncue_cache::{Cache, ShardMap, Write, shard_of};
 use oncue_rig::{Launch, Scratch};
-use oncue_testing::wait_until;
+use oncue_testing::{free_address, wait_until};
 
 use crate::support::{Cluster, Memcached, ONCUE, is_frozen, signal};
 
@@ -27,7 +26,7 @@ fn with_client(test: impl FnOnce(&Cluster, &mut Memcached)) {
 fn with_client_of(cluster_flags: &[&str], test: impl FnOnce(&Cluster, &mut Memcached)) {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), cluster_flags);
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = free_address();
     let launch = Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]);
     let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
     let _gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();

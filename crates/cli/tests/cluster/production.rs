@@ -7,10 +7,10 @@ use std::process::{Command, Stdio};
 
 use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Scratch};
-use oncue_testing::{Need, PYTHON, require, wait_until};
+use oncue_testing::{Need, PYTHON, free_address, require, wait_until};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 
-use crate::hostile::{Gateway, free_address};
+use crate::hostile::Gateway;
 use crate::support::{Memcached, ONCUE, http, is_frozen, printed, signal};
 
 /// One of a gateway's own series.

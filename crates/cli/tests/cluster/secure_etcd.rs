@@ -1,13 +1,12 @@
 //! A real etcd that demands TLS, a client certificate and a login.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use oncue_rig::{Launch, Process};
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, free_address, require, wait_until};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tempfile::TempDir;
 
@@ -58,8 +57,7 @@ impl SecureEtcd {
         issue(path, "ca", &["etcd", "root", "oncue", "nobody"]);
         issue(path, "other-ca", &["stranger"]);
         write_secret(&path.join("password"), &format!("{PASSWORD}\n"));
-        let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [client, peer]: [SocketAddr; 2] = free.map(|it| it.local_addr().unwrap());
+        let (client, peer) = (free_address(), free_address());
         let (url, at) = (format!("https://{client}"), path.display());
         let flags = format!(
             "--data-dir={at}/etcd --listen-client-urls={url} --advertise-client-urls={url} \
