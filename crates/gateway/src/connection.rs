@@ -24,6 +24,7 @@ use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 use crate::tcp;
+use crate::withholding::Withholding;
 
 /// How far a read may reach past the value that is being received. What it brings is not known
 /// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
@@ -80,6 +81,7 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     may_never_read: bool,
     /// Its last request was a write that wants no reply.
     is_unfenced: bool,
+    withholding: Withholding,
     stage: Stage,
     peer_checked_at: Time,
 }
@@ -114,6 +116,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             arrivals: Arrivals::new(&shared.pulse, opened_at),
             may_never_read: true,
             is_unfenced: false,
+            withholding: Withholding::default(),
             stage: Stage::Open,
             peer_checked_at: oncue::now(),
         };
@@ -135,7 +138,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
-        let is_sending = !self.socket.output.is_empty();
+        let is_sending = !self.socket.output.is_empty() && !self.withholding.has_replies();
         let waits_for_memory = !is_sending
             && (self.is_leaving()
                 || self.starved_since.is_some()
@@ -146,7 +149,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.progress.note(oncue::now());
             self.socket.excuse_wait();
         }
-        let is_parting = matches!(self.stage, Stage::Parting(_));
+        let is_parting = matches!(self.stage, Stage::HangingUp(_) | Stage::Parting(_));
         let review = match waits_for_memory || self.shared.is_stopping() || is_parting {
             true => Some(REVIEW_INTERVAL),
             false => self.socket.tcp().map(|_| PEER_CHECK_INTERVAL),
@@ -189,11 +192,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             self.pipeline.poll_calls(context);
-            // A client that does not read stops here, and so stops being read.
-            ready!(self.socket.poll_send(context));
-            let bytes_max = self.socket.output_bytes_max();
+            if !self.withholds_output(context) {
+                // A client that does not read stops here, and so stops being read.
+                ready!(self.socket.poll_send(context));
+            }
+            let withheld = self.socket.output.len();
+            let bytes_max = withheld + self.socket.output_bytes_max();
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
-            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
+            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len() - withheld);
             let has_read = self.read_requests(context);
             if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
                 self.hang_up_soon(context);
@@ -208,6 +214,21 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 return Poll::Pending;
             }
         }
+    }
+
+    fn withholds_output(&mut self, context: &mut Context) -> bool {
+        if self.withholding.is_awaited() || self.socket.output.is_empty() {
+            return false;
+        }
+        let now = oncue::now();
+        let lacks_room = self.is_backed_up || self.starved_since.is_some();
+        if self.socket.unread_bytes() > if lacks_room { 0 } else { SHORT_PIPELINE_BYTES_MAX } {
+            self.withholding.expect_input(now);
+        }
+        let can_keep = !self.is_leaving() && self.socket.can_keep_output();
+        let Some(wait) = self.withholding.wait(can_keep, now) else { return false };
+        self.alarm.ring_within(wait, context);
+        true
     }
 
     /// Dalli throws away a last reply that it reads together with the end, and then asks again.
@@ -235,9 +256,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         self.socket.hang_up(context, self.may_never_read || self.may_have_closed());
     }
 
-    /// Whether a stop finds the client within quiet writes, after which it need not read.
+    /// Whether a hang-up finds the client within quiet writes, after which it need not read.
     fn may_have_closed(&self) -> bool {
-        self.shared.is_stopping() && (self.is_unfenced || self.parser.noreply_value().is_some())
+        (self.shared.is_stopping() || !self.withholding.is_awaited())
+            && (self.is_unfenced || self.parser.noreply_value().is_some())
     }
 
     fn is_leaving(&self) -> bool {
@@ -273,18 +295,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                         self.stage = Stage::Leaving(EndedBy::Client);
                     }
                     Poll::Ready(Ok(bytes)) => {
-                        self.pipeline.note_read(bytes, now);
-                        self.arrivals.note_read(bytes);
-                        if let Stage::Parting(parting) = &mut self.stage {
-                            parting.note_input(now);
-                        }
+                        self.note_read(bytes, now);
                         bytes_read += bytes;
                     }
                     // Without a budget, tokio is only making way for other connections.
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
                         has_read |= self.pipeline.end_batch();
-                        self.pipeline.note_drained(now);
+                        self.pipeline.note_drained(self.withholding.has_replies(), now);
                         self.wind_down(now);
                         // Tokio may be yet to hear of a new socket's input, or of a pause's.
                         is_drained = bytes_read > 0
@@ -300,6 +318,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 let request = self.parser.abandon(&self.socket.input);
                 self.add(request, now);
             } else {
+                has_read |= self.withholding.end();
                 break;
             }
             has_read = true;
@@ -314,6 +333,18 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.socket.acknowledge_if_large();
         }
         has_read | (self.is_leaving() && self.pipeline.end_batch())
+    }
+
+    fn note_read(&mut self, bytes: usize, now: Time) {
+        self.pipeline.note_read(bytes, now);
+        self.arrivals.note_read(bytes);
+        // A client that never pauses must not put off a hang-up.
+        if self.pipeline.is_long() && !self.pipeline.is_cut() {
+            self.withholding.expect_input(now);
+        }
+        if let Stage::Parting(parting) = &mut self.stage {
+            parting.note_input(now);
+        }
     }
 
     /// A full backlog stops the reading only at a write that adds to it.
@@ -438,6 +469,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
+        if !self.is_unfenced {
+            self.withholding.end();
+        } else if self.owes_nothing() && !self.pipeline.is_cut() {
+            self.withholding.begin(self.shared.timeout, now);
+        }
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.
         if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {

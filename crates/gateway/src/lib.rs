@@ -34,6 +34,7 @@ mod tests;
 mod tls;
 mod turns;
 mod window;
+mod withholding;
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

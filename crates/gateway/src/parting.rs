@@ -9,7 +9,7 @@ use std::time::Duration;
 use oncue::Time;
 
 /// TCP sends a lost segment again after 200 ms.
-const QUIET_TIME: Duration = Duration::from_millis(250);
+pub(crate) const QUIET_TIME: Duration = Duration::from_millis(250);
 
 /// How long a gateway that is stopping waits for a client to pause.
 pub(crate) const LAST_REQUEST_TIME: Duration = Duration::from_secs(1);

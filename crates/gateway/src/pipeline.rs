@@ -160,6 +160,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.queue.cut_from(self.queue.next_request() + self.waiting.len());
     }
 
+    pub(crate) fn is_cut(&self) -> bool {
+        self.queue.is_cut()
+    }
+
     /// For when no more input is at hand. Returns whether that makes a reply ready.
     pub(crate) fn end_batch(&mut self) -> bool {
         self.is_empty() && self.queue.end_batch()
@@ -223,7 +227,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// Whether the pipeline is known not to be.
-    fn is_long(&self) -> bool {
+    pub(crate) fn is_long(&self) -> bool {
         self.requests_read > SHORT_PIPELINE_REQUESTS_MAX
             || self.bytes_read > SHORT_PIPELINE_BYTES_MAX
             || self.is_large
@@ -374,10 +378,10 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     }
 
     /// The socket is empty, so whatever comes next has waited behind nothing.
-    pub(crate) fn note_drained(&mut self, now: Time) {
+    pub(crate) fn note_drained(&mut self, withholds_replies: bool, now: Time) {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
         (self.is_turned_away, self.is_catching_up) = (false, false);
-        if self.is_empty() {
+        if self.is_empty() && !withholds_replies {
             (self.requests_read, self.bytes_read) = (0, 0);
             (self.is_large, self.known_bytes, self.stall) = (false, 0, None);
             self.queue.shrink();

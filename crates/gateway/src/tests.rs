@@ -10,12 +10,17 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto::ring};
 
 use super::*;
 use crate::background::{Permit, Share};
+use crate::memory::{Account, Charge};
 
 const MS: Duration = Duration::from_millis(1);
+
+/// A write to it is given up at once.
+const FAILING_KEY: &str = "failing";
 
 type Started = (Write, Option<Timing<Time>>);
 
@@ -32,8 +37,10 @@ impl Store for Recorder {
     }
 
     fn write_by(&self, _: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
+        let fails = write.key[..] == *FAILING_KEY.as_bytes();
         self.started.lock().push((write, self.timing));
         match shard {
+            _ if fails => Box::pin(async { Outcome::Timeout }),
             0 => Box::pin(std::future::pending()),
             _ => Box::pin(async { Outcome::Response(Ok(Reply::Stored { cas: 1 })) }),
         }
@@ -68,6 +75,13 @@ impl Rig {
         let (shared, store) = (Arc::clone(&self.shared), self.store.clone());
         let served = async move { serve_tcp(stream, store, &shared, Progress::default()).await };
         (client, tokio::spawn(served))
+    }
+
+    async fn with_tls_client() -> (Self, TlsStream<TcpStream>, JoinHandle<io::Result<()>>) {
+        let (acceptor, connector) = tls_pair();
+        let rig = Self::new(Some(acceptor));
+        let (client, served) = rig.connect().await;
+        (rig, connector.connect("gateway".try_into().unwrap(), client).await.unwrap(), served)
     }
 
     /// A client that has used its allowance, and what others have filled the backlog with.
@@ -259,10 +273,12 @@ async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_sho
 
 #[tokio::test]
 async fn a_reset_counts_against_a_stop_though_a_reply_meets_it_first() {
-    for is_reset in [true, false] {
+    // Only the replies to quiet writes are withheld.
+    let cases = ["", "verbosity 1\r\n"].map(|first| [(first, true), (first, false)]);
+    for (first, is_reset) in cases.concat() {
         let rig = Rig::new(None);
         let (mut client, served, others) = rig.connect_without_room().await;
-        send(&mut client, quiet_set(0, 1).repeat(30)).await;
+        send(&mut client, first.to_owned() + &quiet_set(0, 1).repeat(30)).await;
         // After a plain close the replies bring a reset too, but all has arrived by then.
         socket2::SockRef::from(&client).set_linger(is_reset.then_some(Duration::ZERO)).unwrap();
         drop(client);
@@ -291,7 +307,6 @@ async fn a_stop_sends_no_close_notify_to_a_client_that_may_have_closed_behind_qu
 }
 
 #[tokio::test]
-#[ignore = "known bug: a-late-reply-resets-a-closed-client"]
 async fn a_client_that_closes_before_any_reply_loses_no_quiet_write() {
     let rig = Rig::new(None);
     let (mut client, served, others) = rig.connect_without_room().await;
@@ -303,4 +318,67 @@ async fn a_client_that_closes_before_any_reply_loses_no_quiet_write() {
     drop(others);
     served.await.unwrap().unwrap();
     assert_eq!(rig.store.started.lock().len(), 338);
+}
+
+#[tokio::test]
+#[ignore = "known bug: a-late-reply-resets-a-closed-client"]
+async fn a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_replies() {
+    let rig = Rig::new(None);
+    let (mut client, served, others) = rig.connect_without_room().await;
+    let mut hoard = Charge::new(&Account::new(Arc::clone(&rig.shared.pool)));
+    hoard.set(129 << 20);
+    send(&mut client, quiet_set(0, 1).repeat(300) + &quiet_set(1, 1000).repeat(300)).await;
+    assert_eq!(tcp::unread_bytes(&client), 0);
+    drop((client, others));
+    served.await.unwrap().unwrap();
+    assert_eq!(rig.store.started.lock().len(), 608);
+}
+
+#[tokio::test]
+async fn a_client_that_reads_gets_every_withheld_reply_in_order() {
+    for (fence, last, ends) in [("mn\r\n", "MN\r\n", false), ("", "", true), ("", "", false)] {
+        let rig = Rig::new(None);
+        let _stalled = Share::new(&rig.shared.background).admit(0, 0, Time::ZERO);
+        let mut client = rig.connect().await.0;
+        send(&mut client, quiet_set(0, 1).repeat(4000) + fence).await;
+        if ends {
+            client.shutdown().await.unwrap();
+        }
+        let expected = "SERVER_ERROR timeout\r\n".repeat(4000) + last;
+        let mut replies = vec![0; expected.len()];
+        timeout(20_000 * MS, client.read_exact(&mut replies)).await.unwrap().unwrap();
+        assert!(replies == expected.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_write_sends_no_close_notify_to_a_client_that_may_have_closed() {
+    for is_fenced in [false, true] {
+        let (rig, mut client, _) = Rig::with_tls_client().await;
+        let requests =
+            format!("ms {FAILING_KEY} 1 q\r\nv\r\n") + if is_fenced { "mn\r\n" } else { "" };
+        client.write_all(requests.as_bytes()).await.unwrap();
+        let mut replies = Vec::new();
+        let end = client.read_to_end(&mut replies).await.map_err(|it| it.kind());
+        assert_eq!(end.err(), (!is_fenced).then_some(io::ErrorKind::UnexpectedEof));
+        assert_eq!(replies, b"SERVER_ERROR timeout\r\n");
+        assert_eq!(rig.shared.background.dropped(), 1);
+    }
+}
+
+#[tokio::test]
+#[ignore = "known bug: quiet-tls-writes-after-a-hang-up-are-lost"]
+async fn quiet_tls_writes_that_begin_after_a_hang_up_are_taken_or_fail() {
+    let (rig, mut client, served) = Rig::with_tls_client().await;
+    let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
+    client.write_all((quiet_set(1, 1) + "mn\r\n").as_bytes()).await.unwrap();
+    client.read_exact(&mut [0; 4]).await.unwrap();
+    rig.shared.stopping_since.get_or_init(oncue::now);
+    client.get_ref().0.peek(&mut [0]).await.unwrap();
+    let load = quiet_set(0, 1).repeat(30) + &quiet_set(1, 1000).repeat(300);
+    let is_sent = client.write_all(load.as_bytes()).await.and(client.flush().await).is_ok();
+    drop((client, others));
+    served.await.unwrap().unwrap();
+    let started = rig.store.started.lock().len();
+    assert!(!is_sent || started == 331, "{started}");
 }
