@@ -138,6 +138,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
+        if let Stage::Parting(parting) = &mut self.stage {
+            parting.watch_path(|| self.socket.is_end_acknowledged(), oncue::now());
+        }
         let is_sending = !self.socket.output.is_empty() && !self.withholding.has_replies();
         let waits_for_memory = !is_sending
             && (self.is_leaving()
@@ -378,7 +381,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 || begun == Begun::Line
                     && self.pipeline.has_had_unheeded()
                     && self.parser.may_be_unheeded(&self.socket.input);
-            match parting.judge(self.socket.tcp().is_none_or(tcp::is_end_acknowledged), now) {
+            match parting.judge(self.socket.is_end_acknowledged(), now) {
                 Verdict::Quiet if can_close && has_half_a_write => {
                     self.shared.note_cut_short();
                     self.report_lost_input("it fell silent within one after the gateway hung up");

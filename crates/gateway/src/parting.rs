@@ -29,30 +29,36 @@ pub(crate) enum Verdict {
 pub(crate) struct Parting {
     hung_up_at: Time,
     acknowledged_at: Option<Time>,
+    /// When the socket was first empty after that.
+    caught_up_at: Option<Time>,
     heard_at: Time,
 }
 
 impl Parting {
     pub(crate) fn new(now: Time) -> Self {
-        Self { hung_up_at: now, acknowledged_at: None, heard_at: now }
+        Self { hung_up_at: now, acknowledged_at: None, caught_up_at: None, heard_at: now }
     }
 
     pub(crate) fn note_input(&mut self, now: Time) {
         self.heard_at = now;
     }
 
+    /// Is to be asked while input lies unread too, or that wait would pass for the path's.
+    pub(crate) fn watch_path(&mut self, is_acknowledged: impl FnOnce() -> bool, now: Time) {
+        self.acknowledged_at = self.acknowledged_at.or_else(|| is_acknowledged().then_some(now));
+    }
+
     /// For a moment at which the socket is empty.
     pub(crate) fn judge(&mut self, is_acknowledged: bool, now: Time) -> Verdict {
-        self.acknowledged_at = self.acknowledged_at.or(is_acknowledged.then_some(now));
+        self.watch_path(|| is_acknowledged, now);
+        // For as long as it was held up, the client's kernel has doubled its waits.
+        let patience_at = |at: Time| QUIET_TIME + 2 * (at - self.hung_up_at);
         let overdue_at = match self.acknowledged_at {
             None => self.hung_up_at + LAST_REPLY_TIME,
-            Some(at) => {
-                // For as long as the path was down, the client's kernel has doubled its waits.
-                let patience = QUIET_TIME + 2 * (at - self.hung_up_at);
-                if now >= at.max(self.heard_at) + patience {
-                    return Verdict::Quiet;
-                }
-                at + patience + LAST_REQUEST_TIME
+            Some(at) if now >= at.max(self.heard_at) + patience_at(at) => return Verdict::Quiet,
+            Some(_) => {
+                let at = *self.caught_up_at.get_or_insert(now);
+                at + patience_at(at) + LAST_REQUEST_TIME
             }
         };
         if now >= overdue_at { Verdict::Overdue } else { Verdict::Wait }

@@ -158,6 +158,10 @@ impl<Client: Stream> Socket<Client> {
         self.stream.tcp()
     }
 
+    pub(crate) fn is_end_acknowledged(&self) -> bool {
+        self.tcp().is_none_or(tcp::is_end_acknowledged)
+    }
+
     pub(crate) fn blocked_since(&self) -> Option<Time> {
         self.blocked_since
     }

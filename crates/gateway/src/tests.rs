@@ -382,3 +382,16 @@ async fn quiet_tls_writes_that_begin_after_a_hang_up_are_taken_or_fail() {
     let started = rig.store.started.lock().len();
     assert!(!is_sent || started == 331, "{started}");
 }
+
+#[tokio::test]
+async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
+    let rig = Rig::new(None);
+    let (mut client, served, others) = rig.connect_without_room().await;
+    send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(20))).await;
+    assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+    sleep(4000 * MS).await;
+    rig.shared.stopping_since.get_or_init(oncue::now);
+    drop(others);
+    timeout(7000 * MS, served).await.expect("it waits twice as long again").unwrap().unwrap();
+    assert_eq!((rig.store.started.lock().len(), rig.shared.cut_short.load(Relaxed)), (28, 0));
+}
