@@ -14,4 +14,4 @@ Hanging up so at once was not built. Dalli marks a gateway as down after such an
 
 **Cost.** A stop with such a client takes up to a second longer. A `multi` whose fence is not read within that second meets the bare end.
 
-**What is left.** A client that begins its quiet writes only after the hang-up, and closes without reading, still resets its connection. The stop then exits with an error.
+**What is left.** A client that begins its quiet writes only after the hang-up, and closes without reading, [still resets its connection](quiet-tls-writes-after-a-hang-up-are-lost.md). The stop then exits with an error.

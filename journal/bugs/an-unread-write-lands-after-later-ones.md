@@ -14,11 +14,25 @@
 
 **Cost.** A connection can exceed its room by one read, which is usually 128 bytes.
 
-**What is left.** A write that lies further back in the socket starts only when it is read, as it did before that fix. `a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one` is expected to fail. These were weighed by reasoning, and none was built.
+**What is left.** A write that lies further back in the socket starts only when it is read, as it did before that fix. `a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one` is expected to fail.
+
+**The fix that failed.** The gateway remembered each key whose last write was a saved `set` with a reply. A connection without room noted how many bytes had come by when, and skipped a `noreply` write that had come before such a `set` began. That passed the marked test. On real processes, in 3 runs of 3:
+
+| the unread write | the later one | outcome |
+|---|---|---|
+| `set` or `incr`, in the gateway's socket | `set` | The later value stayed. |
+| `set`, in the gateway's socket | `append`, or `set` with `noreply` | It was replaced, as before. |
+| `set`, in the client's kernel | `set` | It was replaced, as before. |
+| `incr`, between two reads of its key | `set` to 5 | **Both reads gave 5**, where they had given 5 and 6. |
+
+Behind a load of 12,000 sets of 200 bytes, 25 to 98 of 100 later values were still replaced, against 69 to 98 without it. It was undone. Tracking reads as well might mend the last row, but it would still drop writes to save few, and none over TLS, whose socket does not count the requests' bytes.
+
+**What cannot be mended.** Let a write lie in its client's kernel, behind a closed window. The gateway gets the same bytes at the same times whether it was sent before another's `STORED` or after. It must give way in the first case, and win in the second. Only keeping back that `STORED`, for every key, would do for both.
+
+These were weighed by reasoning, and not built.
 
 | option | why not |
 |---|---|
 | Refuse all other connections' writes while one is left unread. | One client's writes to one dead shard would stop every shard's for a minute. |
 | Give up the writes that have no room, and read on. | It loses writes that would have been saved. |
 | Peek at the socket for its keys. | It sees neither through TLS nor into the client's kernel. |
-| Remember the keys that are written meanwhile, and drop an older write to one when it is read. | It is the one to try next. It needs [dates for unread writes](a-write-without-room-restarts-its-time-to-live.md) and a bound on a minute of keys, is right only where the later write replaces the whole value, and misses writes that were still in the client's kernel. |
