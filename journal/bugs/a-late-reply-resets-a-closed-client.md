@@ -27,4 +27,4 @@ The hang-up after a dropped write had the same mistake, since TLS's `close_notif
 
 **Cost.** A client that streams quiet writes with no fence hears of errors up to a minute late, and a hang-up comes behind them. The replies take up to 2 MiB of the pool.
 
-**What is left.** Replies leave after a minute, at 1 MiB, or at 2 KiB while over half of the pool is in use. They also leave if the path holds input up for longer than the times above. No wait serves everybody: a client that has sent all and reads looks the same as one that has closed, and whose last writes are held up. The first must have its errors. `a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_replies` is expected to fail.
+**What is left.** Replies leave after a minute, at 1 MiB or a 128th of the pool, or at 2 KiB while over half of the pool is in use. They also leave if the path holds input up for longer than the times above. No wait serves everybody: a client that has sent all and reads looks the same as one that has closed, and whose last writes are held up. The first must have its errors. `a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_replies` is expected to fail.

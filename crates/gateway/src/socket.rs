@@ -211,7 +211,7 @@ impl<Client: Stream> Socket<Client> {
 
     /// Charges for the output. Says whether there is room to keep it, and none of it has left.
     pub(crate) fn can_keep_output(&mut self) -> bool {
-        let size = if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { WITHHELD_BYTES_MAX };
+        let size = self.account.slack_bytes().clamp(SCARCE_BYTES_MAX, WITHHELD_BYTES_MAX);
         (1..size).contains(&self.output.len())
             && self.blocked_since.is_none()
             && !self.is_deaf

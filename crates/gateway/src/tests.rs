@@ -395,3 +395,13 @@ async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
     timeout(7000 * MS, served).await.expect("it waits twice as long again").unwrap().unwrap();
     assert_eq!((rig.store.started.lock().len(), rig.shared.cut_short.load(Relaxed)), (28, 0));
 }
+
+#[test]
+fn withheld_replies_leave_a_small_pool_room_for_requests() {
+    let account = Account::new(Pool::new(1 << 20));
+    let mut socket = socket::Socket::new(socket::in_memory(tokio::io::empty()), &account);
+    for (bytes, fits) in [(4 << 10, true), (256 << 10, false)] {
+        socket.output = vec![0; bytes];
+        assert_eq!(socket.can_keep_output(), fits);
+    }
+}
