@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, SET_ASIDE, SLOW_DISK,
-    STATUS, WARRANTORS, call_error, decompress, undecodable,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, RESTORE_EXCESS,
+    SET_ASIDE, SLOW_DISK, STATUS, WARRANTORS, call_error, decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -210,6 +210,13 @@ pub async fn report(
 /// An earlier release answers [`ErrorKind::UnknownMethod`].
 pub async fn usable_disk_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
     let outcome = call(client, server, DISK_ROOM, &[]).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+}
+
+/// By how much a server, as a shard's leader, lets restored keys pass the memory limit. An earlier
+/// release answers [`ErrorKind::UnknownMethod`].
+pub async fn restore_excess_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
+    let outcome = call(client, server, RESTORE_EXCESS, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 

@@ -27,6 +27,8 @@ pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");
 pub(crate) const SCAN: RawMethod = Method::raw_read(STORE_SERVICE, "scan");
 /// Nothing; a number of bytes.
 pub(crate) const DISK_ROOM: RawMethod = Method::raw_read(STORE_SERVICE, "disk-room");
+/// The same.
+pub(crate) const RESTORE_EXCESS: RawMethod = Method::raw_read(STORE_SERVICE, "restore-excess");
 /// Shards' ids; a `SetAside` for each that has a copy.
 pub(crate) const SET_ASIDE: RawMethod = Method::raw_read(STORE_SERVICE, "set-aside");
 /// Nothing but its addressee; whether that has saved the news.

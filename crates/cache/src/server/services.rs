@@ -27,7 +27,8 @@ use super::{exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE,
-    SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, WARRANTORS, compress, join,
+    RESTORE_EXCESS, SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, WARRANTORS,
+    compress, join,
 };
 
 /// More than the end of the largest request.
@@ -145,6 +146,7 @@ pub(super) fn store_service(
             let (inventory, shard_ids) = (Arc::clone(&inventory), decode(&request));
             async move { Ok(encode(&inventory.ask(shard_ids.map_err(malformed)?).await?).into()) }
         })
+        .handle(RESTORE_EXCESS, |_, _| Ok(encode(&oncue_store::RESTORE_EXCESS_BYTES).into()))
         .handle(SLOW_DISK, move |_, _| Ok(encode(&status::is_disk_slow(&for_slowness)).into()))
         .handle(WARRANTORS, move |_, request| warrantors(&for_inquiry, &request))
         .handle(CHECK_ADMIN, |context, request| {
@@ -155,6 +157,7 @@ pub(super) fn store_service(
         .requiring(CHECK_ADMIN, Access::Read)
         .requiring(SET_ASIDE, Access::Read)
         .requiring(DISK_ROOM, Access::Read)
+        .requiring(RESTORE_EXCESS, Access::Read)
         .requiring(STATUS, Access::Read)
         .requiring(SCAN, Access::Read)
         .handle(SCAN, move |context, request| {

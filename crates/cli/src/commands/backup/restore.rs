@@ -16,7 +16,7 @@ use super::archive::{self, Frame, Saved};
 use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
-use super::room::{Needs, check_known, is_excess_granted};
+use super::room::{Needs, check_known, granted_excess_bytes};
 use crate::flags::MapFlag;
 use crate::{node, output, rights};
 
@@ -197,7 +197,8 @@ fn check_target(
     if replaces {
         check_known(map, &survey, cache)?;
     }
-    needs.check_memory(&survey, cache, old_quota_mib, || is_excess_granted(map, client, cache))?;
+    needs
+        .check_memory(&survey, cache, old_quota_mib, || granted_excess_bytes(map, client, cache))?;
     if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
 }
 

@@ -2,13 +2,12 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
-use oncue::{Client, ErrorKind, Unanswered};
-use oncue_cache::{
-    CacheEntry, RESTORE_EXCESS_BYTES, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin,
-};
+use oncue::{Client, ErrorKind, Outcome, Unanswered};
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
 use oncue_fleet::steward::{Footprint, Survey};
 use pollster::block_on;
 
@@ -43,16 +42,25 @@ pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -
     Ok(())
 }
 
-/// Whether any leader of the cache lets restored keys pass the memory limit. One of an earlier
-/// release does not, and that does not tell of its disk either.
-pub(super) fn is_excess_granted(map: &ShardMap, client: &Client, cache: &CacheEntry) -> bool {
-    let mut holders = BTreeSet::from_iter(cache.shards.iter().flatten()).into_iter();
-    !cache.is_volatile() && holders.all(|&it| usable_disk_bytes(client, &map.servers[it]).is_ok())
+/// By how much restored keys may pass the memory limit, whichever of the cache's servers leads. One
+/// that does not say grants nothing.
+pub(super) fn granted_excess_bytes(map: &ShardMap, client: &Client, cache: &CacheEntry) -> u64 {
+    if cache.is_volatile() {
+        return 0;
+    }
+    let granted = |&server: &usize| {
+        ask(client, &map.servers[server], admin::restore_excess_bytes).unwrap_or(0)
+    };
+    BTreeSet::from_iter(cache.shards.iter().flatten()).into_iter().map(granted).min().unwrap_or(0)
 }
 
-fn usable_disk_bytes(client: &Client, server: &ServerEntry) -> Result<u64, Unanswered> {
+fn ask(
+    client: &Client,
+    server: &ServerEntry,
+    question: impl AsyncFn(&Client, SocketAddr) -> Outcome<u64>,
+) -> Result<u64, Unanswered> {
     let client = client.with_timeout(CALL_TIME);
-    let ask = || block_on(admin::usable_disk_bytes(&client, server.address)).into_result();
+    let ask = || block_on(question(&client, server.address)).into_result();
     ask().or_else(|_| ask())
 }
 
@@ -69,7 +77,7 @@ impl Needs<'_> {
         survey: &Survey,
         cache: &CacheEntry,
         old_quota_mib: Option<NonZeroU32>,
-        is_excess_granted: impl Fn() -> bool,
+        granted_excess_bytes: impl Fn() -> u64,
     ) -> Result<()> {
         let (name, shards) = (cache.name.as_str(), cache.shards.len());
         let fullest = (0..shards).map(|shard| self.0[&(name, shard)]).fold(0, u64::max);
@@ -84,7 +92,7 @@ impl Needs<'_> {
         );
         let part =
             cache.quota_mib.map_or(u64::MAX, |mib| (u64::from(mib.get()) << 20) / shards as u64);
-        let is_excess_granted = LazyCell::new(is_excess_granted);
+        let granted_bytes = LazyCell::new(granted_excess_bytes);
         for (server, capacity) in &survey.capacities {
             let held = survey.servers[server].iter();
             let durable = held.clone().filter(|it| !it.is_volatile);
@@ -100,9 +108,9 @@ impl Needs<'_> {
             }
             // A full server is over its limit by the writes that were under way as it filled.
             let excess_bytes = bytes.saturating_sub(capacity.memory_limit_bytes);
-            let excess_bytes_max = RESTORE_EXCESS_BYTES.min(capacity.memory_limit_bytes / 8);
+            let excess_bytes_max = || u64::min(*granted_bytes, capacity.memory_limit_bytes / 8);
             ensure!(
-                excess_bytes == 0 || excess_bytes <= excess_bytes_max && *is_excess_granted,
+                excess_bytes == 0 || excess_bytes <= excess_bytes_max(),
                 "{server} would need up to {} MiB; raise its memory limit, or add servers",
                 bytes.div_ceil(1 << 20)
             );
@@ -127,7 +135,7 @@ impl Needs<'_> {
             let written = if capacity.has_disk_room { written } else { u64::MAX };
             let need = Footprint::from_iter(sizes).disk_bytes(written);
             let index = map.server_index(server)?;
-            let fits = match usable_disk_bytes(client, &map.servers[index]) {
+            let fits = match ask(client, &map.servers[index], admin::usable_disk_bytes) {
                 // An earlier release says only whether its disk is full now.
                 Err(Unanswered::Error(error)) if error.kind == ErrorKind::UnknownMethod => {
                     capacity.has_disk_room
