@@ -17,3 +17,5 @@ We ran seed 586669 again at `d64d0235`, on CPUs that compilers crowded, and 113 
 The records of the two earlier audits were not at hand.
 
 **Test.** `a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out`.
+
+**Cost.** None, since the rotation was not changed.

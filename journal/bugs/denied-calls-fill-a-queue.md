@@ -11,7 +11,7 @@
 A cache's service checks its own access, since added caches share it and only the request names one. Its calls still queued at first. It now tells its host the least that each method needs, and the host denies a caller that has that for no name which the service could guard.
 Any name counts but those of the host's other services. Asking the server's map instead would have denied a client that hears of a new cache before the server does, and a denied read tries no other replica.
 
-**What is left.** A host does not know an attached service's methods, so it stops only those with no access to it at all. A user's service that checks its own access needs the request to tell. So does a cache, if the caller has the same right to an added one. Unless that has another cache's service, it could fill the same queue with calls that are allowed.
+**[What is left](some-denied-calls-still-queue.md).** A host does not know an attached service's methods, so it stops only those with no access to it at all. A user's service that checks its own access needs the request to tell. So does a cache, if the caller has the same right to an added one. Unless that has another cache's service, it could fill the same queue with calls that are allowed.
 
 **Test.** `a_call_that_is_denied_takes_no_place_in_its_services_line`, `a_write_that_is_denied_takes_no_place_in_its_caches_line`.
 

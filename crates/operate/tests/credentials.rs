@@ -260,3 +260,38 @@ fn a_call_that_is_denied_takes_no_place_in_its_services_line() {
         assert!(back.stats().services.iter().all(|it| it.grants == 0));
     }
 }
+
+#[test]
+#[ignore = "known bug: some-denied-calls-still-queue"]
+fn a_call_that_only_its_service_can_deny_takes_no_place_in_its_line() {
+    let authority = Authority::new();
+    let bind = || Host::bind(authority.config("back")).unwrap();
+    let put = Method::raw_write("shop", "put");
+    let grants = |back: &Host, workload| {
+        let caller = authority.start(workload);
+        let client = caller.client().with_timeout(PATIENCE);
+        let shard = client.shard(&[back.address()]).unwrap();
+        let outcome = block_on(client.call(&shard, put, vec![0; 100_000].into()));
+        assert!(matches!(outcome, Outcome::Response(Err(it)) if it.kind == ErrorKind::Denied));
+        back.stats().services.iter().map(|it| it.grants).sum::<u64>()
+    };
+    let checking = || {
+        let service = Service::new("shop").checking_its_own_access();
+        service.handle(put, |context, it| context.check_access("shop", Access::Write).map(|()| it))
+    };
+    let own = grants(&bind().service(checking()).start().unwrap(), "leaf");
+    // As a cache's service is, for a caller that may write under another name.
+    let cache = checking().checking_for(Access::Write, &[put]);
+    let added = grants(&bind().service(cache).start().unwrap(), "ads");
+
+    let socket = authority.folder.path().join("socket");
+    let back = bind().attachments(AttachConfig::new(&socket, [Attachable::new("shop")]));
+    let (back, attachment) = (back.start().unwrap(), Attachment::to(socket));
+    let serving = attachment.clone();
+    let serving = std::thread::spawn(move || serving.serve(shop()));
+    wait_until("it has attached", || attachment.is_attached());
+    let attached = grants(&back, "leaf");
+    attachment.stop();
+    serving.join().unwrap().unwrap();
+    assert_eq!([own, added, attached], [0; 3]);
+}

@@ -98,9 +98,10 @@ impl<T> Caller<T> {
         let (open, session) = (&mut self.calls[call_key], &mut self.sessions[terms.session]);
         let unsent = session.unsent_batch.map(|key| &self.batches.slab[key]);
         let may_join = open.attempts_made == 1
+            && !open.may_have_read
             && terms.prefix_bytes as usize == open.call.payload.len()
             && open.call.payload.len() <= self.settings.granted_burst_bytes() as usize / 8
-            && (session.is_bound() || !open.call.is_write)
+            && (open.call.started_at < session.unsure_from() || !open.call.is_write)
             && unsent.is_none_or(|batch| batch.position(terms.number) < PLACES_MAX)
             && session.throttled.len() == 0
             && session.credit.spend();

@@ -48,13 +48,17 @@ impl<T> Caller<T> {
             self.counters.replayed += 1;
             return Some(());
         }
+        let has_held_back = now >= session.unsure_from();
         (session.heard_at, session.unanswered_grant_at) = (now, Time::NEVER);
         session.route.note_heard();
         if !session.is_bound() {
             session.header.version = header.version;
             session.route.version.store(header.version, Relaxed);
             session.route.lanes.store(header.own_lane.max(1), Relaxed);
-            self.bind(key, header.server);
+            self.sessions.bind(key, header.server);
+        }
+        if has_held_back {
+            self.send_held_back(key);
         }
         for (frame, bytes) in frames {
             if self.answer_in_batch(now, key, &frame, bytes) {
@@ -99,7 +103,10 @@ impl<T> Caller<T> {
         session.newest_heard = session.newest_heard.max(frame.attempt().unwrap_or(0));
         match frame {
             // It is avoided like a dead server, until it answers a ping without saying this.
-            Frame::Leaving {} => session.route.note_silence(now),
+            Frame::Leaving {} => {
+                session.is_leaving = true;
+                session.route.note_silence(now)
+            }
             Frame::Cutoff { service, calls, partial_pages } => {
                 session.origin.note_cutoff(now);
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
@@ -161,9 +168,8 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Ties a session to the incarnation that first answered it, which lets its writes go.
-    fn bind(&mut self, session: usize, server: u128) {
-        self.sessions.bind(session, server);
+    /// Lets the writes go that have waited to hear who is there.
+    fn send_held_back(&mut self, session: usize) {
         let keys = self.sessions[session].attempts.keys();
         for key in keys
             .filter(|&key| !self.attempts[key].was_announced && !self.attempts[key].is_throttled)
@@ -221,6 +227,7 @@ impl<T> Caller<T> {
             }
             Frame::Reply { status, size, report, .. } if attempt.response.is_none() => {
                 self.note_report(now, session, method, report);
+                self.attempts[key].was_shut_out = status == Status::UnknownMethod;
                 let (call, replica) = (self.attempts[key].call, self.attempts[key].replica);
                 if status == Status::UnknownMethod && self.calls[call].passes_over(replica) {
                     return self.on_refusal(now, key, Reason::Declined, report);
@@ -309,12 +316,24 @@ impl<T> Caller<T> {
         self.on_response_progress(now, key);
     }
 
+    /// Whether any other attempt of the same call may have run it, or may yet.
+    fn may_have_run_beside(&self, key: usize) -> bool {
+        let open = &self.calls[self.attempts[key].call];
+        open.may_have_read
+            || open.attempts.iter().any(|&it| it != key && self.attempts[it].was_announced)
+    }
+
     fn on_response_progress(&mut self, now: Time, key: usize) {
         self.note_progress(now, key);
         let attempt = &mut self.attempts[key];
         let (status, inbound) = attempt.response.as_mut().expect("a response has begun");
         if inbound.is_whole() {
             let (status, body) = (*status, inbound.take_bytes());
+            attempt.was_shut_out |= status == Status::Denied;
+            if status == Status::Denied && self.may_have_run_beside(key) {
+                // `Denied` says that the call has not run, so this counts only as a refusal.
+                return self.on_refusal(now, key, Reason::Declined, Report::NONE);
+            }
             let attempt = self.close_attempt(key);
             let call = &self.calls[attempt.call].call;
             if body.len() > call.replicas.origin.link.window_bytes() as usize {

@@ -69,6 +69,8 @@ pub(super) struct Session {
     /// Whether its timer is set for that.
     has_long_attempts: bool,
     pub(super) heard_at: Time,
+    /// Whether its server has said that it is about to stop.
+    pub(super) is_leaving: bool,
     /// When an attempt was last found to have stayed overdue.
     overdue_at: Time,
     /// The highest attempt that the server has said anything about, or may have.
@@ -106,6 +108,16 @@ impl Session {
 
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
+    }
+
+    /// From when it does not know which incarnation has its address. A write that has started since
+    /// then waits for the answer to a ping, since it would be in doubt if it named an earlier one.
+    pub(super) fn unsure_from(&self) -> Time {
+        match (self.is_bound(), self.is_leaving) {
+            (false, _) => Time::ZERO,
+            (true, true) => self.heard_at + PING_EVERY,
+            (true, false) => Time::NEVER,
+        }
     }
 
     /// Whether its address may have passed to another workload. That one could not open its
@@ -276,6 +288,7 @@ impl Sessions {
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,
+                is_leaving: false,
                 overdue_at: Time::ZERO,
                 newest_heard: 0,
                 credit: Credit::default(),

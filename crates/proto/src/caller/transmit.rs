@@ -123,6 +123,7 @@ impl<T> Caller<T> {
         let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
+        let unsure_from = session.unsure_from();
         session.burst.limit_to(session.next_attempt - floor);
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
@@ -158,7 +159,7 @@ impl<T> Caller<T> {
             let attempt = &mut self.attempts[attempt];
             let open = &mut self.calls[attempt.call];
             attempt.is_sending = false;
-            if open.call.is_write && !is_bound {
+            if open.call.is_write && !attempt.was_announced && open.call.started_at >= unsure_from {
                 // It goes once the answer to this ping names the incarnation that it is for.
                 owes_ping = true;
                 continue;

@@ -51,7 +51,7 @@ pub(super) fn is_within_share(held: usize, more: usize, (used, limit): (usize, u
 
 /// What all the sessions of one IP address hold between them.
 pub(super) struct Peer {
-    address: IpAddr,
+    pub(super) address: IpAddr,
     sessions: usize,
     held: Held,
     by_service: Vec<Held>,

@@ -22,8 +22,9 @@ impl Server {
             }
             return None;
         }
-        let session = match self.sessions.look_up(now, (&header, arrival), lanes, &mut self.random)
-        {
+        let from = (&header, arrival);
+        let lookup = self.sessions.look_up(now, from, lanes, &self.replies, &mut self.random);
+        let session = match lookup {
             Lookup::Found(session) => session,
             Lookup::Replayed => {
                 self.counters.replayed += 1;

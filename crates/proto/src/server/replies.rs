@@ -105,6 +105,10 @@ impl Replies {
         self.leaving.front().map(|reply| reply.session)
     }
 
+    pub(super) fn are_leaving(&self, session: usize) -> bool {
+        self.leaving.iter().any(|reply| reply.session == session)
+    }
+
     /// Whether answers will soon be sent to the page of this request.
     pub(super) fn are_coming(&self, session: usize, announce: &Announce) -> bool {
         self.batch_of(session, announce).is_some()

@@ -15,7 +15,7 @@ use super::gaps::Gaps;
 use super::notes::PartialNote;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
-use super::replies::Replied;
+use super::replies::{Replied, Replies};
 use super::turned_away::TurnedAway;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
@@ -24,6 +24,10 @@ use crate::{Arrival, Time};
 
 const SESSIONS_MAX: usize = 1 << 16;
 const RESETS_MAX: usize = 64;
+
+/// So many sessions are looked at for one to give up. To keep them all in order would cost every
+/// datagram something.
+const EVICTION_SAMPLES: usize = 64;
 
 /// Longer than a caller keeps an idle session, so that a live caller is never surprised.
 const IDLE_MAX: Duration = Duration::from_secs(90);
@@ -101,6 +105,10 @@ impl Session {
         now - self.heard_at >= GONE_AFTER
     }
 
+    fn is_idle(&self) -> bool {
+        self.requests.len() == 0 && self.running == 0
+    }
+
     fn is_large(&self) -> bool {
         self.requests.capacity().max(self.sending.capacity()) > ENTRIES_KEPT
     }
@@ -146,6 +154,7 @@ impl Sessions {
         now: Time,
         (header, arrival): (&Header, Arrival),
         lanes: u8,
+        replies: &Replies,
         random: &mut impl Rng,
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
@@ -167,7 +176,7 @@ impl Sessions {
             _ if header.server != 0 || header.is_short => {
                 Lookup::Stale { is_reset: self.reset((header, arrival), lanes, random) }
             }
-            _ if !self.has_room_for(path.0.ip()) => Lookup::Full,
+            _ if !self.make_room_for(now, path.0.ip(), replies, random) => Lookup::Full,
             _ => {
                 let own = server_incarnation(self.marks, header, random);
                 let key = self.open(now, header.answer(own, lanes), path);
@@ -219,8 +228,26 @@ impl Sessions {
         }
     }
 
-    fn has_room_for(&self, address: IpAddr) -> bool {
-        is_within_share(self.peers.sessions_of(address), 1, (self.slab.len(), SESSIONS_MAX))
+    /// A machine that has its share gives up a session that has long been idle, since callers exit
+    /// without a word. One that is still there takes that for a restart.
+    fn make_room_for(
+        &mut self,
+        now: Time,
+        address: IpAddr,
+        replies: &Replies,
+        random: &mut impl Rng,
+    ) -> bool {
+        if is_within_share(self.peers.sessions_of(address), 1, (self.slab.len(), SESSIONS_MAX)) {
+            return true;
+        }
+        let is_spare = |it: &Session| {
+            self.peers[it.peer].address == address && it.is_idle() && it.is_gone(now)
+        };
+        let keys = (0..EVICTION_SAMPLES).map(|_| random.random_range(0..self.slab.capacity()));
+        let spare = keys.filter(|&key| self.slab.get(key).is_some_and(is_spare));
+        let eldest = spare.min_by_key(|&key| self[key].heard_at);
+        // Its key passes to the new session, which must not be sent its replies.
+        eldest.filter(|&key| !replies.are_leaving(key)).inspect(|&key| self.close(key)).is_some()
     }
 
     fn open(&mut self, now: Time, header: Header, path: Path) -> usize {
@@ -277,17 +304,22 @@ impl Sessions {
                 self.expiries.set(key, now + TRIM_AFTER);
             } else if session.heard_at + IDLE_MAX > now {
                 self.expiries.set(key, session.heard_at + IDLE_MAX);
-            } else if session.requests.len() > 0 || session.running > 0 {
+            } else if !session.is_idle() {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
-                self.ready.leave(key);
-                self.unhurried.leave(key);
-                let session = self.slab.remove(key);
-                self.key_of_caller.remove(&session.header.caller);
-                self.key_of_server.remove(&session.header.server);
-                self.peers.remove_session(session.peer);
+                self.close(key);
             }
         }
+    }
+
+    fn close(&mut self, key: usize) {
+        self.expiries.cancel(key);
+        self.ready.leave(key);
+        self.unhurried.leave(key);
+        let session = self.slab.remove(key);
+        self.key_of_caller.remove(&session.header.caller);
+        self.key_of_server.remove(&session.header.server);
+        self.peers.remove_session(session.peer);
     }
 }
 

@@ -57,3 +57,41 @@ fn it_sends_little_to_a_caller_that_probes_the_path() {
     leave(&mut world);
     assert!(world.is_answered(write) && world.sent[1].0 < 100, "{:?}", world.sent);
 }
+
+#[test]
+fn the_first_writes_after_an_orderly_restart_are_answered() {
+    for (seed, loss) in (0..40).zip([0.0, 0.2].into_iter().cycle()) {
+        let (mut world, _) = with_a_write_begun(seed, 8);
+        leave(&mut world);
+        world.restart_server();
+        (world.is_down, world.handler_time, world.weather.loss) = (false, micros(20), loss);
+        let write = |bytes| world.call_with(0, WRITE, (bytes, 8), within(&world, LONG_TIMEOUT));
+        let writes = [8, 8, 1000, 100_000].map(write);
+        world.run_for(LONG_TIMEOUT);
+        for write in writes {
+            let record = &world.records[write];
+            assert!(
+                world.is_answered(write) && record.runs.len() == 1,
+                "{seed}: {:?}",
+                record.ending
+            );
+        }
+    }
+}
+
+#[test]
+fn a_write_is_served_while_its_server_is_leaving_and_refused_once_that_has_left() {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    world.host.lanes.iter_mut().for_each(|lane| lane.drain(Drain::Leaving));
+    for gap_us in [100, 4000, 4900, 5000, 6000, 100_000] {
+        world.run_for(micros(gap_us));
+        let write = world.call(0, WRITE, (8, 8));
+        world.run_for(micros(200));
+        assert!(world.is_answered(write), "after {gap_us} µs");
+    }
+    leave(&mut world);
+    let write = world.call(0, WRITE, (8, 8));
+    world.assert_drains();
+    assert!(world.is_refused(write), "{:?}", world.records[write].ending);
+}

@@ -7,6 +7,7 @@ use oncue_proto::{Call, MethodId, Replicas, Route, Settings};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::aftermath::within;
 use crate::workers::{READ, WRITE};
 use crate::world::{TIMEOUT, World, address, micros};
 
@@ -113,4 +114,29 @@ fn a_dead_callers_running_reads_are_given_up_and_its_writes_are_not() {
     world.clients[0].is_cut_off = true;
     world.run_for(millis(4000));
     assert_eq!(open(&world), 1);
+}
+
+#[test]
+#[ignore = "known bug: many-slow-writes-time-out-under-heavy-loss"]
+fn thousands_of_slow_writes_outlast_the_loss_of_a_fifth_of_their_datagrams() {
+    let timeout = micros(9_000_000);
+    let loads = [(5000, 100, 200_000), (16_000, 10, 2_000_000), (16_000, 0, 2_000_000)];
+    let failures = loads.map(|(writes, gap_us, handler_us)| {
+        let mut world = World::new(3, Settings::default(), 1);
+        world.warm_up();
+        world.handler_time = micros(handler_us);
+        // The first teach the caller that the method is slow.
+        for (count, gap_us, loss) in [(40, 2 * handler_us, 0.0), (writes, gap_us, 0.2)] {
+            world.weather.loss = loss;
+            for _ in 0..count {
+                world.call_with(0, WRITE, (8, 8), within(&world, timeout));
+                if gap_us > 0 {
+                    world.run_for(micros(gap_us));
+                }
+            }
+        }
+        world.run_for(timeout);
+        (0..world.records.len()).filter(|&call| !world.is_answered(call)).count()
+    });
+    assert_eq!(failures, [0; 3]);
 }

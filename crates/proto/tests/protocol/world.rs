@@ -17,6 +17,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_millis(20);
 const ONE_WAY: Duration = Duration::from_micros(25);
 const HANDLER: Duration = Duration::from_micros(20);
 const LANES: usize = 2;
+const REVOKED: &str = "revoked";
 
 /// A port at which no server listens.
 pub(crate) const NOBODY: u16 = 9998;
@@ -82,6 +83,8 @@ pub(crate) struct World {
     pub(crate) reverses_answers: bool,
     /// Whether a write may be told that there was no room for its response.
     pub(crate) may_lack_room: bool,
+    /// Whether a call may be denied.
+    is_revoked: bool,
     pub(crate) one_way: Duration,
     /// How long a byte takes on the link to the server, which queues up to 400 ms of them.
     pub(crate) byte_time: Duration,
@@ -176,6 +179,7 @@ impl World {
             stuck_lane: None,
             reverses_answers: false,
             may_lack_room: false,
+            is_revoked: false,
             one_way: ONE_WAY,
             byte_time: Duration::ZERO,
             link_free_at: Time::ZERO,
@@ -298,6 +302,11 @@ impl World {
         assert!(self.wire.insert((self.now, u64::MAX / 2), (client, datagram)).is_none());
     }
 
+    pub(crate) fn restart_client(&mut self, client: usize) {
+        let link = self.clients[client].link.clone();
+        self.clients[client] = Client::new(self.settings, client, link, &mut self.random);
+    }
+
     pub(crate) fn restart_server(&mut self) {
         let old =
             std::mem::replace(&mut self.host, Host::new(self.settings, LANES, &mut self.random));
@@ -308,6 +317,14 @@ impl World {
     pub(crate) fn restart_server_as(&mut self, versions: Versions) {
         self.settings.versions = versions;
         self.restart_server();
+    }
+
+    /// From now on its server denies every call: at its announcement, or else at its handler.
+    pub(crate) fn revoke(&mut self) {
+        self.is_revoked = true;
+        let deny: FindDenial = Arc::new(|_, _| Some(REVOKED.into()));
+        let lanes = std::mem::take(&mut self.host.lanes).into_iter();
+        self.host.lanes = lanes.map(|lane| lane.with_denials(Some(deny.clone()))).collect();
     }
 
     pub(crate) fn is_answered(&self, call: usize) -> bool {
@@ -480,6 +497,9 @@ impl World {
     }
 
     fn handle(&mut self, ready: &Ready) -> Answer {
+        if self.is_revoked {
+            return Answer::Response(Status::Denied, REVOKED.as_bytes().into());
+        }
         let request = &ready.payload[..];
         if request.starts_with(GREEDY) {
             return Answer::Response(Status::Ok, vec![0; MESSAGE_BYTES_MAX].into());
@@ -503,8 +523,10 @@ impl World {
         {
             assert!(record.is_write && body.starts_with(b"the write has run"));
             assert!(record.runs.len() == 1);
-        } else if let Ending::Response(Status::Denied, why) = &ending {
-            assert_eq!(&why[..], b"revoked");
+        } else if self.is_revoked
+            && let Ending::Response(Status::Denied, why) = &ending
+        {
+            assert_eq!(&why[..], REVOKED.as_bytes());
         } else if let Ending::Response(_, body) = &ending {
             assert!((1..=record.runs.len()).contains(&word(body, 1)));
             assert_eq!(*body, message(call, word(body, 1), record.response_bytes));
