@@ -25,7 +25,7 @@ A start reads those keys before it takes etcd's map, which a recovery election a
 | Have a write wait for etcd while a replica is away. | It would close the last second, but one dead server and a dead etcd would stop a sound shard. |
 | Hold the entry against longer logs too. | A replaced pair that ran on may have stored it, and would stop the true shard at a later start. It is [now done](restored-images-pass-once-their-fork-is-forgotten.md) for a running pair, since a server whose address has changed in the map stores nothing more. |
 
-**Tests.** `etcd_stops_two_bad_disks_of_three_and_no_sound_ones` runs real processes. `with_nobody_outside_two_old_disks_give_no_answer` is expected to fail.
+**Tests.** `etcd_stops_two_bad_disks_of_three_and_no_sound_ones` runs real processes. `with_nobody_outside_two_old_disks_give_no_answer` and `with_nobody_outside_an_old_and_an_empty_disk_give_no_answer` are expected to fail.
 
 **Cost.** Two calls to etcd a round from each leading server while another is down, and one more at a start. Those writes count toward compaction, so etcd's history can be shorter in a long outage. Whoever restores all the folders on purpose must delete the keys first, or trust a replica of each shard.
 

@@ -81,6 +81,14 @@ impl<T> Caller<T> {
                 self.on_frame(now, open, data, bytes);
             }
         }
+        self.note_losses(now, key, lost_before);
+        self.note_datagram(now, key, lost_before);
+        self.release_parked(now, key);
+        self.release_throttled(now, key);
+        Some(())
+    }
+
+    fn note_losses(&mut self, now: Time, key: usize, lost_before: u32) {
         let session = &mut self.sessions[key];
         let lost = session.lost();
         if lost > lost_before {
@@ -91,10 +99,6 @@ impl<T> Caller<T> {
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
-        self.note_datagram(now, key, lost_before);
-        self.release_parked(now, key);
-        self.release_throttled(now, key);
-        Some(())
     }
 
     /// Takes what a frame says of the server and the path, even if its attempt has been given up.

@@ -22,9 +22,8 @@ impl Server {
             }
             return None;
         }
-        let from = (&header, arrival);
-        let lookup = self.sessions.look_up(now, from, lanes, &self.replies, &mut self.random);
-        let session = match lookup {
+        let (from, replies) = ((&header, arrival), &self.replies);
+        let session = match self.sessions.look_up(now, from, lanes, replies, &mut self.random) {
             Lookup::Found(session) => session,
             Lookup::Replayed => {
                 self.counters.replayed += 1;

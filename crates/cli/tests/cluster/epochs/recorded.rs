@@ -226,6 +226,14 @@ fn with_nobody_outside_two_old_disks_give_no_answer() {
     (0..3).for_each(|_| story.assert_stands_still());
 }
 
+#[test]
+#[ignore = "known bug: three-servers-forget-what-only-two-knew"]
+fn with_nobody_outside_an_old_and_an_empty_disk_give_no_answer() {
+    let mut story = save_without_the_third(&["--shards", "1"]);
+    cut_power(&mut story, [Old, Empty, Kept]);
+    (0..3).for_each(|_| story.assert_stands_still());
+}
+
 /// The frozen processes wake as restored images of their memory would: they never stopped.
 #[test]
 fn a_running_pair_that_has_lost_recorded_writes_stops_and_keeps_its_log() {
