@@ -22,8 +22,8 @@ impl Server {
             }
             return None;
         }
-        let session = match self.sessions.look_up(now, (&header, arrival), lanes, &mut self.random)
-        {
+        let (from, replies) = ((&header, arrival), &self.replies);
+        let session = match self.sessions.look_up(now, from, lanes, replies, &mut self.random) {
             Lookup::Found(session) => session,
             Lookup::Replayed => {
                 self.counters.replayed += 1;
