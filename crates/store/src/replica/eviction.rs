@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use super::message::Body;
 use crate::state::Action;
-use crate::table::{Hand, Hits};
+use crate::table::{Age, Hand, Hits};
 use crate::{REPLICAS_MAX, Time};
 
 /// An eviction frees this part of the quota more than it must, so that few are needed.
@@ -30,12 +30,18 @@ pub(super) struct UsageReport {
     quota_bytes: u64,
 }
 
+/// An eviction that the leader has proposed and not applied.
+struct UnderWay {
+    index: u64,
+    bytes: u64,
+    aged: Age,
+}
+
 #[derive(Default)]
 pub(super) struct Evicting {
     pub(super) hits: Arc<Hits>,
     hand: Hand,
-    /// The index of each eviction that it has proposed and not applied, and what that frees.
-    under_way: VecDeque<(u64, u64)>,
+    under_way: VecDeque<UnderWay>,
     /// By rank, and then the learner.
     quotas_bytes: [Option<u64>; REPLICAS_MAX + 1],
     /// The term and the quota of its last report, and when that was.
@@ -60,31 +66,33 @@ impl Replica {
 
     pub(super) fn evict_if_due(&mut self) {
         for _ in 0..PROPOSED_TOGETHER_MAX {
-            let Some((action, bytes)) = self.plan_eviction() else { return };
+            let Some((action, bytes, aged)) = self.plan_eviction() else { return };
             let (is_proposed, index) = (self.propose(action), self.log_end().index);
             let Some(volatile) = self.volatile.as_mut().filter(|_| is_proposed) else { return };
-            volatile.evicting.under_way.push_back((index, bytes));
+            volatile.evicting.under_way.push_back(UnderWay { index, bytes, aged });
         }
     }
 
-    fn plan_eviction(&mut self) -> Option<(Action, u64)> {
+    fn plan_eviction(&mut self) -> Option<(Action, u64, Age)> {
         self.volatile.as_ref()?;
         let (leads, quota_bytes) = (self.leads() && self.life.trusted, self.least_quota_bytes());
         let wanted_bytes = self.memory_bytes() + self.serving.write_bytes as u64;
         let Evicting { hand, under_way, quotas_bytes, .. } = &mut self.volatile.as_mut()?.evicting;
-        under_way.retain(|&(index, _)| leads && index > self.state.summary.index);
+        under_way.retain(|it| leads && it.index > self.state.summary.index);
         if !leads {
             *quotas_bytes = Default::default();
         }
-        let going_bytes = under_way.iter().map(|(_, bytes)| bytes).sum();
+        let going_bytes = under_way.iter().map(|it| it.bytes).sum();
         let excess_bytes = wanted_bytes.saturating_sub(going_bytes).saturating_sub(quota_bytes);
         // A value that is larger than the quota stays for as long as it is alone.
         let has_victims = self.state.table.keys() > u64::from(quota_bytes > 0)
             && self.state.table.memory_bytes() > going_bytes;
         (leads && excess_bytes > 0 && has_victims && under_way.len() < UNDER_WAY_MAX).then(|| {
             let bytes = excess_bytes + quota_bytes / SPARE_RATIO;
-            let (eviction, bytes) = self.state.plan_eviction(hand, bytes);
-            (Action::Evict(eviction), bytes)
+            let ageing = under_way.iter().map(|it| it.aged).fold(0, Age::wrapping_add);
+            let (eviction, bytes) = self.state.plan_eviction((hand, ageing), bytes);
+            let aged = eviction.aged;
+            (Action::Evict(eviction), bytes, aged)
         })
     }
 

@@ -13,14 +13,21 @@ const VICTIMS_MAX: usize = 128;
 pub(crate) struct Eviction {
     /// Each key with its version, so that a value which is stored meanwhile stays.
     victims: Vec<(ByteBuf, u64)>,
-    aged: Age,
+    pub(crate) aged: Age,
 }
 
 impl State {
     /// An eviction that frees about `bytes`, or as much as one may, and what it frees.
-    pub(crate) fn plan_eviction(&self, hand: &mut Hand, bytes: u64) -> (Eviction, u64) {
-        let (items, aged) =
-            self.table.choose_victims((hand, self.summary.age), (bytes, VICTIMS_MAX));
+    ///
+    /// `ageing` is that of the evictions under way. Were it left out, each would cool the table
+    /// for the same lack of cold keys, and together they would leave none warm.
+    pub(crate) fn plan_eviction(
+        &self,
+        (hand, ageing): (&mut Hand, Age),
+        bytes: u64,
+    ) -> (Eviction, u64) {
+        let age = self.summary.age.wrapping_add(ageing);
+        let (items, aged) = self.table.choose_victims((hand, age), (bytes, VICTIMS_MAX));
         let victims = items.iter().map(|it| (ByteBuf::from(it.key()), it.header().cas)).collect();
         (Eviction { victims, aged }, items.iter().map(|item| item.memory_bytes()).sum())
     }
@@ -66,7 +73,7 @@ mod tests {
             if found.is_none() {
                 if state.table.keys() == KEYS_HELD {
                     let bytes = state.table.memory_bytes() / 256;
-                    state.evict(state.plan_eviction(&mut hand, bytes).0);
+                    state.evict(state.plan_eviction((&mut hand, 0), bytes).0);
                 }
                 state.run(&Write::set(key.to_le_bytes(), ""));
             }

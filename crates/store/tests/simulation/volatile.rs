@@ -412,6 +412,27 @@ fn a_followers_quota_and_reads_count_as_the_leaders_do() {
 }
 
 #[test]
+fn hot_keys_outlast_a_read_of_every_key_and_a_large_value() {
+    let mut trial = Trial::new(1, 3, 200_000);
+    trial.await_ready(3);
+    let set = |trial: &mut Trial, number: usize, bytes: usize| {
+        let deadline = trial.world.now + WRITE_TIMEOUT;
+        trial.clients[0].open += 1;
+        trial.clients[0].writer.push(Write::set(format!("k{number}"), vec![0; bytes]), deadline, 0);
+        trial.run_ms(5);
+    };
+    let read = |trial: &Trial, numbers: Range<usize>| {
+        let view = trial.world.servers[0].readable_view(trial.world.now).unwrap();
+        numbers.filter(|it| view.get(format!("k{it}").as_bytes()).is_some()).count()
+    };
+    (0..2_000).for_each(|number| set(&mut trial, number, 50));
+    assert_eq!([200, 200, 200, 2_000].map(|end| read(&trial, 0..end)), [200, 200, 200, 2_000]);
+    set(&mut trial, 2_000, 70_000);
+    (2_001..4_000).for_each(|number| set(&mut trial, number, 50));
+    assert_eq!(read(&trial, 0..200), 200);
+}
+
+#[test]
 fn a_shard_begins_again_after_millions_of_epochs() {
     let mut trial = Trial::new(1, 3, u64::MAX);
     for number in [49_149, 49_152, u16::MAX.into(), 1 << 24] {
