@@ -5,9 +5,10 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use oncue_cache::{Cache, Change, Edit, Export, Write};
+use oncue_fleet::Terms;
 use oncue_testing::wait_until;
 
 use crate::harness::{Cluster, get, write};
@@ -168,11 +169,49 @@ fn a_snapshot_that_has_lost_its_start_is_exported_with_its_folder() {
     let mut values = Export::read(&cluster.folder(0), Some("test")).unwrap().into_values();
     assert!(values.all(|(_, value)| value.ttl.is_some_and(|ttl| ttl < LIFE)));
 
+    // Its end has its date too.
     let snapshot = &files(cluster.folder(0).join("snapshots"), "")[0];
+    cut_end(snapshot);
     let lives = Export::read(snapshot, None).unwrap().into_values().map(|(_, value)| value.ttl);
     assert!(lives.max().flatten().unwrap() < LIFE);
     fs::remove_dir_all(cluster.folder(0).join("log")).unwrap();
     assert!(Export::read(snapshot, None).unwrap().gaps.concat().contains("its date is lost"));
+}
+
+fn cut_end(path: &Path) {
+    let file = File::options().write(true).open(path).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1000).unwrap();
+}
+
+#[test]
+fn a_snapshot_that_has_lost_its_start_is_not_dated_by_the_log_of_a_later_founding() {
+    const LIFE: Duration = Duration::from_secs(1000);
+    let mut cluster = Cluster::new(1, 1);
+    // The next log's time is behind this one's by over that much.
+    std::thread::sleep(Duration::from_secs(3));
+    for key in 0..20 {
+        let value = oncue_cache::Value { bytes: vec![key; 900_000], flags: 0, ttl: Some(LIFE) };
+        write(&cluster.session(), Write::new(format!("k{key}"), Change::Set(value)));
+    }
+    let (written_at, snapshots) = (Instant::now(), cluster.folder(0).join("snapshots"));
+    wait_until("it has a snapshot", || !files(snapshots.clone(), "").is_empty());
+    lose_starts(&mut cluster);
+    let snapshot = &files(snapshots, "")[0];
+    let bytes = fs::read(snapshot).unwrap();
+    cluster.empty(0);
+    cluster.start_stopped();
+    cluster.found_on(Terms { force: true, ..Terms::default() }).unwrap();
+    write(&cluster.session(), Write::delete("late"));
+    cluster.stop(0);
+
+    let damaged = cluster.folder(0).join("damaged");
+    let copy = damaged.join(snapshot.file_name().unwrap());
+    fs::create_dir_all(damaged).and_then(|()| fs::write(&copy, bytes)).unwrap();
+    let left = LIFE - written_at.elapsed();
+    let lives = Export::read(&copy, None).unwrap().into_values().map(|(_, value)| value.ttl);
+    assert!(lives.max().flatten().unwrap() < left + Duration::from_secs(1));
+    cut_end(&copy);
+    assert!(Export::read(&copy, None).unwrap().gaps.concat().contains("founded anew"));
 }
 
 #[test]

@@ -12,9 +12,13 @@ use crate::table::{Item, NEVER_MS};
 use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Value};
 
 impl Snapshot {
-    /// For one that has lost what says how old its keys are. Returns whether these promises say.
-    pub fn take_date_of(&mut self, promises: &Promises) -> bool {
-        self.date = promises.date;
+    /// For one that has lost what says how old its keys are.
+    pub fn take_date_of(&mut self, promises: &Promises) {
+        self.date = promises.date.or(self.date);
+    }
+
+    /// Whether anything says how old its keys are.
+    pub fn has_date(&self) -> bool {
         self.date.is_some()
     }
 

@@ -81,6 +81,8 @@ pub(crate) struct Chunks {
     head: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     items: Items,
     offers: Offers,
+    /// The date comes again after the items, for an export of a file that has lost its start.
+    last_date: Option<Vec<u8>>,
     /// How many there have been, unless it has ended.
     pieces: Option<u64>,
 }
@@ -91,8 +93,14 @@ impl Chunks {
         let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let date = date.map(|date| encode(&Piece::Date(date)));
-        let head = Box::new(std::iter::once(start).chain(date).chain(records));
-        Self { head, items: table.items(), offers: Offers::default(), pieces: Some(0) }
+        let head = Box::new(std::iter::once(start).chain(date.clone()).chain(records));
+        Self {
+            head,
+            items: table.items(),
+            offers: Offers::default(),
+            last_date: date,
+            pieces: Some(0),
+        }
     }
 
     pub(crate) fn handle_wants(&mut self, wants: Wants) {
@@ -119,10 +127,10 @@ impl Iterator for Chunks {
                         encode(&Piece::Offer(offer))
                     }
                     Next::Wait => break,
-                    Next::End => {
+                    Next::End => self.last_date.take().unwrap_or_else(|| {
                         self.pieces = None;
                         encode(&Piece::End { pieces })
-                    }
+                    }),
                 },
             };
             self.pieces = self.pieces.map(|pieces| pieces + 1);

@@ -179,18 +179,19 @@ impl Export {
         Ok(logs.into_iter().map(with_snapshot).collect())
     }
 
-    /// Its date is at its start. If that is lost, the log of the folder around it may have one.
+    /// Its date is at each end. If both are lost, the log of the folder around it may have one.
+    /// But log time begins again at a founding, and nothing left says which one the keys are of.
     fn read_lone_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Shard> {
         let mut snapshot = self.read_snapshot(path, shard_id)?;
-        if let Some(remains) = snapshot.as_mut().filter(|it| it.lacks_start()) {
+        if let Some(remains) = snapshot.as_mut().filter(|it| it.lacks_start() && !it.has_date()) {
             let log = Salvage::of_log(&path.with_file_name("../log")).ok();
             let promises = log.and_then(|log| log.shards.get(&shard_id)?.promises);
-            if !promises.is_some_and(|promises| remains.take_date_of(&promises)) {
-                self.gaps.push(
-                    "its date is lost, so expired keys are back, and every expiry is too late"
-                        .into(),
-                );
-            }
+            promises.inspect(|promises| remains.take_date_of(promises));
+            let doubt =
+                if remains.has_date() { ", if its shard was founded anew since" } else { "" };
+            self.gaps.push(format!(
+                "its date is lost, so expired keys are back, and every expiry is too late{doubt}"
+            ));
         }
         Ok((shard_id, snapshot, ShardLog::default()))
     }
