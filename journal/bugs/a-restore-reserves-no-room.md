@@ -1,6 +1,6 @@
 # A restore reserves no room
 
-**This is open.**
+**This is open.** It costs time, but no key, since [the old keys are kept](a-failed-restore-loses-the-old-keys.md) until a restore has succeeded.
 
 **How it shows.** `oncue restore --replace` passes its check and deletes the keys. Something then takes the room, and it fails after a minute with part of the backup in. The file is unharmed, and the same command finishes once there is room.
 

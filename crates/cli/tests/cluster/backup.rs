@@ -13,7 +13,8 @@ use oncue_testing::{Need, require, wait_until};
 use pollster::block_on;
 
 use crate::support::{
-    Cluster, SmallDisk, expect_refusal, kill, oncue, printed, respawn, run, run_with_map, signal,
+    Cluster, ONCUE, SmallDisk, expect_refusal, kill, oncue, printed, respawn, run, run_with_map,
+    signal,
 };
 
 #[test]
@@ -371,4 +372,77 @@ fn a_restore_that_has_deleted_the_keys_has_room_for_its_own() {
         fs::write(disk.0.join("another's"), vec![1; bytes as usize]).unwrap();
         printed(restore.join().unwrap());
     });
+}
+
+/// The backups that restores have left in `folder`.
+fn replaced_keys(folder: &Path) -> Vec<String> {
+    let paths = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path().display().to_string());
+    paths.filter(|it| it.contains("replaced-keys-")).collect()
+}
+
+#[test]
+fn a_restore_whose_room_is_taken_loses_none_of_the_keys_that_it_deleted() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let [folder, small] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (path, disk) =
+        (folder.path().join("backup").display().to_string(), SmallDisk(small.path()));
+    disk.mount("size=300m,mode=700");
+    let cluster = Cluster::start(disk.0, &["--servers", "1", "--shards", "1"]);
+    fill_mib(&cluster, 30);
+    printed(run(&cluster, &format!("backup {path}")));
+    let mut client = cluster.connect(0);
+    let (get, values) = client.fill(100);
+    let output = std::thread::scope(|scope| {
+        let restore =
+            scope.spawn(|| run(&cluster, &format!("restore {path} --replace --rate-mib 1")));
+        wait_until("it has deleted the keys", || client.first_line("mg k0\r\n") == "EN\r\n");
+        let mut other = fs::File::create(disk.0.join("another's")).unwrap();
+        // It also takes what the server frees.
+        while !restore.is_finished() {
+            let free = nix::sys::statvfs::statvfs(disk.0).unwrap();
+            let bytes = (free.blocks_available() * free.fragment_size()).saturating_sub(16 << 20);
+            drop(other.write_all(&vec![1; bytes as usize]));
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        restore.join().unwrap()
+    });
+    let [kept] = replaced_keys(folder.path()).try_into().unwrap();
+    expect_refusal(output, &format!("the old keys are in {kept}"));
+
+    fs::remove_file(disk.0.join("another's")).unwrap();
+    let undo = format!("restore {kept} --replace");
+    wait_until("it has room", || run(&cluster, &format!("{undo} --check")).status.success());
+    printed(run(&cluster, &undo));
+    wait_until("it shows", || client.first_line("mg k0\r\n") == "HD\r\n");
+    client.expect(&get, &values);
+}
+
+#[test]
+fn a_restore_keeps_the_keys_that_it_replaces_unless_it_succeeds() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "3"]);
+    fill_mib(&cluster, 30);
+    printed(run(&cluster, &format!("backup {path}")));
+    let (mut client, restore) = (cluster.connect(0), format!("restore {path} --replace"));
+    let (get, values) = client.fill(100);
+    expect_refusal(run(&cluster, &format!("{restore} --keep-in {path}.d")), "were not saved");
+    client.expect(&get, &values);
+
+    let words = format!("{ONCUE} {restore} --rate-mib 1 --map {}", cluster.map);
+    let slow = respawn(&Vec::from_iter(words.split(' ').map(String::from)));
+    wait_until("it has deleted the keys", || client.first_line("mg k0\r\n") == "EN\r\n");
+    drop(slow);
+    let kept = replaced_keys(folder.path());
+    assert_eq!(kept.len(), 1);
+    assert_eq!(fs::metadata(&kept[0]).unwrap().permissions().mode() & 0o777, 0o600);
+
+    // A second run deletes its own copy, and spares the first one's.
+    printed(run(&cluster, &restore));
+    assert_eq!(replaced_keys(folder.path()), kept);
+    let said = printed(run(&cluster, &format!("restore {} --replace", kept[0])));
+    assert!(said.starts_with("restored 220 keys"), "{said}");
+    client.expect(&get, &values);
 }

@@ -5,21 +5,26 @@ use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use oncue::{Client, Config, Outcome};
 use oncue_cache::{Cache, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of};
+use oncue_fleet::MapSource;
 use pollster::block_on;
 
 use super::archive::{self, Frame, Saved};
 use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::Reader;
+use super::replaced::Replaced;
 use super::room::{Needs, check_known, is_excess_granted};
 use crate::flags::MapFlag;
 use crate::{node, output, rights};
 
+const UNCHANGED: &str = "nothing was changed";
+const INCOMPLETE: &str = "the restore is not complete; run it again with --replace";
 const HAS_KEYS: &str = "has keys; add --replace to delete them all, or use --into";
 const NEEDS_ADMIN: &str =
     "no key was changed, since a restore flushes its cache, and only `admin` may flush it";
@@ -44,6 +49,9 @@ pub(crate) struct Arguments {
     /// First deletes every key of the caches that are restored. Without it they must be empty.
     #[arg(long)]
     replace: bool,
+    /// Where --replace keeps a backup of the old keys until it has succeeded [default: beside FILE].
+    #[arg(long, value_name = "DIR", requires = "replace")]
+    keep_in: Option<PathBuf>,
     /// Makes every check, and changes nothing.
     #[arg(long)]
     check: bool,
@@ -67,6 +75,27 @@ struct Contents {
     quotas_mib: BTreeMap<String, NonZeroU32>,
 }
 
+/// One cache of the backup, and where it goes.
+struct Target {
+    saved_name: String,
+    name: String,
+    spread: Spread,
+    old_quota_mib: Option<NonZeroU32>,
+    cache: Cache,
+    session: Session,
+}
+
+struct Restore<'a> {
+    arguments: &'a Arguments,
+    file: File,
+    /// As in [`Contents`].
+    scans: BTreeMap<u64, String>,
+    targets: Vec<Target>,
+    source: MapSource,
+    client: Client,
+    reader: Reader,
+}
+
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let shown = arguments.file.display();
     let mut file = File::open(&arguments.file).with_context(|| format!("cannot open {shown}"))?;
@@ -83,61 +112,133 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         ensure!(names.contains(&name), "the backup has no cache {name}; use one of {names:?}");
         caches.retain(|other, _| other == name);
     }
-    // A drain may have begun while the file was read, though not while etcd is down.
-    let map = source.refresh().unwrap_or_else(|_| source.latest());
+    let map = latest_map(&source);
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
-    let (mut sessions, mut total) = (BTreeMap::new(), Amount::default());
-    let target_of = |name| arguments.into.as_ref().unwrap_or(name).as_str();
-    let needs = caches.iter().flat_map(|(name, spread)| {
-        let (target, need) =
-            (target_of(name), |shard| spread.get(&shard).map_or(0, |it| it.memory_bytes));
-        (0..shards_of(name)).map(move |shard| ((target, shard), need(shard)))
-    });
-    let (needs, reader) = (Needs(needs.collect()), Reader::new(&source, &host.client()));
-    let mut targets = Vec::new();
-    for (name, spread) in &caches {
-        let target = target_of(name);
+    let (client, mut targets) = (host.client(), Vec::new());
+    for (saved_name, spread) in caches {
+        let name = arguments.into.as_ref().unwrap_or(&saved_name).clone();
+        let shards = shards_of(&saved_name);
         ensure!(
-            map.cache(target).map_or(1, |cache| cache.shards.len()) == shards_of(name),
-            "nothing was changed, since {target} came or went while the file was read; run this \
-             again"
+            map.cache(&name).map_or(1, |cache| cache.shards.len()) == shards,
+            "{UNCHANGED}, since {name} came or went while the file was read; run this again"
         );
-        let old_quota_mib = quotas_mib.get(name).copied();
-        check_target(&map, &host.client(), (target, &needs), old_quota_mib, arguments.replace)
-            .context("nothing was changed")?;
-        let cache = Cache::new(&map, target)?.with_timeouts(WRITE_TIME, WRITE_TIME);
-        sessions.insert(name, cache.session(host.client()).shared_sibling());
-        targets.push((name, target, cache.clone()));
-        source.follow(move |map| cache.follow(map))?;
-        spread.values().for_each(|&amount| total.add(amount));
+        map.cache(&name)
+            .context("add it with `oncue cache add`, or use --into")
+            .context(UNCHANGED)?;
+        let cache = Cache::new(&map, &name)?.with_timeouts(WRITE_TIME, WRITE_TIME);
+        let (session, follower) = (cache.session(host.client()).shared_sibling(), cache.clone());
+        source.follow(move |map| follower.follow(map))?;
+        let old_quota_mib = quotas_mib.get(&saved_name).copied();
+        targets.push(Target { saved_name, name, spread, old_quota_mib, cache, session });
     }
-    for (_, target, cache) in targets.iter().filter(|_| !arguments.replace) {
-        let keys = reader.count(target, cache, 1).context("nothing was changed")?;
-        ensure!(keys == 0, "nothing was changed: {target} {HAS_KEYS}");
-    }
-    targets.iter().try_for_each(|(_, target, _)| check_rights(&map, &host.client(), target))?;
+    let reader = Reader::new(&source, &client);
+    let restore = Restore { arguments: &arguments, file, scans, targets, source, client, reader };
+    restore.check(&map)?;
     if arguments.check {
-        output::print_line(format_args!("{shown} is sound, and its {total} can be restored"))?;
-        return Ok(());
+        let total = restore.total();
+        return output::print_line(format_args!(
+            "{shown} is sound, and its {total} can be restored"
+        ));
     }
-    let flush_all = |delay| sessions.values().try_for_each(|session| flush_after(delay, session));
-    // One that never comes replaces any that would take the restored keys, and tries our rights.
-    flush_all(Duration::MAX).context("no key was changed")?;
-    let restore = || {
-        if arguments.replace {
-            flush_all(Duration::ZERO)?;
-        }
-        let pace = Pace::new(arguments.rate_mib, KEY_COST_BYTES);
-        write_all(&file, |scan| sessions.get(scans.get(&scan)?), pace, total)
-    };
-    let done = restore().context("the restore is not complete; run it again with --replace")?;
-    for (name, target, cache) in &targets {
-        if map.cache(target)?.is_volatile() {
-            let kept = reader.count(target, cache, u64::MAX)?;
-            check_kept(&file, shards_of, (name, target), kept)?;
-        }
-    }
+    let done = restore.carry_out(&map, shards_of)?;
     output::print_line(format_args!("restored {done}"))
+}
+
+impl Restore<'_> {
+    fn total(&self) -> Amount {
+        let mut total = Amount::default();
+        self.targets.iter().flat_map(|it| it.spread.values()).for_each(|&it| total.add(it));
+        total
+    }
+
+    fn check(&self, map: &ShardMap) -> Result<()> {
+        let needs = self.targets.iter().flat_map(|Target { name, spread, cache, .. }| {
+            let need = |shard| spread.get(&shard).map_or(0, |it| it.memory_bytes);
+            (0..cache.shard_count()).map(move |shard| ((name.as_str(), shard), need(shard)))
+        });
+        let (needs, replaces) = (Needs(needs.collect()), self.arguments.replace);
+        for Target { name, old_quota_mib, .. } in &self.targets {
+            check_target(map, &self.client, (name, &needs), *old_quota_mib, replaces)
+                .context(UNCHANGED)?;
+        }
+        if !replaces && let Some((name, _)) = self.caches_with_keys().context(UNCHANGED)?.first() {
+            bail!("{UNCHANGED}: {name} {HAS_KEYS}");
+        }
+        self.targets.iter().try_for_each(|it| check_rights(map, &self.client, &it.name))
+    }
+
+    fn caches_with_keys(&self) -> Result<Vec<(String, Cache)>> {
+        let mut caches = Vec::new();
+        for Target { name, cache, .. } in &self.targets {
+            if self.reader.count(name, cache, 1)? > 0 {
+                caches.push((name.clone(), cache.clone()));
+            }
+        }
+        Ok(caches)
+    }
+
+    fn carry_out(&self, map: &ShardMap, shards_of: impl Fn(&str) -> usize) -> Result<Amount> {
+        let replaced = self.save_replaced(map).context(UNCHANGED)?;
+        let discard = || replaced.iter().for_each(Replaced::discard);
+        self.prepare().inspect_err(|_| discard())?;
+        let done = self.write(map, shards_of).map_err(|error| match &replaced {
+            Some(replaced) => anyhow!("{error:#}; {}", replaced.advice()),
+            None => error,
+        })?;
+        discard();
+        Ok(done)
+    }
+
+    fn save_replaced(&self, map: &ShardMap) -> Result<Option<Replaced>> {
+        let Arguments { file, replace, keep_in, rate_mib, .. } = self.arguments;
+        let caches = if *replace { self.caches_with_keys()? } else { Vec::new() };
+        if caches.is_empty() {
+            return Ok(None);
+        }
+        let folder = match keep_in {
+            Some(folder) => folder.clone(),
+            None => file.canonicalize()?.with_file_name(""),
+        };
+        Replaced::save(&folder, (map, &caches), (&self.reader, *rate_mib)).map(Some)
+    }
+
+    /// The last steps that change no key.
+    fn prepare(&self) -> Result<()> {
+        if self.arguments.replace {
+            // Saving the old keys may have taken long, or some of a server's disk.
+            self.check(&latest_map(&self.source))?;
+        }
+        // One that never comes replaces any that would take the restored keys, and tries our rights.
+        self.flush_all(Duration::MAX).context("no key was changed")
+    }
+
+    fn flush_all(&self, delay: Duration) -> Result<()> {
+        self.targets.iter().try_for_each(|it| flush_after(delay, &it.session))
+    }
+
+    fn write(&self, map: &ShardMap, shards_of: impl Fn(&str) -> usize) -> Result<Amount> {
+        if self.arguments.replace {
+            self.flush_all(Duration::ZERO).context(INCOMPLETE)?;
+        }
+        let session_of = |scan| {
+            let name = self.scans.get(&scan)?;
+            self.targets.iter().find(|it| it.saved_name == *name).map(|it| &it.session)
+        };
+        let pace = Pace::new(self.arguments.rate_mib, KEY_COST_BYTES);
+        let done = write_all(&self.file, session_of, pace, self.total()).context(INCOMPLETE)?;
+        for Target { saved_name, name, cache, .. } in &self.targets {
+            if map.cache(name)?.is_volatile() {
+                let kept = self.reader.count(name, cache, u64::MAX)?;
+                check_kept(&self.file, &shards_of, (saved_name, name), kept)?;
+            }
+        }
+        Ok(done)
+    }
+}
+
+/// A drain may have begun since the map was last read, though not while etcd is down.
+fn latest_map(source: &MapSource) -> Arc<ShardMap> {
+    source.refresh().unwrap_or_else(|_| source.latest())
 }
 
 fn check_kept(
@@ -188,7 +289,7 @@ fn check_target(
     old_quota_mib: Option<NonZeroU32>,
     replaces: bool,
 ) -> Result<()> {
-    let cache = map.cache(name).context("add it with `oncue cache add`, or use --into")?;
+    let cache = map.cache(name)?;
     let survey = crate::commands::cache::survey_once_serving(map, client, cache)?
         .with_context(|| format!("a shard of {name} is down; see `oncue shard status`"))?;
     let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use oncue::Config;
-use oncue_cache::Cache;
+use oncue_cache::{Cache, ShardMap};
 use parking_lot::Mutex;
 
 use super::archive::{self, Frame, SavedCache, Writer};
@@ -18,6 +18,7 @@ use super::reader::{Patience, Reader};
 use crate::flags::MapFlag;
 use crate::{node, output};
 
+pub(super) const RATE_MIB: u32 = 100;
 const STREAMS_MAX: usize = 8;
 /// Reading a key costs a server about as much as sending this many bytes.
 const KEY_COST_BYTES: u64 = 64;
@@ -32,15 +33,15 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "NAME,..", value_delimiter = ',')]
     cache: Vec<String>,
     /// How much it reads a second, from all servers together.
-    #[arg(long, value_name = "MIB", default_value_t = 100)]
+    #[arg(long, value_name = "MIB", default_value_t = RATE_MIB)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     rate_mib: u32,
 }
 
 /// What the threads of one backup share.
 struct Backup<'a> {
-    reader: Reader,
-    caches: Vec<(String, Cache)>,
+    reader: &'a Reader,
+    caches: &'a [(String, Cache)],
     output: Mutex<Output<'a>>,
     last_scan: AtomicU64,
     has_failed: AtomicBool,
@@ -66,11 +67,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         [] => !it.is_volatile() && !unfounded.contains(&it.name),
         names => names.contains(&it.name),
     });
-    let list = Vec::from_iter(chosen.clone().map(|it| SavedCache {
-        name: it.name.clone(),
-        shards: it.shards.len(),
-        quota_mib: it.quota_mib,
-    }));
     let caches = chosen.map(|it| Ok((it.name.clone(), Cache::new(&map, &it.name)?)));
     let caches = caches.collect::<Result<Vec<_>>>()?;
     ensure!(!caches.is_empty(), "every cache is volatile; name those that you want with --cache");
@@ -80,28 +76,44 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let unwritten = || format!("no backup was written to {file}");
     let has_every_cache = !arguments.cache.is_empty()
         || coverage::check(&map, &source, &client).with_context(unwritten)?;
-    let mut saved = Amount::default();
+    // Only at the end, since a shard that cannot be read says better what is wrong.
+    let approve =
+        || if has_every_cache { Ok(()) } else { coverage::insist(&map, &source, &client) };
+    let reader = Reader::new(&source, &client);
+    let saved = save(&arguments.file, (&map, &caches), (&reader, arguments.rate_mib), approve)
+        .with_context(unwritten)?;
+    output::print_line(format_args!("saved {saved} of {} in {file}", names.join(", ")))?;
+    Ok(())
+}
+
+/// Backs these caches up. The file appears only if `approve` passes once they have been read.
+pub(super) fn save(
+    path: &Path,
+    (map, caches): (&ShardMap, &[(String, Cache)]),
+    (reader, rate_mib): (&Reader, u32),
+    approve: impl FnOnce() -> Result<()>,
+) -> Result<Amount> {
+    let list = caches.iter().map(|(name, cache)| {
+        let (shards, quota_mib) = (cache.shard_count(), map.cache(name)?.quota_mib);
+        Ok(SavedCache { name: name.clone(), shards, quota_mib })
+    });
+    let (list, mut saved) = (list.collect::<Result<Vec<_>>>()?, Amount::default());
     let write = |file: &mut File| {
         let shards_left = list.iter().map(|it| it.shards).sum();
         let mut writer = Writer::new(file)?;
         writer.put(&Frame::Caches(list))?;
         let output = Output { writer, progress: Progress::new(), saved, shards_left }.into();
         let (last_scan, has_failed) = Default::default();
-        let backup =
-            Backup { reader: Reader::new(&source, &client), caches, output, last_scan, has_failed };
-        let streams = map.servers.len().min(STREAMS_MAX).min(arguments.rate_mib as usize);
-        backup.read_all(streams.min(shards_left), arguments.rate_mib)?;
-        // Only now, since a shard that cannot be read says better what is wrong.
-        if !has_every_cache {
-            coverage::insist(&map, &source, &client).map_err(io::Error::other)?;
-        }
+        let backup = Backup { reader, caches, output, last_scan, has_failed };
+        let streams = map.servers.len().min(STREAMS_MAX).min(rate_mib as usize);
+        backup.read_all(streams.min(shards_left), rate_mib)?;
+        approve().map_err(io::Error::other)?;
         let mut output = backup.output.into_inner();
         saved = output.saved;
         output.writer.put(&Frame::End)
     };
-    oncue_files::replace_for_owner(&arguments.file, write).with_context(unwritten)?;
-    output::print_line(format_args!("saved {saved} of {} in {file}", names.join(", ")))?;
-    Ok(())
+    oncue_files::replace_for_owner(path, write)?;
+    Ok(saved)
 }
 
 fn check_path(path: &Path) -> Result<()> {
