@@ -55,15 +55,20 @@ impl Survey {
         let mut survey = block_on(Self::ask(client, map, &Vec::from_iter(&map.servers), time));
         survey.skips_disks = !(super::is_moving(map) || super::placing::has_work(map));
         if !survey.skips_disks {
-            block_on(survey.measure_disks(&client.with_timeout(time), map));
+            let takers = map.servers.iter().filter(|it| it.state.takes_shards());
+            survey.measure_disks(&client.with_timeout(time), takers);
         }
         survey
     }
 
-    async fn measure_disks(&mut self, client: &Client, map: &ShardMap) {
-        let takers = map.servers.iter().filter(|it| it.state.takes_shards());
-        let takers = takers.filter(|it| self.hears(&it.name)).collect();
-        self.disks = ask_each(takers, |address| admin::usable_disk_bytes(client, address)).await;
+    /// Fills in [`Self::disks`], for those of these servers that were heard.
+    pub fn measure_disks<'a>(
+        &mut self,
+        client: &Client,
+        servers: impl Iterator<Item = &'a ServerEntry>,
+    ) {
+        let heard = servers.filter(|it| self.hears(&it.name)).collect();
+        self.disks = block_on(ask_each(heard, |at| admin::usable_disk_bytes(client, at)));
     }
 
     pub(super) async fn ask(

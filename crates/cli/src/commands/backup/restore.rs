@@ -17,9 +17,9 @@ use pollster::block_on;
 use super::archive::{self, Frame, Saved};
 use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
-use super::reader::Reader;
+use super::reader::{CALL_TIME, Reader};
 use super::replaced::Replaced;
-use super::room::{Needs, check_known, is_excess_granted};
+use super::room::{Needs, check_known};
 use crate::flags::MapFlag;
 use crate::{node, output, rights};
 
@@ -290,7 +290,7 @@ fn check_target(
     replaces: bool,
 ) -> Result<()> {
     let cache = map.cache(name)?;
-    let survey = crate::commands::cache::survey_once_serving(map, client, cache)?
+    let mut survey = crate::commands::cache::survey_once_serving(map, client, cache)?
         .with_context(|| format!("a shard of {name} is down; see `oncue shard status`"))?;
     let ready = survey.servers.values().flatten().filter(|it| it.ready && it.cache == name);
     // This count may lag, but has the stale values and leases that a scan leaves out.
@@ -298,8 +298,9 @@ fn check_target(
     if replaces {
         check_known(map, &survey, cache)?;
     }
-    needs.check_memory(&survey, cache, old_quota_mib, || is_excess_granted(map, client, cache))?;
-    if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map, client) }
+    survey.measure_disks(&client.with_timeout(CALL_TIME), map.servers.iter());
+    needs.check_memory(&survey, cache, old_quota_mib, map)?;
+    if cache.is_volatile() { Ok(()) } else { needs.check_disks(&survey, cache, map) }
 }
 
 fn check_rights(map: &ShardMap, client: &Client, name: &str) -> Result<()> {

@@ -1,18 +1,11 @@
 //! Whether a cluster can hold what a restore would write, asked before any key is deleted.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
-use oncue::{Client, ErrorKind, Unanswered};
-use oncue_cache::{
-    CacheEntry, RESTORE_EXCESS_BYTES, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin,
-};
+use oncue_cache::{CacheEntry, RESTORE_EXCESS_BYTES, ReplicaStatus, ServerState, ShardMap};
 use oncue_fleet::steward::{Footprint, Survey};
-use pollster::block_on;
-
-use super::reader::CALL_TIME;
 
 /// A server with a full memory has its shards' writes refused. So nothing is known of the room
 /// until each one that will hold the cache has said what it holds.
@@ -45,15 +38,9 @@ pub(super) fn check_known(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -
 
 /// Whether any leader of the cache lets restored keys pass the memory limit. One of an earlier
 /// release does not, and that does not tell of its disk either.
-pub(super) fn is_excess_granted(map: &ShardMap, client: &Client, cache: &CacheEntry) -> bool {
-    let mut holders = BTreeSet::from_iter(cache.shards.iter().flatten()).into_iter();
-    !cache.is_volatile() && holders.all(|&it| usable_disk_bytes(client, &map.servers[it]).is_ok())
-}
-
-fn usable_disk_bytes(client: &Client, server: &ServerEntry) -> Result<u64, Unanswered> {
-    let client = client.with_timeout(CALL_TIME);
-    let ask = || block_on(admin::usable_disk_bytes(&client, server.address)).into_result();
-    ask().or_else(|_| ask())
+fn is_excess_granted(map: &ShardMap, survey: &Survey, cache: &CacheEntry) -> bool {
+    let has_told = |&it: &usize| matches!(survey.disks.get(&map.servers[it].name), Some(Some(_)));
+    !cache.is_volatile() && cache.shards.iter().flatten().all(has_told)
 }
 
 /// By cache and shard, the memory that the restored keys take. Caches share their servers.
@@ -69,7 +56,7 @@ impl Needs<'_> {
         survey: &Survey,
         cache: &CacheEntry,
         old_quota_mib: Option<NonZeroU32>,
-        is_excess_granted: impl Fn() -> bool,
+        map: &ShardMap,
     ) -> Result<()> {
         let (name, shards) = (cache.name.as_str(), cache.shards.len());
         let fullest = (0..shards).map(|shard| self.0[&(name, shard)]).fold(0, u64::max);
@@ -84,7 +71,7 @@ impl Needs<'_> {
         );
         let part =
             cache.quota_mib.map_or(u64::MAX, |mib| (u64::from(mib.get()) << 20) / shards as u64);
-        let is_excess_granted = LazyCell::new(is_excess_granted);
+        let is_excess_granted = is_excess_granted(map, survey, cache);
         for (server, capacity) in &survey.capacities {
             let held = survey.servers[server].iter();
             let durable = held.clone().filter(|it| !it.is_volatile);
@@ -102,7 +89,7 @@ impl Needs<'_> {
             let excess_bytes = bytes.saturating_sub(capacity.memory_limit_bytes);
             let excess_bytes_max = RESTORE_EXCESS_BYTES.min(capacity.memory_limit_bytes / 8);
             ensure!(
-                excess_bytes == 0 || excess_bytes <= excess_bytes_max && *is_excess_granted,
+                excess_bytes == 0 || excess_bytes <= excess_bytes_max && is_excess_granted,
                 "{server} would need up to {} MiB; raise its memory limit, or add servers",
                 bytes.div_ceil(1 << 20)
             );
@@ -116,7 +103,6 @@ impl Needs<'_> {
         survey: &Survey,
         cache: &CacheEntry,
         map: &ShardMap,
-        client: &Client,
     ) -> Result<()> {
         let mut roomy = BTreeSet::new();
         for (server, capacity) in &survey.capacities {
@@ -127,12 +113,10 @@ impl Needs<'_> {
             let written = if capacity.has_disk_room { written } else { u64::MAX };
             let need = Footprint::from_iter(sizes).disk_bytes(written);
             let index = map.server_index(server)?;
-            let fits = match usable_disk_bytes(client, &map.servers[index]) {
+            let fits = match survey.disks.get(server) {
                 // An earlier release says only whether its disk is full now.
-                Err(Unanswered::Error(error)) if error.kind == ErrorKind::UnknownMethod => {
-                    capacity.has_disk_room
-                }
-                answer => answer.is_ok_and(|usable_bytes| need <= usable_bytes),
+                None => capacity.has_disk_room,
+                Some(answer) => answer.is_some_and(|usable_bytes| need <= usable_bytes),
             };
             roomy.extend(fits.then_some(index));
         }
