@@ -12,7 +12,7 @@
 
 **A second fix.** That left two trials, where the remembered one was whole or the restored one had a gap. Its host hears just what an old host hears at an emptied etcd. But a restored trial began before the remembered one, and a newcomer's after it. So the key now has the date on which its trial began, and the earlier stands. A key without one is from the release before, and counts as earlier. This [depends on the hosts' clocks](a-wrong-clock-revives-an-old-division.md).
 
-**A third fix.** Another model showed that a newcomer which writes no date, with one shard of 4, then took the callers of a whole division on trial. A key without a date now counts as earlier only if its division is whole, or the other never was. If both are whole, a host hears the same from a newcomer as from a restore, so that is left.
+**A third fix.** Another model showed that a newcomer which writes no date, with one shard of 4, then took the callers of a whole division on trial. A key without a date now counts as earlier only if its division is whole, or the other never was. If both are whole, a host hears the same from a newcomer as from a restore, so [that is left](an-undated-division-beats-a-trial.md).
 
 **Tests.** `a_trial_without_a_date_takes_nobody_from_a_whole_division_to_part_of_one`, `a_trial_that_was_never_whole_overrules_no_restored_division`, `of_two_trials_the_earlier_stands`.
 

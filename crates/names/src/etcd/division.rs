@@ -581,6 +581,13 @@ mod tests {
         }
     }
 
+    /// The test above demands the opposite of the same keys, for an etcd that was restored.
+    #[test]
+    #[ignore = "known bug: an-undated-division-beats-a-trial"]
+    fn a_whole_newcomer_of_an_earlier_release_overrules_no_whole_trial() {
+        assert_eq!(meet((5, 4), (None, 2)).0, settled(4, 1));
+    }
+
     #[test]
     fn of_two_trials_the_earlier_stands() {
         for (known, found) in [(1, 1), (4, 1), (4, 2)] {
