@@ -14,6 +14,7 @@ use oncue_etcd::api::{Client, Compare, Event, KeyValue, Keys, Status, Step, Txn}
 use super::division::{self, Division, Occasion};
 use super::follow::shards;
 use super::keeper::{Keeper, own_leases};
+use super::record;
 use super::watcher::{Listener, Subscription};
 use super::{LEASE_TIME, Lease, Registry};
 use crate::{Error, Shards};
@@ -34,7 +35,7 @@ impl Registry {
         serving: Weak<Serving>,
     ) -> Result<Lease, Error> {
         let (folder, is_in_doubt) = (self.folder(service), Arc::default());
-        let keys = [format!("{folder}/{address}"), format!("{folder}/{}", division::KEY)];
+        let keys = [format!("{folder}/{address}"), format!("{folder}/{}", record::KEY)];
         let is_on_call = Arc::default();
         let lease = self.keeper.add(Entry {
             key: keys[0].clone(),
@@ -203,7 +204,7 @@ impl Entry {
 
     /// Returns when the roll call that a withdrawal found or made has ended, or has had its time.
     pub(super) fn await_roll_call(&self, etcd: &Etcd, on_answer: impl Fn()) {
-        let (key, since) = (format!("{}/{}", self.folder, division::KEY), Instant::now());
+        let (key, since) = (format!("{}/{}", self.folder, record::KEY), Instant::now());
         let mut roll_call = self.division.borrow().roll_call;
         for _ in 0..ROLL_CALL_LOOKS {
             if roll_call.is_none() || since.elapsed() > ROLL_CALL_TIME_MAX {
@@ -212,7 +213,7 @@ impl Entry {
             on_answer();
             std::thread::sleep(ROLL_CALL_STEP);
             let found = etcd.call(async |client| client.get(Keys::one(&key)).await);
-            roll_call = found.ok().and_then(|it| it.pairs.iter().find_map(division::roll_call));
+            roll_call = found.ok().and_then(|it| it.pairs.iter().find_map(record::roll_call));
         }
     }
 

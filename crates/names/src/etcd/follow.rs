@@ -8,8 +8,9 @@ use oncue_etcd::api::{Event, KeyValue, Keys};
 
 use super::Registry;
 use super::clock::Clock;
-use super::division::{self, Agreed, KEY, NEW_KEY, RETURN_TIME, Told, is_named};
 use super::heard::Heard;
+use super::record::{self, Agreed, KEY, NEW_KEY, RETURN_TIME, is_named};
+use super::told::Told;
 use super::watcher::{Listener, Subscription};
 use crate::hosts::Feed;
 use crate::{Error, Shards};
@@ -68,7 +69,7 @@ impl Follower {
 
     fn take(&mut self, Event { is_deletion, pair }: &Event) -> Option<()> {
         if is_named(pair, KEY) {
-            self.found = division::agreed(pair);
+            self.found = record::agreed(pair);
         } else if is_named(pair, NEW_KEY) {
             self.is_new = !is_deletion;
         } else if *is_deletion {
@@ -88,7 +89,7 @@ impl Listener for Follower {
     fn replace(&mut self, pairs: &[KeyValue]) {
         let hosts = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?)));
         self.heard.replace(self.clock.tick(Instant::now()), hosts.collect());
-        self.found = pairs.iter().find_map(division::agreed);
+        self.found = pairs.iter().find_map(record::agreed);
         self.is_new = pairs.iter().any(|it| is_named(it, NEW_KEY));
         self.first_listed_at.get_or_insert_with(Instant::now);
         self.published = None;

@@ -8,6 +8,8 @@ mod division;
 mod follow;
 mod heard;
 mod keeper;
+mod record;
+mod told;
 mod watcher;
 
 use std::sync::Arc;
