@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 use oncue_cache::{ServerEntry, ShardMap};
+use parking_lot::Mutex;
 
 /// A resolver that is down takes seconds to fail, so this many names wait for it together.
 const LOOKUPS_TOGETHER_MAX: usize = 32;
@@ -40,18 +41,24 @@ pub(crate) type Found = BTreeMap<String, BTreeSet<IpAddr>>;
 
 /// It blocks for as long as the resolver does.
 pub(crate) fn look_up<'a>(servers: impl IntoIterator<Item = &'a ServerEntry>) -> Found {
-    let look_up = |host: &String| {
-        let addresses = (&**host, 0).to_socket_addrs().ok()?.map(|it| it.ip());
-        Some((host.clone(), addresses.collect()))
+    let hosts = Vec::from_iter(servers.into_iter().filter_map(|server| server.host.clone()));
+    look_up_by(hosts, |host| Some((host, 0).to_socket_addrs().ok()?.map(|it| it.ip()).collect()))
+}
+
+/// The threads share one queue, so that the waits for silent names do not add up.
+fn look_up_by(
+    hosts: Vec<String>,
+    resolve: impl Fn(&str) -> Option<BTreeSet<IpAddr>> + Sync,
+) -> Found {
+    let (count, queue) = (hosts.len().min(LOOKUPS_TOGETHER_MAX), Mutex::new(hosts.into_iter()));
+    let work = || {
+        let hosts = std::iter::from_fn(|| queue.lock().next());
+        Found::from_iter(hosts.filter_map(|host| resolve(&host).map(|ips| (host, ips))))
     };
-    let look_up_all = |hosts: &[&String]| {
-        std::thread::scope(|scope| {
-            let threads = Vec::from_iter(hosts.iter().map(|it| scope.spawn(|| look_up(it))));
-            Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().ok()?))
-        })
-    };
-    let hosts = Vec::from_iter(servers.into_iter().filter_map(|server| server.host.as_ref()));
-    hosts.chunks(LOOKUPS_TOGETHER_MAX).flat_map(look_up_all).collect()
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..count).map(|_| scope.spawn(work)));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap_or_default()).collect()
+    })
 }
 
 /// Where a server's name points, if that is not where the server is.
@@ -144,6 +151,8 @@ impl Hosts {
 
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use super::*;
 
     fn ip(last: u8) -> IpAddr {
@@ -160,6 +169,41 @@ mod tests {
 
     fn found(pairs: &[(u8, u8)]) -> Found {
         pairs.iter().map(|&(host, last)| (format!("h{host}"), [ip(last)].into())).collect()
+    }
+
+    /// Whether `holds` comes true before a resolver would give up.
+    fn comes_true(holds: impl Fn() -> bool) -> bool {
+        let started = Instant::now();
+        while !holds() && started.elapsed() < Duration::from_secs(30) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        holds()
+    }
+
+    #[test]
+    fn the_waits_for_slow_names_do_not_add_up() {
+        let (hosts, asked) = (Vec::from_iter((0..200).map(|it| format!("h{it}"))), Mutex::new(0));
+        // Each tenth is answered only once all have been asked for.
+        let found = look_up_by(hosts, |host| {
+            *asked.lock() += 1;
+            (!host.ends_with('0') || comes_true(|| *asked.lock() == 200)).then(|| [ip(1)].into())
+        });
+        assert_eq!(found.len(), 200);
+    }
+
+    #[test]
+    #[ignore = "known bug: a-silent-host-name-delays-the-others"]
+    fn an_answer_is_given_while_another_name_is_silent() {
+        let is_given = Mutex::new(false);
+        let has_timed_out = Mutex::new(false);
+        let answers = look_up_by(vec!["h1".into(), "silent".into()], |host| {
+            if host == "silent" && !comes_true(|| *is_given.lock()) {
+                *has_timed_out.lock() = true;
+            }
+            (host == "h1").then(|| [ip(1)].into())
+        });
+        *is_given.lock() = true;
+        assert_eq!((answers, *has_timed_out.lock()), (found(&[(1, 1)]), false));
     }
 
     #[test]
