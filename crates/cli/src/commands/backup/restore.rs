@@ -49,7 +49,7 @@ pub(crate) struct Arguments {
     /// First deletes every key of the caches that are restored. Without it they must be empty.
     #[arg(long)]
     replace: bool,
-    /// Where --replace keeps a backup of the old keys until it has succeeded [default: beside FILE].
+    /// Where --replace keeps the old keys until it has succeeded [default: beside FILE].
     #[arg(long, value_name = "DIR", requires = "replace")]
     keep_in: Option<PathBuf>,
     /// Makes every check, and changes nothing.
@@ -208,7 +208,7 @@ impl Restore<'_> {
             // Saving the old keys may have taken long, or some of a server's disk.
             self.check(&latest_map(&self.source))?;
         }
-        // One that never comes replaces any that would take the restored keys, and tries our rights.
+        // One that never comes replaces any that would take restored keys, and tries our rights.
         self.flush_all(Duration::MAX).context("no key was changed")
     }
 
