@@ -2,12 +2,11 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use anyhow::{Result, ensure};
-use oncue::{Client, ErrorKind, Outcome, Unanswered};
-use oncue_cache::{CacheEntry, ReplicaStatus, ServerEntry, ServerState, ShardMap, admin};
+use oncue::Client;
+use oncue_cache::{CacheEntry, ReplicaStatus, ServerState, ShardMap, admin};
 use oncue_fleet::steward::{Footprint, Survey};
 use pollster::block_on;
 
@@ -48,20 +47,13 @@ pub(super) fn granted_excess_bytes(map: &ShardMap, client: &Client, cache: &Cach
     if cache.is_volatile() {
         return 0;
     }
+    let client = client.with_timeout(CALL_TIME);
     let granted = |&server: &usize| {
-        ask(client, &map.servers[server], admin::restore_excess_bytes).unwrap_or(0)
+        let address = map.servers[server].address;
+        let ask = || block_on(admin::restore_excess_bytes(&client, address)).into_result();
+        ask().or_else(|_| ask()).unwrap_or(0)
     };
     BTreeSet::from_iter(cache.shards.iter().flatten()).into_iter().map(granted).min().unwrap_or(0)
-}
-
-fn ask(
-    client: &Client,
-    server: &ServerEntry,
-    question: impl AsyncFn(&Client, SocketAddr) -> Outcome<u64>,
-) -> Result<u64, Unanswered> {
-    let client = client.with_timeout(CALL_TIME);
-    let ask = || block_on(question(&client, server.address)).into_result();
-    ask().or_else(|_| ask())
 }
 
 /// By cache and shard, the memory that the restored keys take. Caches share their servers.
@@ -124,7 +116,6 @@ impl Needs<'_> {
         survey: &Survey,
         cache: &CacheEntry,
         map: &ShardMap,
-        client: &Client,
     ) -> Result<()> {
         let mut roomy = BTreeSet::new();
         for (server, capacity) in &survey.capacities {
@@ -135,12 +126,10 @@ impl Needs<'_> {
             let written = if capacity.has_disk_room { written } else { u64::MAX };
             let need = Footprint::from_iter(sizes).disk_bytes(written);
             let index = map.server_index(server)?;
-            let fits = match ask(client, &map.servers[index], admin::usable_disk_bytes) {
+            let fits = match survey.disks.get(server) {
                 // An earlier release says only whether its disk is full now.
-                Err(Unanswered::Error(error)) if error.kind == ErrorKind::UnknownMethod => {
-                    capacity.has_disk_room
-                }
-                answer => answer.is_ok_and(|usable_bytes| need <= usable_bytes),
+                None => capacity.has_disk_room,
+                Some(answer) => answer.is_some_and(|usable_bytes| need <= usable_bytes),
             };
             roomy.extend(fits.then_some(index));
         }
