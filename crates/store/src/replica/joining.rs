@@ -156,14 +156,64 @@ impl Replica {
             Recovery::new(self.settings.clone(), Some(promises.entering(epoch)), snapshot);
         let start_id = self.life.incarnation.next_start_id();
         let old = std::mem::replace(self, Self::new(recovery, start_id, self.now));
-        self.saving = old.saving.start_over(has_data, keeps_copy);
-        (self.outputs, self.room, self.moving) = (old.outputs, old.room, old.moving);
-        (self.intake, self.headroom, self.garbage) = (old.intake, old.headroom, old.garbage);
-        (self.epoch_in_map, self.confirmation) = (old.epoch_in_map, old.confirmation);
-        (self.quota_bytes, self.volatile) = (old.quota_bytes, old.volatile);
-        self.clock = old.clock.for_later_epoch();
+        self.inherit(old, has_data, keeps_copy);
         self.confirmation.note_new_disk();
-        self.let_go(old.state.table);
         self.save_identity();
+    }
+
+    /// The host does not know that its replica is new, so all that it has set must be kept.
+    fn inherit(&mut self, old: Self, has_data: bool, keeps_copy: bool) {
+        // Every field is named, so that none can be added without this choice.
+        let Self {
+            saving,
+            outputs,
+            room,
+            moving,
+            intake,
+            headroom,
+            garbage,
+            epoch_in_map,
+            confirmation,
+            quota_bytes,
+            volatile,
+            clock,
+            state,
+            warrants,
+            stopping,
+            is_server_catching_up,
+            settings: _,
+            node: _,
+            promises: _,
+            reserve_open_until: _,
+            bytes_when_filled: _,
+            now: _,
+            next_beat: _,
+            peers: _,
+            envelopes_sent: _,
+            send_times: _,
+            life: _,
+            waking: _,
+            logged_admissions: _,
+            recovery_election: _,
+            unsaved_identities: _,
+            copied_index: _,
+            leading: _,
+            serving: _,
+            rounds: _,
+            last_span: _,
+            doubted_span: _,
+            lacked_record: _,
+            last_hashed: _,
+            transfers: _,
+            receiving: _,
+        } = old;
+        self.saving = saving.start_over(has_data, keeps_copy);
+        (self.outputs, self.room, self.moving) = (outputs, room, moving);
+        (self.intake, self.headroom, self.garbage) = (intake, headroom, garbage);
+        (self.epoch_in_map, self.confirmation) = (epoch_in_map, confirmation);
+        (self.quota_bytes, self.volatile, self.warrants) = (quota_bytes, volatile, warrants);
+        (self.stopping, self.is_server_catching_up) = (stopping, is_server_catching_up);
+        self.clock = clock.for_later_epoch();
+        self.let_go(state.table);
     }
 }

@@ -56,6 +56,27 @@ fn a_pair_that_is_cut_off_from_everybody_stops_before_an_operator_has_waited() {
 }
 
 #[test]
+fn a_pair_whose_disks_were_replaced_stops_like_any_other() {
+    for seed in 0..4 {
+        let mut world = world_with(seed, WarrantNeed::Always);
+        for rank in PAIR {
+            world.crash(rank);
+            world.swap_disk(rank, Default::default());
+            world.start(rank);
+            world.replica(rank).set_warrant_need(WarrantNeed::Always);
+            world.run_until("it is ready", |world| world.status(rank).unwrap().ready);
+            world.run_ms(3_000);
+        }
+        world.network.severed.extend([(0, 2), (1, 2), (2, 0), (2, 1)]);
+        world.run_ms(WARRANT_WAIT.as_millis() as _);
+        assert_stands_still(&mut world);
+        world.network.severed.clear();
+        world.await_write();
+        world.check();
+    }
+}
+
+#[test]
 fn a_pair_that_wakes_from_a_long_pause_serves_only_once_somebody_has_answered() {
     for need in [WarrantNeed::AfterPauses, WarrantNeed::Always] {
         let mut world = world_with(0, need);
