@@ -401,6 +401,12 @@ impl Server {
         unwitnessed::entries(&self.shared)
     }
 
+    /// Whether it has replicas, and each answers reads. Otherwise it may lack
+    /// [entries](Server::unwitnessed_entries) that it has once had.
+    pub fn serves_every_shard(&self) -> bool {
+        self.shared.held_slots().map(|slot| slot.is_readable()).min() == Some(true)
+    }
+
     /// Takes what [`Server::unwitnessed_entries`] has said on any server. A replica whose log ends
     /// before its entry leads no more until it has that. Call this before the first
     /// [`Server::follow`], and again if it fails.

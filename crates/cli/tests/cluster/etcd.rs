@@ -131,6 +131,17 @@ pub(crate) fn plain_etcd(folder: &std::path::Path) -> (Process, String) {
     (launch.log_to(folder.with_extension("log")).spawn().unwrap(), url)
 }
 
+/// Restores the `snapshot` of a dead etcd, and runs it at its `url` with the same members.
+pub(crate) fn restored_etcd(snapshot: &std::path::Path, url: &str) -> Process {
+    let ip = url.trim_start_matches("http://").parse::<std::net::SocketAddr>().unwrap().ip();
+    let (folder, peer) = (snapshot.with_extension("restored"), format!("http://{ip}:7380"));
+    let mut restore = std::process::Command::new("etcdctl");
+    restore.args(["snapshot", "restore", "--name=oncue", "--initial-advertise-peer-urls", &peer]);
+    restore.arg(format!("--initial-cluster=oncue={peer}")).arg(snapshot);
+    printed(restore.arg("--data-dir").arg(&folder).output().unwrap());
+    oncue_rig::etcd(ip, &folder).0.spawn().unwrap()
+}
+
 /// Each edit is of a copy from before a move, and adds a cache.
 #[test]
 fn an_edit_of_an_old_copy_is_neither_lost_nor_sets_etcd_back() {

@@ -1,7 +1,9 @@
 //! How the map is stored in etcd: its size, its traffic, and writers that die.
 
 mod moves;
+mod restores;
 
+use std::cell::OnceCell;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::PathBuf;
@@ -426,14 +428,20 @@ impl Etcd {
 
     /// The URL of a proxy. Its connections fall silent when `era` changes, and new ones work.
     fn member(&self, era: &'static AtomicUsize) -> String {
+        let born_in = OnceCell::new();
+        self.filter(move |_| *born_in.get_or_init(|| era.load(SeqCst)) == era.load(SeqCst))
+    }
+
+    /// The URL of a proxy. Each side of a connection asks a clone of `passes` about all it reads.
+    fn filter(&self, passes: impl Fn(&str) -> bool + Clone + Send + 'static) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let address = self.url.replace("http://", "");
         let pass_on = move |mut from: TcpStream, mut to: TcpStream| {
-            let (born_in, mut bytes) = (era.load(SeqCst), [0; 4096]);
+            let (passes, mut bytes) = (passes.clone(), vec![0; 1 << 16]);
             thread::spawn(move || {
                 while let Ok(count @ 1..) = from.read(&mut bytes) {
-                    if era.load(SeqCst) == born_in {
+                    if passes(&String::from_utf8_lossy(&bytes[..count])) {
                         drop(to.write_all(&bytes[..count]));
                     }
                 }

@@ -14,7 +14,7 @@ use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::messages::{Lease, LeaseRequest, Login, LoginResponse};
-use super::{Keys, Listing, Txn, TxnResponse, WatchRequest, WatchResponse};
+use super::{Keys, Listing, Progress, Txn, TxnResponse, WatchRequest, WatchResponse};
 
 /// Enough to list a service of half a million hosts.
 const ANSWER_BYTES_MAX: usize = 64 << 20;
@@ -63,6 +63,21 @@ impl Client {
     /// Runs a transaction.
     pub async fn txn(&self, txn: Txn) -> Result<TxnResponse, Status> {
         self.call("/etcdserverpb.KV/Txn", txn).await
+    }
+
+    /// Deletes these keys. A full etcd does that, though it may refuse every transaction.
+    pub async fn delete(&self, keys: Keys) -> Result<(), Status> {
+        self.call("/etcdserverpb.KV/DeleteRange", keys).await
+    }
+
+    /// `None` if this user is not told.
+    pub async fn progress(&self) -> Result<Option<Progress>, Status> {
+        match self.call("/etcdserverpb.Maintenance/Status", ()).await {
+            Err(it) if matches!(it.code(), Code::PermissionDenied | Code::Unimplemented) => {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     /// Discards every key's history before this revision.

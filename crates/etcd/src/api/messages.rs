@@ -9,9 +9,26 @@ use prost::Message;
 /// What every answer starts with.
 #[derive(Clone, Copy, Message)]
 pub struct Header {
+    /// It comes from the members that etcd was founded or restored with.
+    #[prost(uint64, tag = 1)]
+    pub cluster_id: u64,
     /// How far the member that answered had come.
     #[prost(int64, tag = 3)]
     pub revision: i64,
+    /// Each election raises it.
+    #[prost(uint64, tag = 4)]
+    pub raft_term: u64,
+}
+
+/// How far one member has come.
+#[derive(Clone, Copy, Message)]
+pub struct Progress {
+    /// Its revision is read before the index.
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
+    /// The last entry of its log that it knows to be committed.
+    #[prost(uint64, tag = 5)]
+    pub raft_index: u64,
 }
 
 /// A key as etcd stores it.

@@ -7,6 +7,7 @@ pub use calls::Client;
 pub(crate) use calls::{Duplex, Token};
 pub(crate) use messages::WatchRequest;
 pub use messages::{
-    Compare, Event, Header, KeyValue, Keys, Listing, Step, Txn, TxnResponse, WatchResponse,
+    Compare, Event, Header, KeyValue, Keys, Listing, Progress, Step, Txn, TxnResponse,
+    WatchResponse,
 };
 pub use tonic::Status;

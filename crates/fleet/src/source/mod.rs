@@ -9,6 +9,7 @@ mod home;
 mod lineage;
 mod moving;
 mod reached;
+mod seals;
 #[cfg(test)]
 mod tests;
 mod warrants;

@@ -1,11 +1,12 @@
 //! Giving the map a new home in etcd. It must never have two in which it can be changed.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use oncue_cache::{EtcdEntry, ShardMap};
 
 use super::MapSource;
-use super::etcd::Stored;
+use super::etcd::{Etcd, Stored};
 use super::file::MapFile;
 use super::home::{HOMES_MAX, home_of};
 use super::lineage::{check_current, check_follows, check_unedited};
@@ -15,6 +16,9 @@ use crate::{Error, invalid};
 const HAS_MOVED_ON: &str = "the map has moved elsewhere since this copy was made; run this on the \
     latest `last.toml` from the servers' data folders, with the `[etcd]` table that `use-etcd` \
     last wrote. If that etcd is gone for good, first delete the key that the map left behind";
+const IS_OVERTAKEN: &str = "another `use-etcd` has moved the map out of that etcd; if it was \
+    interrupted, run that one again. If no etcd takes changes even then, and no `use-etcd` is \
+    running, delete the map's key in the one that is to have the map, and run this again";
 const MAY_BE_CLOSED: &str = "The former etcd may be closed already, so run this again. If that \
     keeps failing there, stop it first, and keep it stopped";
 const STAYS_CLOSED: &str = "The former etcd stays closed, since the new one may have the map, so \
@@ -23,6 +27,13 @@ const STAYS_CLOSED: &str = "The former etcd stays closed, since the new one may 
     the nodes";
 /// Takes the place of a server's name, for the records that come from a former home.
 const CARRIER: &str = "use-etcd";
+
+/// A home that the map has left.
+struct Closed {
+    old: MapSource,
+    /// The tag of the only closed head that this may open again. Any other was closed later.
+    replaces: Option<String>,
+}
 
 impl MapSource {
     /// Puts a file's map in etcd, and makes the file point there. If etcd has a map already, it
@@ -42,7 +53,7 @@ impl MapSource {
         entry: EtcdEntry,
     ) -> Result<Self, Error> {
         let file = MapFile::new(path);
-        let mut own = file.load()?;
+        let own = file.load()?;
         let home = home_of(&entry);
         let is_moving = own.etcd.as_ref().is_some_and(|old| home_of(old) != home);
         let source = Self::of(ShardMap { etcd: Some(entry), ..own.clone() }, file)?;
@@ -52,59 +63,39 @@ impl MapSource {
         };
 
         let new = source.etcd().expect("it was given an etcd");
-        let (mut closed, mut left_for) = (None, None);
-        if is_moving {
-            let found = source.ask(&new)?;
-            left_for = found.moved_to().cloned();
-            let former = Self::ask_last_home(&mut own, path, &home)?;
-            // A home that the map has left is opened again only from where the map now is.
-            let old_home = own.etcd.as_ref().map(home_of);
-            let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
-            let version = |stored: &Stored| stored.map().map(|map| map.version);
-            // Nothing is closed for the sake of an etcd that takes no writes, or not this map.
-            let rehearse = |old: &Self| {
-                new.check_takes_writes()?;
-                let map = ShardMap { etcd: Some(new.entry().clone()), ..given.clone() };
-                let trial = Self::of(map, MapFile::new(path))?;
-                trial.ask(&trial.etcd().expect("it was given an etcd"))?;
-                trial.learn_copy(ShardMap::clone(&old.latest()))?;
-                trial.edit_in_etcd(check_follows, check, |_, _, map| {
-                    Ok(map.check().map(|()| true)?)
-                })
-            };
-            match former {
-                // If it is closed already, this very move was interrupted.
-                Some((old, left)) if is_open(&left) || version(&left) > version(&found) => {
-                    rehearse(&old)?;
-                    closed = Some(old.close(&own, &home)?);
-                }
-                _ if found.moved_to().is_some_and(is_elsewhere) => {
-                    return Err(invalid(HAS_MOVED_ON.into()));
-                }
-                // A steward would refill an empty one.
-                Some((_, left)) if left.map().is_none() => {
-                    rehearse(&source)?;
-                    let mut map = ShardMap::clone(&source.latest());
-                    map.etcd.clone_from(&own.etcd);
-                    closed = Some(Self::of(map.clone(), MapFile::new(path))?.close(&map, &home)?);
-                }
-                former => closed = former.map(|it| it.0).filter(|_| !is_open(&found)),
-            }
-        }
+        let found = source.ask(&new)?;
+        // Now, so that the operator's word comes after it. Whoever takes a warrant looks again.
+        drop(source.notice_restore(&new));
+        // Nothing is closed for the sake of an etcd that takes no writes, or not this map.
+        let rehearse = |old: &Self| {
+            new.check_takes_writes()?;
+            let map = ShardMap { etcd: Some(new.entry().clone()), ..given.clone() };
+            let trial = Self::of(map, MapFile::new(path))?;
+            trial.ask(&trial.etcd().expect("it was given an etcd"))?;
+            trial.learn_copy(ShardMap::clone(&old.latest()))?;
+            let accept = |_: &_, _: &_, map: &Arc<ShardMap>| Ok(map.check().map(|()| true)?);
+            trial.edit_in_etcd(check_follows, check, accept).map(drop)
+        };
+        let closed = match is_moving {
+            true => source.close_last_home(own, &new, &found, rehearse)?,
+            false => None,
+        };
         // The two may be one etcd under two names, which this opens again.
-        let carried = closed.iter().try_for_each(|old| {
+        let carried = closed.iter().try_for_each(|Closed { old, .. }| {
             source.learn_copy(ShardMap::clone(&old.latest()))?;
             // First, since a server that finds the map there believes the record beside it.
-            match &old.etcd().expect("the map lived in etcd").all_reached()?[..] {
+            let old = old.etcd().expect("the map lived in etcd");
+            source.carry_seals(&old, &new, survey)?;
+            match &old.all_reached()?[..] {
                 [] => Ok(()),
                 entries => new.add_reached(CARRIER, entries),
             }
         });
+        let replaces = closed.as_ref().and_then(|it| it.replaces.as_deref()).unwrap_or(found.tag());
         let stored = carried.and_then(|()| {
             source.edit_in_etcd(check_follows, check, |etcd, before, map| match is_moving {
-                // Another command has finished this move meanwhile, and a third has moved on.
-                true if leads_past(before, &home) && before.moved_to() != left_for.as_ref() => {
-                    Err(invalid(HAS_MOVED_ON.into()))
+                true if leads_past(before, &home) && before.tag() != replaces => {
+                    Err(invalid(IS_OVERTAKEN.into()))
                 }
                 true => etcd.swap_home(before, map, None),
                 false => etcd.swap(before, map, false),
@@ -115,6 +106,48 @@ impl MapSource {
             error => error,
         })?;
         source.rewrite_file(&stored).map(|()| source)
+    }
+
+    /// Closes the home that `own` leads to, for the `new` one in which this source has `found` that.
+    /// It returns `None` if there is nothing to carry over.
+    fn close_last_home(
+        &self,
+        mut own: ShardMap,
+        new: &Etcd,
+        found: &Stored,
+        rehearse: impl Fn(&Self) -> Result<(), Error>,
+    ) -> Result<Option<Closed>, Error> {
+        let (path, home) = (&self.0.file.path, home_of(new.way()));
+        let former = Self::ask_last_home(&mut own, path, &home)?;
+        // A home that the map has left is opened again only from where the map now is.
+        let old_home = own.etcd.as_ref().map(home_of);
+        let is_elsewhere = |it: &EtcdEntry| *it != home && Some(it) != old_home.as_ref();
+        let is_its_turn = former.as_ref().is_some_and(|it| it.1.replaces() == Some(found.tag()));
+        let version = |stored: &Stored| stored.map().map(|map| map.version);
+        let ask_new = || self.ask(new);
+        match former {
+            // If it is closed already, this very move was interrupted.
+            Some((old, left)) if is_open(&left) || version(&left) > version(found) => {
+                rehearse(&old)?;
+                old.close(&own, &home, ask_new).map(Some)
+            }
+            _ if found.moved_to().is_some_and(is_elsewhere) && !is_its_turn => {
+                Err(invalid(HAS_MOVED_ON.into()))
+            }
+            // A steward would refill an empty one.
+            Some((_, left)) if left.map().is_none() => {
+                rehearse(self)?;
+                let map = ShardMap { etcd: own.etcd, ..ShardMap::clone(&self.latest()) };
+                Self::of(map.clone(), MapFile::new(path))?.close(&map, &home, ask_new).map(Some)
+            }
+            Some((_, left)) if found.replaces() == Some(left.tag()) => {
+                Err(invalid(IS_OVERTAKEN.into()))
+            }
+            Some((old, left)) if !is_open(found) => {
+                Ok(Some(Closed { old, replaces: left.replaces().map(String::from) }))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn rewrite_file(&self, stored: &ShardMap) -> Result<(), Error> {
@@ -164,21 +197,31 @@ impl MapSource {
     }
 
     /// Leaves the map itself as it is. Fails if neither it nor `own` comes from the other.
-    fn close(self, own: &ShardMap, new_home: &EtcdEntry) -> Result<Self, Error> {
+    fn close(
+        self,
+        own: &ShardMap,
+        new_home: &EtcdEntry,
+        ask_new: impl Fn() -> Result<Stored, Error>,
+    ) -> Result<Closed, Error> {
         let check = |stored: &mut ShardMap| match stored.version > own.version || stored == own {
             true => check_unedited(own, stored),
             false => check_follows(own, Some(stored)),
         };
-        let closed =
-            self.edit_in_etcd(check_follows, check, |etcd, before, map| {
-                match leads_past(before, new_home) {
-                    true => Err(invalid(HAS_MOVED_ON.into())),
-                    false => etcd.swap_home(before, map, Some(new_home)),
-                }
-            });
+        let mut replaces = None;
+        let closed = self.edit_in_etcd(check_follows, check, |etcd, before, map| {
+            if leads_past(before, new_home) {
+                return Err(invalid(HAS_MOVED_ON.into()));
+            }
+            // Read after `before`, so that if the swap succeeds, the map was still here by then.
+            let tag = match before.replaces() {
+                Some(tag) => tag.to_owned(),
+                None => ask_new()?.tag().to_owned(),
+            };
+            etcd.swap_home(before, map, Some((new_home, replaces.insert(tag))))
+        });
         match closed {
             Err(Error::Etcd(text)) => Err(Error::Etcd(format!("{text}. {MAY_BE_CLOSED}"))),
-            result => result.map(|_| self),
+            result => result.map(|_| Closed { old: self, replaces }),
         }
     }
 }

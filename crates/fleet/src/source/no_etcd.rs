@@ -1,5 +1,6 @@
 //! Takes the place of the `etcd` module in a build without that feature. No client can be made.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -17,6 +18,18 @@ pub(super) struct Stored {}
 
 impl Stored {
     pub(super) fn is_unchecked(&self) -> bool {
+        false
+    }
+
+    pub(super) fn tag(&self) -> &'static str {
+        ""
+    }
+
+    pub(super) fn replaces(&self) -> Option<&str> {
+        None
+    }
+
+    pub(super) fn was_seen_since(&self, _: i64) -> bool {
         false
     }
 
@@ -74,7 +87,7 @@ impl Etcd {
         &self,
         _: &Stored,
         _: &Arc<ShardMap>,
-        _: Option<&EtcdEntry>,
+        _: Option<(&EtcdEntry, &str)>,
     ) -> Result<bool, Error> {
         match self.never {}
     }
@@ -84,6 +97,22 @@ impl Etcd {
     }
 
     pub(super) fn all_reached(&self) -> Result<Vec<(u64, Checkpoint)>, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn seals(&self, _: &[String]) -> Result<BTreeMap<String, bool>, Error> {
+        match self.never {}
+    }
+
+    pub(super) fn place_seal(&self, _: &str, _: bool) -> Result<(), Error> {
+        match self.never {}
+    }
+
+    pub(super) fn note_gap(&self, _: &str, _: &Error) -> Result<(), Error> {
+        match self.never {}
+    }
+
+    pub(super) fn check_stamp(&self, _: impl FnOnce() -> Result<(), Error>) -> Result<i64, Error> {
         match self.never {}
     }
 

@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
-use std::thread::{Builder, sleep};
+use std::thread::{Builder, scope, sleep};
 use std::time::{Duration, Instant};
 
 use oncue_cache::ShardMap;
 
 use super::MapSource;
+use super::etcd::Etcd;
 use crate::Error;
 
 const PAUSE: Duration = Duration::from_millis(200);
@@ -75,17 +76,44 @@ impl MapSource {
         answers.iter().find_map(note)
     }
 
-    /// The map as etcd has it now. One that is empty, behind or unchecked says nothing.
+    /// The map as etcd has it now. One that is empty, behind, restored or unchecked says nothing.
     fn read_home(&self) -> Option<Arc<ShardMap>> {
-        let (_, stored) = self.ask_home().ok()?;
-        stored.map().filter(|&map| !stored.is_unchecked() && *map == self.latest()).cloned()
+        let etcd = self.etcd()?;
+        // Side by side, since a warrant has no time for two trips to a distant etcd.
+        let ((home, stored), stamped_at) = scope(|scope| {
+            let check = Builder::new().spawn_scoped(scope, || self.notice_restore(&etcd)).ok()?;
+            self.ask_home().ok().zip(check.join().ok()?.ok())
+        })?;
+        let is_sound = Arc::ptr_eq(&home, &etcd)
+            && stored.was_seen_since(stamped_at)
+            && !stored.is_unchecked();
+        stored.map().filter(|&map| is_sound && *map == self.latest()).cloned()
+    }
+
+    /// Marks the map of a restored etcd as unchecked, like a refill. Returns the revision from which
+    /// readings would show that.
+    pub(super) fn notice_restore(&self, etcd: &Etcd) -> Result<i64, Error> {
+        etcd.check_stamp(|| {
+            let stored = self.ask(etcd)?;
+            match stored.map().filter(|_| stored.moved_to().is_none()) {
+                Some(map) if !etcd.swap(&stored, map, true)? => {
+                    Err(Error::Etcd("the map has just changed; try again".into()))
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// So that a restore is checked while the servers are up, and not once a pair needs etcd.
+    pub(crate) fn look_for_restore(&self) {
+        drop(self.etcd().map(|etcd| self.notice_restore(&etcd)));
     }
 
     /// Advice for an operator, if etcd's map was unchecked when it last answered. Whoever refills
     /// etcd may be an overruled pair, which must not take its own word for a warrant.
     pub fn unchecked_refill(&self) -> Option<String> {
-        let advice = "etcd was refilled, and gives no warrants until a steward hears more \
-            servers; if this is the latest map, run `oncue cluster use-etcd` on it";
+        let advice = "etcd was refilled or restored, and gives no warrants until a steward hears \
+            more servers; if this is the latest map, run `oncue cluster use-etcd` on it";
         self.etcd()?.was_unchecked().then(|| advice.into())
     }
 

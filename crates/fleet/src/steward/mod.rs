@@ -234,6 +234,9 @@ impl Steward {
             }
             Ok(())
         });
+        if result.is_ok() {
+            self.source.look_for_restore();
+        }
         if result.is_ok() && is_made {
             deeds.iter().for_each(plan::Deed::log);
         }

@@ -1,10 +1,13 @@
 //! Who can tell a pair that it has not been overruled.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_channel::mpsc;
+use futures_lite::StreamExt;
 use futures_util::future::join_all;
-use oncue::{Client, ErrorKind, Outcome};
+use oncue::{Buffer, Client, ErrorKind, Outcome, Sink};
 use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
 
 use super::cuts::Pair;
@@ -62,7 +65,7 @@ pub(super) async fn shards_without_warrants(
         if pairs.is_empty() || age > INQUIRY_TIME + time {
             break;
         }
-        pause().await;
+        pause(client).await;
     }
     let explain = |(_, Pair { shard, servers: [one, other] }): (u64, Pair<'_>)| {
         format!(
@@ -74,12 +77,16 @@ pub(super) async fn shards_without_warrants(
     pairs.into_iter().map(explain).collect()
 }
 
-/// The caller's executor may have no timer, and must not be blocked.
-async fn pause() {
-    let (sender, ended) = futures_channel::oneshot::channel::<()>();
-    drop(std::thread::Builder::new().spawn(move || {
-        std::thread::sleep(POLL_INTERVAL);
-        drop(sender);
-    }));
-    let _ = ended.await;
+/// The caller's executor may have no timer, and must not be blocked, so the host keeps this one.
+async fn pause(client: &Client) {
+    struct Alarm(mpsc::Sender<()>);
+    impl Sink for Alarm {
+        fn finish(&self, _: u64, _: Outcome<Buffer>) {
+            self.0.clone().close_channel();
+        }
+    }
+    let (alarm, mut ended) = mpsc::channel(0);
+    if client.start_timer(oncue::now() + POLL_INTERVAL, Arc::new(Alarm(alarm)), 0) {
+        ended.next().await;
+    }
 }

@@ -128,9 +128,10 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
         }
         Ok(())
     })?;
-    let [reporter, checker, holder] = [(); 3].map(|()| running.clone());
+    let [reporter, sealer, checker, holder] = [(); 4].map(|()| running.clone());
     let unwitnessed = move || reporter.wait().server.unwitnessed_entries();
-    started.source.keep_entries(started.name.clone(), unwitnessed, move |kept| {
+    let serves = move || sealer.wait().server.serves_every_shard();
+    started.source.keep_entries(started.name.clone(), unwitnessed, serves, move |kept| {
         checker.wait().server.hold_against(kept)
     })?;
     started.source.keep_warranting(started.name.clone(), move |read| {

@@ -146,3 +146,22 @@ fn a_pair_takes_no_warrant_from_its_own_refill_until_a_recorder_has_been_heard()
     story.stop(3, SIGKILL);
     story.outlast_warrants();
 }
+
+#[test]
+fn a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard() {
+    let Some(mut story) = begin("4") else { return };
+    let snapshot = story.folder.path().join("snapshot");
+    assert!(story.etcdctl(&["snapshot", "save", snapshot.to_str().unwrap()]).status.success());
+    let etcd = story.cluster.nodes.etcd.clone().unwrap();
+    story.signal_etcd(SIGKILL);
+    (2..4).for_each(|server| story.stop(server, SIGKILL));
+    wait_until("etcd is gone", || crate::support::is_gone(etcd.pid));
+    let _etcd = crate::etcd::restored_etcd(&snapshot, &etcd.url);
+    std::thread::sleep(WARRANT_WAIT);
+    story.assert_stands_still_for(story.cluster.connect(0));
+    story.restart(3, Kept);
+    let head = || crate::support::printed(story.etcdctl(&["get", "/oncue/map"]));
+    wait_until("it is checked", || !head().contains("is_unchecked"));
+    story.stop(3, SIGKILL);
+    story.outlast_warrants();
+}

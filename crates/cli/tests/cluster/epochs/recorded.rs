@@ -14,9 +14,11 @@ use oncue_rig::DiskState::{self, Empty, Kept, Old};
 use oncue_testing::{Need, require, wait_until};
 
 use super::Story;
-use crate::support::{Cluster, is_frozen, oncue, signal};
+use crate::secure_etcd::{BY_CERTIFICATE, SecureEtcd};
+use crate::support::{Cluster, is_frozen, oncue, printed, signal};
 
 const ONE_SHARD: [&str; 4] = ["--shards", "1", "--servers", "4"];
+const SEALS: &str = "/data/seals/";
 const BEHIND: &str = "the stewards recorded saved writes that none of its running replicas has";
 
 impl Story {
@@ -140,6 +142,7 @@ fn the_record_in_etcd_moves_with_the_map() {
         let mut story = save_without_the_third(&["--shards", "1", "--etcd"]);
         if moves_first {
             story.move_map();
+            story.await_gap(false);
         }
         save_until_etcd_has_recorded(&mut story);
         (0..2).for_each(|server| story.stop(server, SIGKILL));
@@ -174,7 +177,6 @@ fn the_status_says_that_a_full_etcd_records_nothing() {
 }
 
 #[test]
-#[ignore = "known bug: a-full-etcd-records-nothing"]
 fn two_old_disks_give_no_answer_although_etcd_is_full() {
     let Some((mut story, _etcd)) = require(Need::Etcd).then(begin_with_a_full_etcd) else { return };
     (0..2).for_each(|server| story.freeze_and_copy(server));
@@ -183,6 +185,88 @@ fn two_old_disks_give_no_answer_although_etcd_is_full() {
     std::thread::sleep(super::STANDSTILL);
     cut_power(&mut story, [Old, Old, Kept]);
     (0..3).for_each(|_| story.assert_stands_still());
+}
+
+impl Story {
+    fn await_gap(&self, is_open: bool) {
+        let source = MapSource::open(self.cluster.map.as_ref(), None).unwrap();
+        wait_until("the record says whether it is whole", || match source.kept_entries() {
+            Ok(_) => !is_open,
+            Err(error) => is_open && error.to_string().contains(SEALS),
+        });
+    }
+
+    fn make_room_in_etcd(&self) {
+        let answer = printed(self.etcdctl(&["del", "x", "-w", "fields"]));
+        let revision = answer.lines().find_map(|it| it.strip_prefix("\"Revision\" : ")).unwrap();
+        for words in [&["compact", "--physical", revision][..], &["defrag"], &["alarm", "disarm"]] {
+            printed(self.etcdctl(words));
+        }
+    }
+}
+
+#[test]
+fn sound_disks_go_on_once_a_full_etcd_has_caught_up_or_an_operator_has_spoken() {
+    for has_room_first in [true, false] {
+        let Some((mut story, _etcd)) = require(Need::Etcd).then(begin_with_a_full_etcd) else {
+            return;
+        };
+        story.save("k", "second");
+        story.await_gap(true);
+        if has_room_first {
+            story.make_room_in_etcd();
+            story.await_gap(false);
+        }
+        cut_power(&mut story, [Kept; 3]);
+        if !has_room_first {
+            story.make_room_in_etcd();
+            (0..3).for_each(|_| story.assert_stands_still());
+            assert!(String::from_utf8_lossy(&story.run("cluster status").stdout).contains(SEALS));
+            printed(story.etcdctl(&["del", "--prefix", "/new/data/seals/"]));
+        }
+        story.assert_all_are_read();
+    }
+}
+
+#[test]
+fn a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer() {
+    for follows in [false, true] {
+        let Some(new) = SecureEtcd::start() else { return };
+        let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
+        story.stop(2, SIGKILL);
+        fs::copy(&story.cluster.map, new.path("map.toml")).unwrap();
+        fs::copy(story.folder.path().join("secret"), new.path("secret")).unwrap();
+        printed(new.use_etcd(&format!("{} {BY_CERTIFICATE}", new.url)));
+        (0..2).for_each(|server| story.freeze_and_copy(server));
+        (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+        story.save("k", "second");
+        if !follows {
+            (0..2).for_each(|server| story.stop(server, SIGKILL));
+        }
+        ShardMap::load(&new.path("map.toml")).unwrap().save(story.cluster.map.as_ref()).unwrap();
+        if follows {
+            story.await_gap(false);
+            cut_power(&mut story, [Kept; 3]);
+            story.assert_all_are_read();
+        } else {
+            cut_power(&mut story, [Old, Old, Kept]);
+            (0..3).for_each(|_| story.assert_stands_still());
+        }
+    }
+}
+
+/// No server has followed the move, and none can say so afterwards.
+#[test]
+fn three_servers_that_stop_for_the_login_of_a_new_etcd_need_no_operator() {
+    let Some(new) = SecureEtcd::start() else { return };
+    let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
+    fs::copy(&story.cluster.map, new.path("map.toml")).unwrap();
+    fs::copy(story.folder.path().join("secret"), new.path("secret")).unwrap();
+    printed(new.use_etcd(&format!("{} {BY_CERTIFICATE}", new.url)));
+    (0..3).for_each(|server| story.stop(server, SIGKILL));
+    fs::copy(new.path("map.toml"), &story.cluster.map).unwrap();
+    cut_power(&mut story, [Kept; 3]);
+    story.assert_all_are_read();
 }
 
 #[test]
@@ -195,7 +279,7 @@ fn a_power_cut_just_after_a_cache_is_added_to_a_new_cluster_stops_no_shard() {
     assert!(cluster.nodes.servers.iter().all(|it| !it.data_dir.join("records-lost").exists()));
     let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
     let mut story = Story { restarted: Vec::new(), pids, saved: <_>::default(), cluster, folder };
-    crate::support::printed(story.run("cache add more --shards 3"));
+    printed(story.run("cache add more --shards 3"));
     (0..5).for_each(|server| story.stop(server, SIGKILL));
     (0..5).for_each(|server| story.reboot(server, Kept));
     (0..5).for_each(|server| story.await_ready(server));
@@ -214,7 +298,7 @@ fn an_idle_shard_is_recorded_again_when_etcd_has_lost_its_record() {
         let mut delete = std::process::Command::new("etcdctl");
         delete.args(["--endpoints", &story.cluster.nodes.etcd.as_ref().unwrap().url]);
         delete.args(["del", "--prefix", "/oncue/map/data/reached/"]);
-        assert_ne!(crate::support::printed(delete.output().unwrap()).trim(), "0");
+        assert_ne!(printed(delete.output().unwrap()).trim(), "0");
     }
 }
 

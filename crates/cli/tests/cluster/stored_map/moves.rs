@@ -1,7 +1,5 @@
 //! Moves of the map that fail, race or follow one another, and an etcd that is far away.
 
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,34 +18,7 @@ const ENTRY: &str = "[1, [[1, 1, 1], 0, 1, [0, 0, 0, 0, 0, 0, 0, 0]]]";
 /// In the head of a closed home.
 const MARK: &str = r#""moved_to":{"#;
 
-impl Etcd {
-    /// The URL of a proxy, which asks `passes` about all that it reads from either side.
-    fn filter(&self, passes: impl Fn(&str) -> bool + Clone + Send + 'static) -> String {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let address = self.url.replace("http://", "");
-        let pass_on = move |mut from: TcpStream, mut to: TcpStream| {
-            let (passes, mut bytes) = (passes.clone(), vec![0; 1 << 16]);
-            thread::spawn(move || {
-                while let Ok(count @ 1..) = from.read(&mut bytes) {
-                    if passes(&String::from_utf8_lossy(&bytes[..count])) {
-                        drop(to.write_all(&bytes[..count]));
-                    }
-                }
-            })
-        };
-        thread::spawn(move || -> io::Result<()> {
-            loop {
-                let (near, far) = (listener.accept()?.0, TcpStream::connect(&address)?);
-                pass_on(near.try_clone()?, far.try_clone()?);
-                pass_on(far, near);
-            }
-        });
-        url
-    }
-}
-
-fn begin(servers: u16) -> Option<(Etcd, Arc<ShardMap>)> {
+pub(super) fn begin(servers: u16) -> Option<(Etcd, Arc<ShardMap>)> {
     let etcd = Etcd::start()?;
     let map = etcd.store(&fleet(servers)).latest();
     Some((etcd, map))
@@ -118,7 +89,6 @@ fn a_file_follows_a_finished_move_without_a_write() {
 }
 
 #[test]
-#[ignore = "known bug: crossing-moves-leave-two-homes"]
 fn a_move_back_that_crosses_a_repeated_move_leaves_one_home() {
     static IS_DUE: AtomicBool = AtomicBool::new(false);
     let Some((etcd, map)) = begin(4) else { return };
@@ -137,6 +107,27 @@ fn a_move_back_that_crosses_a_repeated_move_leaves_one_home() {
     IS_DUE.store(true, SeqCst);
     let is_back = move_to(&own, &first, "/first").is_ok_and(|it| set_repair(&it, 1).is_ok());
     assert_ne!(is_back, set_repair(&second, 2).is_ok());
+}
+
+#[test]
+fn an_interrupted_move_back_is_finished_by_its_repetition_and_by_no_other() {
+    static IS_CUT: AtomicBool = AtomicBool::new(false);
+    for keys in [&["/second"][..], &["/second", "/third"]] {
+        let Some((etcd, map)) = begin(4) else { return };
+        let [own, stale] = [(); 2].map(|()| etcd.copy(&map, &etcd.url).0);
+        let first = etcd.filter(|text| {
+            !IS_CUT.load(SeqCst) || !text.contains("read_format") || text.contains(MARK)
+        });
+        move_to(&own, &first, "/first").unwrap();
+        std::fs::copy(&own, &stale).unwrap();
+        let others = Vec::from_iter(keys.iter().map(|key| move_to(&own, &etcd.url, key).unwrap()));
+        IS_CUT.store(true, SeqCst);
+        assert!(move_to(&own, &first, "/first").is_err());
+        IS_CUT.store(false, SeqCst);
+        assert!(keys.iter().all(|key| move_to(&stale, &etcd.url, key).is_err()));
+        set_repair(&move_to(&own, &first, "/first").unwrap(), 1).unwrap();
+        assert!(others.iter().all(|it| set_repair(it, 2).is_err()));
+    }
 }
 
 #[test]
@@ -196,7 +187,12 @@ fn a_copy_that_names_the_first_of_three_homes_refills_the_last() {
 /// Starts a server's recording, with no follower, and waits for its key in the home `/new`.
 fn await_record(etcd: &Etcd, server: &MapSource) {
     server
-        .keep_entries("s0".into(), || vec![serde_json::from_str(ENTRY).unwrap()], |_| Ok(()))
+        .keep_entries(
+            "s0".into(),
+            || vec![serde_json::from_str(ENTRY).unwrap()],
+            || true,
+            |_| Ok(()),
+        )
         .unwrap();
     wait_until("it is recorded", || !etcd.run("get --keys-only /new/data/reached/s0").is_empty());
 }
@@ -236,7 +232,7 @@ fn a_silent_new_home_holds_up_no_record_in_the_old_one() {
     MapSource::move_to_etcd(&etcd.copy(&map, &etcd.url).0, entry).unwrap();
     IS_SILENT.store(true, SeqCst);
     let entries = || vec![serde_json::from_str(ENTRY).unwrap()];
-    server.keep_entries("s0".into(), entries, |_| Ok(())).unwrap();
+    server.keep_entries("s0".into(), entries, || true, |_| Ok(())).unwrap();
     wait_until("the closed home has it", || {
         assert!(TRIED.load(SeqCst) < MEMBERS, "it waits for each member of the new one");
         etcd.count_keys("data/reached") > 0
@@ -253,7 +249,7 @@ fn what_a_server_records_while_it_cannot_follow_a_move_is_not_lost() {
     IS_REACHED.store(false, SeqCst);
     let entries =
         || Vec::from_iter((!IS_REACHED.load(SeqCst)).then(|| serde_json::from_str(ENTRY).unwrap()));
-    server.keep_entries("s0".into(), entries, |_| Ok(())).unwrap();
+    server.keep_entries("s0".into(), entries, || true, |_| Ok(())).unwrap();
     wait_until("the closed home has it", || etcd.count_keys("data/reached") > 0);
     IS_REACHED.store(true, SeqCst);
     assert_eq!(moved.kept_entries().unwrap().len(), 1);
@@ -283,7 +279,6 @@ fn a_distant_etcd_is_not_connected_to_without_end() {
 }
 
 #[test]
-#[ignore = "known bug: a-restored-etcd-warrants-an-overruled-pair"]
 fn an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant() {
     let Some((etcd, map)) = begin(4) else { return };
     let (pair, backup) = (etcd.open(&map), etcd.run(&format!("get {KEY} --print-value-only")));

@@ -46,7 +46,11 @@ pub(super) struct Head {
     /// Where the map lives now, as endpoints and a key. Here it may then only be read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) moved_to: Option<EtcdEntry>,
-    /// The map was put back from one process's memory, and may lack an epoch that others know.
+    /// The tag of the head which that home had then, or no text if it had none. Of two homes that
+    /// name each other, this tells which was closed last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) replaces: Option<String>,
+    /// The map is from a backup or one process's memory, and may lack an epoch that others know.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_unchecked: bool,
 }
@@ -158,7 +162,7 @@ fn contents(map: &ShardMap) -> Vec<u8> {
     to_json(&ShardMap { etcd: None, ..map.clone() })
 }
 
-fn to_json(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn to_json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("its keys are numbers and strings")
 }
 

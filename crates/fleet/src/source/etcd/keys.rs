@@ -15,6 +15,19 @@ impl Keys {
         format!("{}/data/reached", self.head)
     }
 
+    pub(super) fn stamp(&self) -> String {
+        format!("{}/data/stamp", self.head)
+    }
+
+    pub(super) fn seals(&self) -> String {
+        format!("{}/data/seals", self.head)
+    }
+
+    /// That the server has a seal, and that it is intact.
+    pub(super) fn seal(&self, server: &str) -> [String; 2] {
+        ["placed", "intact"].map(|fact| format!("{}/{fact}/{server}", self.seals()))
+    }
+
     pub(super) fn replaced(&self, note: &str) -> String {
         format!("{}/data/replaced/{note}", self.head)
     }

@@ -7,6 +7,8 @@
 //! KEY/data/snapshots/ID/PIECE  the whole map, as of some version
 //! KEY/data/reached/SERVER      no part of the map: how far the shards that it led have come
 //! KEY/data/replaced/HASH       nor is this: that one server was to replace another
+//! KEY/data/seals/FACT/SERVER   nor these: whether its key under `reached` lacks anything
+//! KEY/data/stamp               nor this: how far etcd's own log had come
 //! ```
 //!
 //! A version exists once a transaction has replaced the head. Followers watch only the head, so
@@ -17,6 +19,7 @@ mod history;
 mod keys;
 mod reached;
 mod read;
+mod stamp;
 mod write;
 
 use std::sync::Arc;
@@ -64,8 +67,23 @@ impl Stored {
         self.head.as_ref()?.0.moved_to.as_ref()
     }
 
+    /// A head that lacks its other keys has been put back by hand, for all that anybody knows.
     pub(super) fn is_unchecked(&self) -> bool {
-        self.head.as_ref().is_some_and(|(head, _)| head.is_unchecked)
+        self.lacks_data || self.head.as_ref().is_some_and(|(head, _)| head.is_unchecked)
+    }
+
+    /// Names this head among all that its key has had. It is empty if there is none.
+    pub(super) fn tag(&self) -> &str {
+        self.head.as_ref().map_or("", |(_, tag)| tag)
+    }
+
+    /// The [tag](Self::tag) that the next home had when this one was closed.
+    pub(super) fn replaces(&self) -> Option<&str> {
+        self.head.as_ref()?.0.replaces.as_deref()
+    }
+
+    pub(super) fn was_seen_since(&self, revision: i64) -> bool {
+        self.seen_at >= revision
     }
 
     /// The head, if a change can be added to what it names.

@@ -1,14 +1,17 @@
 //! Each server's key of how far its shards had come, when they last ran without a replica.
+//!
+//! A server's *seal* says whether that key lacks anything. It is two keys, and deleting one of them
+//! breaks it, since that is all that a full etcd will do.
 
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use oncue_etcd::api::{Keys, Step, Txn};
+use oncue_etcd::api::{KeyValue, Keys, Step, Txn};
 use oncue_store::{Checkpoint, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::Etcd;
 use super::history::History;
+use super::{Etcd, FULL};
 use crate::Error;
 
 #[derive(Serialize, Deserialize)]
@@ -41,16 +44,53 @@ impl Etcd {
     }
 
     pub(in crate::source) fn all_reached(&self) -> Result<Vec<(u64, Checkpoint)>, Error> {
-        let keys = Keys::under(&self.keys.reached());
+        let pairs = self.list(&self.keys.reached())?;
+        let all = pairs.iter().filter_map(|pair| decode::<Reached>(&pair.value).ok());
+        Ok(all.flat_map(|it| it.by_shard).collect())
+    }
+
+    /// For each of these servers that has a seal, whether it is intact.
+    pub(in crate::source) fn seals(
+        &self,
+        servers: &[String],
+    ) -> Result<BTreeMap<String, bool>, Error> {
+        let pairs = if servers.is_empty() { Vec::new() } else { self.list(&self.keys.seals())? };
+        let exists = |key: String| pairs.iter().any(|pair| pair.key == key.as_bytes());
+        let read = |server: &String| {
+            let [is_placed, is_intact] = self.keys.seal(server).map(exists);
+            is_placed.then(|| (server.clone(), is_intact))
+        };
+        Ok(servers.iter().filter_map(read).collect())
+    }
+
+    pub(in crate::source) fn place_seal(&self, server: &str, is_intact: bool) -> Result<(), Error> {
+        let [placed, intact] = self.keys.seal(server);
+        let state = match is_intact {
+            true => Step::put(&intact, "", None),
+            false => Step::delete(Keys::one(intact)),
+        };
+        self.transact(&Txn::new([], [Step::put(&placed, "", None), state])).map(drop)
+    }
+
+    /// Breaks the server's seal if `error` is that of a full etcd. Any other may be over at once.
+    pub(in crate::source) fn note_gap(&self, server: &str, error: &Error) -> Result<(), Error> {
+        let [_, intact] = &self.keys.seal(server);
+        match error {
+            Error::Etcd(text) if text.contains(FULL) => {
+                self.call(async |client| client.delete(Keys::one(intact)).await)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<KeyValue>, Error> {
         // Until a map has been converted, a user may have the right to read only its one key.
         let has_one_key = self.known.lock().head.is_none();
-        let pairs = self.call(async |client| match client.get(keys.clone()).await {
+        self.call(async |client| match client.get(Keys::under(folder)).await {
             Err(error) if has_one_key && error.message().contains("permission denied") => {
                 Ok(Vec::new())
             }
             listing => listing.map(|it| it.pairs),
-        })?;
-        let all = pairs.iter().filter_map(|pair| decode::<Reached>(&pair.value).ok());
-        Ok(all.flat_map(|it| it.by_shard).collect())
+        })
     }
 }

@@ -38,24 +38,25 @@ impl Etcd {
         self.write(before, map, None, is_unchecked)
     }
 
-    /// The same, but it also closes the map to changes if it has `moved_to` another etcd, and
-    /// otherwise opens it. The operator's word counts as a check of the map.
+    /// The same, but it also closes the map to changes if it is given the next home and that one's
+    /// tag, and otherwise opens it. The operator's word counts as a check of the map.
     pub(in crate::source) fn swap_home(
         &self,
         before: &Stored,
         map: &Arc<ShardMap>,
-        moved_to: Option<&EtcdEntry>,
+        next_home: Option<(&EtcdEntry, &str)>,
     ) -> Result<bool, Error> {
-        self.write(before, map, moved_to, false)
+        self.write(before, map, next_home, false)
     }
 
     fn write(
         &self,
         before: &Stored,
         map: &Arc<ShardMap>,
-        moved_to: Option<&EtcdEntry>,
+        next_home: Option<(&EtcdEntry, &str)>,
         is_unchecked: bool,
     ) -> Result<bool, Error> {
+        let (moved_to, replaces) = next_home.unzip();
         let head = before.sound_head().map(|(head, _)| head);
         let (mut history, ended) = history_after(before);
         let is_there = before.map() == Some(map)
@@ -107,6 +108,7 @@ impl Etcd {
             snapshot,
             history,
             moved_to: moved_to.cloned(),
+            replaces: replaces.map(String::from),
             is_unchecked,
         };
         head.history.written_bytes += (head.to_value(&change).len() + change.len()) as u64;

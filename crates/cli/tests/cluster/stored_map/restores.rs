@@ -1,0 +1,66 @@
+//! Which etcds give warrants once they are back.
+
+use std::fs;
+use std::process::Command;
+use std::sync::mpsc::{Receiver, sync_channel};
+
+use oncue_fleet::MapSource;
+use oncue_testing::wait_until;
+
+use super::moves::begin;
+use crate::etcd::{restored_etcd, set_repair};
+use crate::support::printed;
+
+/// Whether each reading gives one, from when etcd answers.
+fn warrants(pair: &MapSource) -> Receiver<bool> {
+    wait_until("etcd is up", || pair.refresh().is_ok());
+    let (report, reports) = sync_channel(0);
+    let renew = move |read: &dyn Fn() -> Option<_>| {
+        if report.send(read().is_some()).is_err() {
+            loop {
+                std::thread::park();
+            }
+        }
+    };
+    pair.keep_warranting("s0".into(), renew).unwrap();
+    reports
+}
+
+#[test]
+fn a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check() {
+    for restarts in 0..3 {
+        let Some((mut etcd, map)) = begin(4) else { return };
+        for _ in 0..restarts {
+            etcd.process.restart().unwrap();
+            let given = warrants(&etcd.open(&map));
+            wait_until("it gives one", || given.recv().unwrap());
+        }
+        let snapshot = etcd.folder.path().join("snapshot");
+        etcd.run(&format!("snapshot save {}", snapshot.display()));
+        // For all that the pair knows, this change is a `trust`.
+        set_repair(&etcd.open(&map), 1).unwrap();
+        etcd.process.kill();
+        etcd.process = restored_etcd(&snapshot, &etcd.url);
+        let given = warrants(&etcd.open(&map));
+        assert!(given.iter().take(5).all(|it| !it));
+        wait_until("all can see why", || etcd.open(&map).unchecked_refill().is_some());
+        etcd.store(&map);
+        wait_until("it gives one again", || given.recv().unwrap());
+    }
+}
+
+#[test]
+#[ignore = "known bug: a-restored-etcd-warrants-an-overruled-pair"]
+fn an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant() {
+    let Some((mut etcd, map)) = begin(4) else { return };
+    let [folder, copy] = ["etcd", "copy"].map(|it| etcd.folder.path().join(it));
+    let pair = etcd.open(&map);
+    etcd.process.kill();
+    printed(Command::new("cp").arg("-a").args([&folder, &copy]).output().unwrap());
+    etcd.process.restart().unwrap();
+    wait_until("the map changes", || set_repair(&etcd.open(&map), 1).is_ok());
+    etcd.process.kill();
+    fs::remove_dir_all(&folder).and_then(|()| fs::rename(copy, folder)).unwrap();
+    etcd.process.restart().unwrap();
+    assert!(warrants(&pair).iter().take(5).all(|it| !it));
+}
