@@ -6,11 +6,19 @@
 
 **Cause.** etcd refuses the record, and a start believes the stale one. [Nobody else remembers](three-servers-forget-what-only-two-knew.md). Writes during an outage of etcd have the same gap.
 
-**Fix.** None, so this is open. `cluster status` now says that etcd is full.
+**Fix.** A full etcd still deletes. So among three servers, each keeps a *seal* of two keys there, and deletes one when a full etcd refuses a new entry. While a seal is broken, a server that starts takes no map, just as if etcd were down, so no recovery election is held.
+A server mends its own seal once it serves all its shards and has stored its entries. Otherwise an operator deletes the seals, as the log and `cluster status` say.
 
-**What was weighed.** None of these was built. A start could wait while etcd is full, but would give the same old values once the alarm had ended. A pair could refuse writes that it cannot record, but calls are promised to go on without etcd.
-A full etcd still deletes, so a pair could delete a key to say that the record is incomplete. Every recovery would then need an operator, with sound disks too, and the store has no such state yet. That is the one to try.
+| option, none of them built | why not |
+|---|---|
+| A start waits while etcd is full. | It gives the same old values once the alarm has ended. |
+| A pair refuses writes that it cannot record. | Calls are promised to go on without etcd. |
+| A gap counts as an entry beyond every log. | One restart would stop a sound running shard, and only `trust` could end that. |
+| Seals among four or five servers too. | Those have recorders, so they would wait for less gain. |
 
-**Test.** `two_old_disks_give_no_answer_although_etcd_is_full`, `the_status_says_that_a_full_etcd_records_nothing`.
+**Tests.** `two_old_disks_give_no_answer_although_etcd_is_full`, `sound_disks_go_on_once_a_full_etcd_has_caught_up_or_an_operator_has_spoken`, `the_status_says_that_a_full_etcd_records_nothing`.
 
-**Cost.** The status makes one more call to etcd.
+**Cost.** Once a replica has been away beside a full etcd, a rebooted server is unready until etcd has room. If the power fails before then, or the seal's server dies for good, starts wait for an operator, with sound disks too.
+Each of three servers reads its seal every 6.4 s. A start makes one more call, and the status two.
+
+**What is left.** The writes of the last second, those of an outage of etcd, and an etcd that was full before the seals were placed.

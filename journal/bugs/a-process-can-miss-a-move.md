@@ -1,5 +1,7 @@
 # A process can miss a move
 
+It is fixed where the third server is down at the move, and open otherwise.
+
 **How it showed.** The new etcd needed another CA and login, and servers got their file 8 s after `use-etcd`. One of the three was down. Two old disks then gave old values for all ten keys that were written meanwhile.
 
 **Who found it.** A model that tested the change which [gave each process one home](../one-home.md), on real processes.
@@ -7,6 +9,13 @@
 **Cause.** The servers could record only in the closed etcd, which nobody reads after the move. To them it is an outage of etcd, and they now log it as one. [The design](../one-home.md#what-is-left) lists the other ways to miss a move, which have no tests.
 Giving a move up loses records likewise: the new etcd is stopped first, so what servers had recorded there is not carried back. That is from reading the code.
 
-**Options.** It is open, and none of these was built. Refusing writes that cannot be recorded would make three servers depend on etcd. A server that starts could read the old etcd too, but its new file lacks that login. `use-etcd` cannot wait for the servers, since they need the file that it writes.
+**Fix.** If `use-etcd` hears only some of three servers, it breaks their [seals](a-full-etcd-records-nothing.md) in the new etcd before it puts the map there. Each mends its own once it has followed, and until then no start believes the record. Seals that were broken in the old etcd stay so.
 
-**Test.** `what_a_server_records_while_it_cannot_follow_a_move_is_not_lost` is expected to fail.
+**What failed.** Breaking the seals in every move would also cover a third that dies later. That was built. But three sound servers that were stopped, given the new file and started again then served nothing for the two minutes of the test, and would have waited for an operator.
+
+**Options.** None of these was built. Refusing writes that cannot be recorded would make three servers depend on etcd. A server that starts could read the old etcd too, but its new file lacks that login, and that etcd is to be stopped. `use-etcd` cannot wait for the servers, since they need the file that it writes.
+
+**Tests.** `a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer` is the case that showed it. `three_servers_that_stop_for_the_login_of_a_new_etcd_need_no_operator` refuted the wider fix.
+`what_a_server_records_while_it_cannot_follow_a_move_is_not_lost` is expected to fail.
+
+**Cost.** After a move beside a silent server, a rebooted one is unready until both others have followed, which those of `0be6ce6b` never do. If they stop first, starts wait for an operator.

@@ -10,4 +10,6 @@
 
 **Test.** `a_recorder_without_replicas_gives_warrants_after_a_restart_but_not_after_a_reboot`.
 
+**Cost.** A server without replicas now writes the same proof as any other. Nothing is added to a call or a write.
+
 **What is left.** After a reboot its disk may be an old copy, from before a `trust`. So it still gives no warrant until it has heard etcd or every server.

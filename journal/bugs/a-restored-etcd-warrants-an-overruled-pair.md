@@ -1,11 +1,33 @@
 # A restored etcd warrants an overruled pair
 
+It is fixed for a snapshot, and open for a copy of etcd's folder.
+
 **How it showed.** etcd was restored from a snapshot that was older than a `trust`. The overruled pair reached only etcd, and gave old values and acknowledged writes for about 6 s, until a steward refilled it. If the other stewards had restarted, that had not ended after 25 s.
 
 **Who found it.** A model that tested the change which [gave each process one home](../one-home.md), on real processes.
 
 **Cause.** The snapshot holds the pair's own map, with no mark of a refill. To a pair that was cut off since the snapshot, it looks like an etcd that has only restarted.
 
-**Options.** It is open, and none of these was built. Refusing an etcd whose cluster id has changed or whose revision has fallen misses a restore with the same members, if the pair saw no later revision. Refusing any etcd after a long silence would stop a sound pair for good after an outage of etcd, which `a_pair_serves_on_the_word_of_etcd_or_of_a_recorder_and_not_without_both` forbids.
+**Fix.** A snapshot has etcd's keys and revisions, but its Raft log begins again. So `use-etcd` and the stewards keep a *stamp* in a key: etcd's cluster id, term and log index. etcd has been restored if the id differs, the term has fallen, or the log has grown by less than the revision has.
+A server checks that beside each reading for a warrant, and a steward every 10 s. Whoever finds a restore marks the map as [a refill](../one-home.md#what-a-refill-is-worth) is marked, and only then renews the stamp. A head that lacks its other keys counts as marked too.
 
-**Test.** `an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant` is expected to fail. It puts the old head back, and restores no snapshot.
+| option | verdict |
+|---|---|
+| Refuse a new cluster id, or a revision that has fallen. | Not built. It misses a restore with the same members, if the pair saw no later revision. |
+| Refuse any etcd after a long silence. | Not built. A sound pair would not go on after an outage of etcd. |
+| Take every new term for a restore. | Built. It refused a copied folder too. But after a plain restart, etcd gave no warrant in two minutes, and it never would have. |
+| Remember the log's position in each process. | Not built. A restart forgets it, and neither a steward nor an operator could end the refusal. |
+
+**What is left.** etcd may be started on an old copy of its folder, or of its machine. Take two histories, in which the pair is cut off from all others at noon, and reaches etcd at one.
+
+1. etcd stops at noon, and starts at one.
+2. etcd's folder is copied at noon, an operator trusts the third, and at one etcd starts on the copy.
+
+etcd and the pair have the same bytes in both. The pair is promised to go on in the first, so it does in the second.
+A restored snapshot also passes if it has the same members, and has caught up with the stamp's term and index before any server looks. Where etcd refuses a user its status, only the id and the term count.
+
+**Tests.** `a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check` and `a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard` restore real snapshots. `an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant` puts a head back.
+`an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant` is expected to fail.
+
+**Cost.** Two more calls and a thread beside each reading for a warrant, and two calls after each of a steward's own. The stamp is written after an election in etcd, and when its log has grown by an eighth.
+If etcd is restored while a shard's third and all its recorders are away, its sound pair stops until one is back, or an operator runs `use-etcd`. A user that may read only the map's one key gets no warrant.

@@ -196,6 +196,18 @@ impl Story {
         });
     }
 
+    /// The servers' file stays as it is. The command may miss a slow server, so this repeats it.
+    fn move_behind_login(&self, new: &SecureEtcd, leaves_gap: bool) {
+        fs::copy(self.folder.path().join("secret"), new.path("secret")).unwrap();
+        wait_until("the command has heard those that run", || {
+            printed(new.administer("del /oncue/map"));
+            fs::copy(&self.cluster.map, new.path("map.toml")).unwrap();
+            printed(new.use_etcd(&format!("{} {BY_CERTIFICATE}", new.url)));
+            let source = MapSource::open(&new.path("map.toml"), None).unwrap();
+            source.kept_entries().is_err() == leaves_gap
+        });
+    }
+
     fn make_room_in_etcd(&self) {
         let answer = printed(self.etcdctl(&["del", "x", "-w", "fields"]));
         let revision = answer.lines().find_map(|it| it.strip_prefix("\"Revision\" : ")).unwrap();
@@ -234,9 +246,7 @@ fn a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer() {
         let Some(new) = SecureEtcd::start() else { return };
         let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
         story.stop(2, SIGKILL);
-        fs::copy(&story.cluster.map, new.path("map.toml")).unwrap();
-        fs::copy(story.folder.path().join("secret"), new.path("secret")).unwrap();
-        printed(new.use_etcd(&format!("{} {BY_CERTIFICATE}", new.url)));
+        story.move_behind_login(&new, true);
         (0..2).for_each(|server| story.freeze_and_copy(server));
         (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
         story.save("k", "second");
@@ -260,9 +270,7 @@ fn a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer() {
 fn three_servers_that_stop_for_the_login_of_a_new_etcd_need_no_operator() {
     let Some(new) = SecureEtcd::start() else { return };
     let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
-    fs::copy(&story.cluster.map, new.path("map.toml")).unwrap();
-    fs::copy(story.folder.path().join("secret"), new.path("secret")).unwrap();
-    printed(new.use_etcd(&format!("{} {BY_CERTIFICATE}", new.url)));
+    story.move_behind_login(&new, false);
     (0..3).for_each(|server| story.stop(server, SIGKILL));
     fs::copy(new.path("map.toml"), &story.cluster.map).unwrap();
     cut_power(&mut story, [Kept; 3]);
