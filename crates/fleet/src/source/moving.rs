@@ -108,7 +108,7 @@ impl MapSource {
         source.rewrite_file(&stored).map(|()| source)
     }
 
-    /// Closes the home that `own` leads to, for the `new` one in which this source has `found` that.
+    /// Closes the home that `own` leads to, for the `new` one, which has just shown `found`.
     /// It returns `None` if there is nothing to carry over.
     fn close_last_home(
         &self,

@@ -1,8 +1,8 @@
 //! Gaps in etcd's record, where nobody else records.
 //!
 //! A broken seal says that a server may have saved writes which the record lacks. To a server that
-//! starts, that is as if etcd were down. Only its own server mends a seal, and only while it serves,
-//! so old disks cannot.
+//! starts, that is as if etcd were down. Only its own server mends a seal, and only while it
+//! serves, so old disks cannot.
 
 use oncue_store::WarrantNeed;
 

@@ -90,8 +90,8 @@ impl MapSource {
         stored.map().filter(|&map| is_sound && *map == self.latest()).cloned()
     }
 
-    /// Marks the map of a restored etcd as unchecked, like a refill. Returns the revision from which
-    /// readings would show that.
+    /// Marks the map of a restored etcd as unchecked, like a refill. Returns the revision from
+    /// which readings would show that.
     pub(super) fn notice_restore(&self, etcd: &Etcd) -> Result<i64, Error> {
         etcd.check_stamp(|| {
             let stored = self.ask(etcd)?;
