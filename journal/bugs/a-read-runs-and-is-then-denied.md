@@ -5,18 +5,14 @@
 **Who found it.** A model that tested names and credentials.
 
 **Cause.** The read ran while its caller was listed. Its answer was lost, it was hedged, or its server restarted, and its next attempt met the new policy. That attempt's denial was taken for the call's. A write gets a second attempt only if the first cannot have run.
-A server did the same within one attempt, when it ran a read again whose response had found no room: 33 of 40 large reads in simulation.
+A server does the same within one attempt, when it runs a read again whose response has found no room: 33 of 40 large reads in simulation.
 
-**Fix.** A denial ends a call only if each other attempt that was sent has been denied too, or found no such method. Otherwise it counts as a refusal. The call then waits for its open attempts, and ends with their answer or denial, or as `Busy`. A server declines a read that is denied its second run.
+**A fix was built and undone.** A denial ended a call only if each other attempt that was sent had been denied too. Otherwise it counted as a refusal. A server declined a read that was denied its second run. That passed the marked tests, but a model that attacked it on real processes found it worse than the bug:
 
-**Options that were turned down.**
+- With no fault, up to 4,131 of 30,000 reads that a handler denied ended as `Busy`, since an attempt had been deflected. A refusal cannot simply count as proof that an attempt has not run, because a read's response may have found no room.
+- Beside one dead replica, 4 of 12 new callers that were never allowed waited their whole 3 s for `Busy`. Without the fix all were denied within 6 ms.
+- A session's first read still ran and was denied, if its server died unheard and came back with the new policy. One attempt then meets both.
 
-- To end a hedged read as `Busy` at its first denial would hide the policy whenever a replica is a millisecond late.
-- To take a refusal for proof that an attempt has not run is wrong for a read whose response found no room.
+The second cannot be refined away. A caller whose first attempt met silence, and whose second is denied, cannot tell a replica that was dead all along from one that ran the read under an older policy and died. So either some denials are hidden after an ordinary fault, or `Denied` can follow a run after a revocation. A third ending, "denied, and may have run", would be true of both, but every program that matches on `Denied` would miss it.
 
-**Tests.** `a_read_that_ran_before_its_caller_was_revoked_does_not_end_as_denied`, `a_hedge_is_no_denial_of_a_read_that_has_run_on_another_replica` and `a_read_that_is_revoked_while_it_waits_to_run_again_does_not_end_as_denied` fail without it.
-In `a_caller_that_was_never_allowed_is_told_so_although_its_reads_are_hedged`, all 1,000 reads still end as `Denied` while a tenth of the datagrams are lost.
-
-**Cost.** A caller that was never allowed gets `Busy` for a read of which another attempt was refused, or met a restart. If one went to a dead replica, it gets that only at the deadline. Later calls avoid that replica. A call and an attempt each have one more flag, which was not measured.
-
-**What it does not cover.** The rule is for one call. A cache's client may make several for one `get`, and reports the last. Those have no effects.
+**Tests.** `a_read_that_ran_before_its_caller_was_revoked_does_not_end_as_denied`, `a_read_that_is_revoked_while_it_waits_to_run_again_does_not_end_as_denied` and `a_hedge_is_no_denial_of_a_read_that_has_run_on_another_replica` are marked. Any fix must keep `a_caller_that_was_never_allowed_is_told_so_although_its_reads_are_hedged`.

@@ -160,20 +160,21 @@ pub(super) fn store_service(
         .requiring(RESTORE_EXCESS, Access::Read)
         .requiring(STATUS, Access::Read)
         .requiring(SCAN, Access::Read)
-        .handle(SCAN, move |context, request| {
-            let asked: ScanRequest = decode(&request).map_err(malformed)?;
-            let answer = |slot: &Slot| {
-                context.check_access(slot.cache, Access::Read)?;
-                for_scans.scans.answer(slot, asked)
-            };
-            let part =
-                for_scans.slots.with_shard(asked.shard_id, answer).ok_or_else(not_here)??;
-            Ok(encode(&part).into())
-        })
+        .handle(SCAN, move |context, request| scan(&for_scans, context, &request))
         .handle_async(REACH, move |_, request| {
             reach(Arc::clone(&for_peers), client.clone(), request)
         })
         .handle_async(BEGIN_EPOCH, move |_, request| begin_epoch(Arc::clone(&for_epochs), request))
+}
+
+fn scan(shared: &Shared, context: &Context, request: &[u8]) -> Result<Buffer, Failure> {
+    let asked: ScanRequest = decode(request).map_err(malformed)?;
+    let answer = |slot: &Slot| {
+        context.check_access(slot.cache, Access::Read)?;
+        shared.scans.answer(slot, asked)
+    };
+    let part = shared.slots.with_shard(asked.shard_id, answer).ok_or_else(not_here)??;
+    Ok(encode(&part).into())
 }
 
 /// Leaves the end of a large request with the engine that its start will go to.

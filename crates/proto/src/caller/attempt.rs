@@ -94,8 +94,6 @@ pub(super) struct Attempt {
     pub(super) was_announced: bool,
     /// Whether its server has said anything of it.
     pub(super) was_heard: bool,
-    /// Whether that was that it is denied, or that there is no such method.
-    pub(super) was_shut_out: bool,
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
     pub(super) is_in_line: bool,
@@ -248,7 +246,6 @@ impl<T> Caller<T> {
             owes_announce: true,
             was_announced: false,
             was_heard: false,
-            was_shut_out: false,
             is_sending: false,
             is_in_line: false,
             is_throttled: false,
@@ -273,7 +270,6 @@ impl<T> Caller<T> {
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);
-        open.may_have_read |= !open.call.is_write && attempt.was_announced && !attempt.was_shut_out;
         let estimate = open.call.replicas.origin.estimate(open.call.method);
         estimate.release(&mut attempt.terms.reserved_bytes);
         self.sessions[attempt.session].attempts.remove(attempt.number);

@@ -98,7 +98,6 @@ impl<T> Caller<T> {
         let (open, session) = (&mut self.calls[call_key], &mut self.sessions[terms.session]);
         let unsent = session.unsent_batch.map(|key| &self.batches.slab[key]);
         let may_join = open.attempts_made == 1
-            && !open.may_have_read
             && terms.prefix_bytes as usize == open.call.payload.len()
             && open.call.payload.len() <= self.settings.granted_burst_bytes() as usize / 8
             && (open.call.started_at < session.unsure_from() || !open.call.is_write)

@@ -44,9 +44,6 @@ pub(super) struct OpenCall<T> {
     refusal: Option<Refusal>,
     /// Whether any attempt has left this host.
     pub(super) was_sent: bool,
-    /// Whether it is a read that one of its closed attempts may have run. Even one that was
-    /// refused may have, if its response found no room.
-    pub(super) may_have_read: bool,
     /// Whether the caller's proxy has been told that it cannot have run.
     pub(super) is_vouched_for: bool,
     /// The time on this host's link that is kept for its response.
@@ -124,7 +121,6 @@ impl<T> Caller<T> {
             strangers: 0,
             refusal: None,
             was_sent: false,
-            may_have_read: false,
             is_vouched_for: false,
             booking: Booking::default(),
             retry_at: Time::NEVER,

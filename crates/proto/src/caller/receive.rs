@@ -231,7 +231,6 @@ impl<T> Caller<T> {
             }
             Frame::Reply { status, size, report, .. } if attempt.response.is_none() => {
                 self.note_report(now, session, method, report);
-                self.attempts[key].was_shut_out = status == Status::UnknownMethod;
                 let (call, replica) = (self.attempts[key].call, self.attempts[key].replica);
                 if status == Status::UnknownMethod && self.calls[call].passes_over(replica) {
                     return self.on_refusal(now, key, Reason::Declined, report);
@@ -320,24 +319,12 @@ impl<T> Caller<T> {
         self.on_response_progress(now, key);
     }
 
-    /// Whether any other attempt of the same call may have run it, or may yet.
-    fn may_have_run_beside(&self, key: usize) -> bool {
-        let open = &self.calls[self.attempts[key].call];
-        open.may_have_read
-            || open.attempts.iter().any(|&it| it != key && self.attempts[it].was_announced)
-    }
-
     fn on_response_progress(&mut self, now: Time, key: usize) {
         self.note_progress(now, key);
         let attempt = &mut self.attempts[key];
         let (status, inbound) = attempt.response.as_mut().expect("a response has begun");
         if inbound.is_whole() {
             let (status, body) = (*status, inbound.take_bytes());
-            attempt.was_shut_out |= status == Status::Denied;
-            if status == Status::Denied && self.may_have_run_beside(key) {
-                // `Denied` says that the call has not run, so this counts only as a refusal.
-                return self.on_refusal(now, key, Reason::Declined, Report::NONE);
-            }
             let attempt = self.close_attempt(key);
             let call = &self.calls[attempt.call].call;
             if body.len() > call.replicas.origin.link.window_bytes() as usize {

@@ -73,11 +73,7 @@ impl Server {
         code: Option<ErrorCode>,
         body: Buffer,
     ) {
-        let Request { account, held_bytes, room_bytes, announce, .. } = self.requests[key];
-        // `Denied` says that a call has not run, and this one has waited for room to run again.
-        if status == Status::Denied && room_bytes != announce.size as usize {
-            return self.turn_down(key, Reason::Declined);
-        }
+        let Request { account, held_bytes, .. } = self.requests[key];
         let (more, peers) = (body.len().saturating_sub(held_bytes), &self.sessions.peers);
         if more == 0
             || !(SMALL_RESPONSE_BYTES..=MESSAGE_BYTES_MAX).contains(&body.len())

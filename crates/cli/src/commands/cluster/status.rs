@@ -56,8 +56,10 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
     lines.extend(source.unchecked_refill());
-    lines.extend(freshness.is_ok().then(|| source.unrecorded()).unwrap_or_default());
-    lines.extend(freshness.err().map(|error| format!("shards cannot move: {error}")));
+    match freshness {
+        Ok(_) => lines.extend(source.unrecorded()),
+        Err(error) => lines.push(format!("shards cannot move: {error}")),
+    }
     let is_sure = doubt.is_none() && survey.denials.is_empty();
     if is_sure && map.repair_after_seconds.is_some() && steward::is_braked(&map, &survey) {
         let advice = "drain those whose machines are gone for good";
