@@ -108,6 +108,15 @@ impl<'a> Arrivals<'a> {
         if has_come_at_once { Duration::ZERO } else { latest - self.earliest }
     }
 
+    /// The earliest that what is still unread can have come, unless the socket was left empty.
+    pub(crate) fn unread_since(&self) -> Option<Time> {
+        (!self.was_drained()).then_some(self.earliest)
+    }
+
+    pub(crate) fn bytes_since_drained(&self) -> u64 {
+        self.read_bytes - self.drained_bytes
+    }
+
     /// Comes before any reads, and also if there is no room for them.
     pub(crate) fn look(&mut self, woken_at: Time, now: Time, unread: impl FnOnce() -> usize) {
         if let Some(since) = self.empty_since {

@@ -225,13 +225,20 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
         let now = oncue::now();
         let lacks_room = self.is_backed_up || self.starved_since.is_some();
-        if self.socket.unread_bytes() > if lacks_room { 0 } else { SHORT_PIPELINE_BYTES_MAX } {
+        // The last few bytes of a load can keep TCP's window shut on the rest.
+        let may_be_shut = lacks_room || self.pipeline.waits_for_window() || self.is_streaming();
+        if self.socket.unread_bytes() > if may_be_shut { 0 } else { SHORT_PIPELINE_BYTES_MAX } {
             self.withholding.expect_input(now);
         }
         let can_keep = !self.is_leaving() && self.socket.can_keep_output();
         let Some(wait) = self.withholding.wait(can_keep, now) else { return false };
         self.alarm.ring_within(wait, context);
         true
+    }
+
+    /// Whether more input prolongs the withholding. It must not put off a hang-up.
+    fn is_streaming(&self) -> bool {
+        self.pipeline.is_long_with_withheld() && !self.pipeline.is_cut()
     }
 
     /// Dalli throws away a last reply that it reads together with the end, and then asks again.
@@ -249,7 +256,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         match self.stage {
             Stage::HangingUp(at) if now < at => return self.alarm.ring_within(at - now, context),
             Stage::HangingUp(at) if is_in_doubt && now < at + LAST_REQUEST_TIME => return,
-            Stage::HangingUp(_) => self.stage = Stage::Parting(Parting::new(now)),
+            Stage::HangingUp(_) => {
+                let unread_since = self.arrivals.unread_since().unwrap_or(now);
+                self.stage = Stage::Parting(Parting::new(unread_since, now));
+            }
             _ => {}
         }
         self.hang_up(context);
@@ -341,8 +351,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn note_read(&mut self, bytes: usize, now: Time) {
         self.pipeline.note_read(bytes, now);
         self.arrivals.note_read(bytes);
-        // A client that never pauses must not put off a hang-up.
-        if self.pipeline.is_long() && !self.pipeline.is_cut() {
+        if self.is_streaming() {
             self.withholding.expect_input(now);
         }
         if let Stage::Parting(parting) = &mut self.stage {
@@ -377,6 +386,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let can_close = self.owes_nothing() && self.may_leave_writes();
         let begun = self.parser.begun(&self.socket.input);
         if let Stage::Parting(parting) = &mut self.stage {
+            // Tokio may be yet to hear of what came while the gateway was paused.
+            if self.socket.unread_bytes() > 0 {
+                return;
+            }
+            parting.note_drained(self.arrivals.bytes_since_drained(), now);
             let has_half_a_write = self.parser.noreply_value().is_some()
                 || begun == Begun::Line
                     && self.pipeline.has_had_unheeded()

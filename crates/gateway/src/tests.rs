@@ -22,6 +22,9 @@ const MS: Duration = Duration::from_millis(1);
 /// A write to it is given up at once.
 const FAILING_KEY: &str = "failing";
 
+/// A write to it is not stored, which even a quiet one reports.
+const TAKEN_KEY: &str = "taken";
+
 type Started = (Write, Option<Timing<Time>>);
 
 /// Has two shards, of which the first is away.
@@ -38,9 +41,11 @@ impl Store for Recorder {
 
     fn write_by(&self, _: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
         let fails = write.key[..] == *FAILING_KEY.as_bytes();
+        let is_taken = write.key[..] == *TAKEN_KEY.as_bytes();
         self.started.lock().push((write, self.timing));
         match shard {
             _ if fails => Box::pin(async { Outcome::Timeout }),
+            _ if is_taken => Box::pin(async { Outcome::Response(Ok(Reply::NotStored)) }),
             0 => Box::pin(std::future::pending()),
             _ => Box::pin(async { Outcome::Response(Ok(Reply::Stored { cas: 1 })) }),
         }
@@ -404,4 +409,45 @@ fn withheld_replies_leave_a_small_pool_room_for_requests() {
         socket.output = vec![0; bytes];
         assert_eq!(socket.can_keep_output(), fits);
     }
+}
+
+#[tokio::test]
+async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
+    let rig = Rig::new(None);
+    let (mut client, served, others) = rig.connect_without_room().await;
+    send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(100))).await;
+    assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+    sleep(2000 * MS).await;
+    drop(others);
+    rig.await_writes(108).await;
+    // As its kernel would at the next probe.
+    sleep(1000 * MS).await;
+    send(&mut client, set(1, 0)).await;
+    drop(client);
+    served.await.unwrap().unwrap();
+    assert_eq!(rig.store.started.lock().len(), 109);
+}
+
+#[tokio::test]
+async fn no_reply_leaves_while_a_little_of_a_long_quiet_pipeline_lies_unread() {
+    let rig = Rig::new(None);
+    let mut client = rig.connect().await.0;
+    let load = quiet_set(0, 1).repeat(300);
+    send(&mut client, format!("ms {TAKEN_KEY} 1 q ME\r\nv\r\n{load}")).await;
+    if timeout(1500 * MS, client.peek(&mut [0])).await.is_ok() {
+        assert_eq!(rig.store.started.lock().len(), 301);
+    }
+}
+
+#[tokio::test]
+async fn withheld_replies_do_not_make_the_next_pipeline_a_long_one() {
+    let Rig { shared, store } = Rig::new(None);
+    let account = Account::new(Arc::clone(&shared.pool));
+    let (mut pipeline, now) = (pipeline::Pipeline::new(store, &shared, &account), oncue::now());
+    for _ in 0..2 {
+        pipeline.note_read(20 << 10, now);
+        assert!(!pipeline.is_long());
+        pipeline.note_drained(true, now);
+    }
+    assert!(pipeline.is_long_with_withheld());
 }
