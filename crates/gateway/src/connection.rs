@@ -140,6 +140,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         self.pipeline.poll_held_up(context);
         if let Stage::Parting(parting) = &mut self.stage {
             parting.watch_path(|| self.socket.is_end_acknowledged(), oncue::now());
+            if !self.arrivals.was_drained() {
+                parting.note_held_back(oncue::now());
+            }
         }
         let is_sending = !self.socket.output.is_empty() && !self.withholding.has_replies();
         let waits_for_memory = !is_sending
@@ -255,7 +258,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !self.pipeline.owes_close();
         match self.stage {
             Stage::HangingUp(at) if now < at => return self.alarm.ring_within(at - now, context),
-            Stage::HangingUp(at) if is_in_doubt && now < at + LAST_REQUEST_TIME => return,
+            Stage::HangingUp(at) if is_in_doubt && now < self.fence_due_by(at) => return,
             Stage::HangingUp(_) => {
                 let unread_since = self.arrivals.unread_since().unwrap_or(now);
                 self.stage = Stage::Parting(Parting::new(unread_since, now));
@@ -263,6 +266,16 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             _ => {}
         }
         self.hang_up(context);
+    }
+
+    /// Without `close_notify`, Dalli takes the gateway for dead. So only a stop, or a dropped write
+    /// that has to be reported, cuts short the wait for a fence that began at `since`.
+    fn fence_due_by(&self, since: Time) -> Time {
+        match self.shared.stopping_since.get() {
+            _ if self.pipeline.has_dropped_write() => since + LAST_REQUEST_TIME,
+            Some(&stop) => since.max(stop) + LAST_REQUEST_TIME,
+            None => since + RETRY_TIME,
+        }
     }
 
     fn hang_up(&mut self, context: &mut Context) {

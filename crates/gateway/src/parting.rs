@@ -43,6 +43,9 @@ pub(crate) struct Parting {
     unread_since: Time,
     /// By when a client that has missed the opening of its window will have asked about it.
     probed_by: Option<Time>,
+    /// The gateway's own waits since it first caught up, which do not count against the client.
+    held_for: Duration,
+    held_since: Option<Time>,
     overdue_since: Option<Time>,
 }
 
@@ -55,6 +58,8 @@ impl Parting {
             heard_at: now,
             unread_since,
             probed_by: None,
+            held_for: Duration::ZERO,
+            held_since: None,
             overdue_since: None,
         }
     }
@@ -68,10 +73,16 @@ impl Parting {
         self.acknowledged_at = self.acknowledged_at.or_else(|| is_acknowledged().then_some(now));
     }
 
+    /// The gateway has stopped reading without having found the socket empty.
+    pub(crate) fn note_held_back(&mut self, now: Time) {
+        self.held_since = self.held_since.or(self.caught_up_at.map(|_| now));
+    }
+
     /// The socket is empty, after `bytes` were read since it last was. While they lay there the
     /// window can have been shut, and the client's kernel has doubled the time between its probes.
     /// The news that it is open is not sent again if it is lost.
     pub(crate) fn note_drained(&mut self, bytes: u64, now: Time) {
+        self.held_for += now - self.held_since.take().unwrap_or(now);
         let shut_for = now - std::mem::replace(&mut self.unread_since, now);
         if bytes >= WINDOW_BYTES_MIN && shut_for >= QUIET_TIME {
             let patience = QUIET_TIME + PROBE_INTERVAL_MAX.min(2 * shut_for);
@@ -99,7 +110,7 @@ impl Parting {
         }
         // A client that is held up again and again must still learn of a dropped write.
         let is_endless = now - *self.overdue_since.get_or_insert(now) >= RETRY_TIME;
-        if is_endless || has_probed_for(LAST_REQUEST_TIME) {
+        if is_endless || now >= overdue_at + self.held_for && has_probed_for(LAST_REQUEST_TIME) {
             Verdict::Overdue
         } else {
             Verdict::Wait

@@ -25,6 +25,9 @@ const FAILING_KEY: &str = "failing";
 /// A write to it is not stored, which even a quiet one reports.
 const TAKEN_KEY: &str = "taken";
 
+/// The same, but only after the timeout.
+const SLOW_KEY: &str = "slow";
+
 type Started = (Write, Option<Timing<Time>>);
 
 /// Has two shards, of which the first is away.
@@ -41,10 +44,15 @@ impl Store for Recorder {
 
     fn write_by(&self, _: Time, shard: usize, write: Write) -> Call<Outcome<Reply>> {
         let fails = write.key[..] == *FAILING_KEY.as_bytes();
+        let is_slow = write.key[..] == *SLOW_KEY.as_bytes();
         let is_taken = write.key[..] == *TAKEN_KEY.as_bytes();
         self.started.lock().push((write, self.timing));
         match shard {
             _ if fails => Box::pin(async { Outcome::Timeout }),
+            _ if is_slow => Box::pin(async {
+                sleep(2500 * MS).await;
+                Outcome::Response(Ok(Reply::NotStored))
+            }),
             _ if is_taken => Box::pin(async { Outcome::Response(Ok(Reply::NotStored)) }),
             0 => Box::pin(std::future::pending()),
             _ => Box::pin(async { Outcome::Response(Ok(Reply::Stored { cas: 1 })) }),
@@ -450,4 +458,39 @@ async fn withheld_replies_do_not_make_the_next_pipeline_a_long_one() {
         pipeline.note_drained(true, now);
     }
     assert!(pipeline.is_long_with_withheld());
+}
+
+#[tokio::test]
+async fn a_stop_does_not_count_its_own_waits_for_room_against_a_client() {
+    let rig = Rig::new(None);
+    let (mut client, served, mut others) = rig.connect_without_room().await;
+    rig.shared.stopping_since.get_or_init(oncue::now);
+    assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+    for round in 1..=15 {
+        send(&mut client, set(0, 0).repeat(20)).await;
+        sleep(120 * MS).await;
+        drop(others);
+        rig.await_writes(8 + 20 * round).await;
+        others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
+    }
+    drop(client);
+    served.await.unwrap().unwrap();
+    assert_eq!(rig.shared.cut_short.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn a_late_result_ends_tls_cleanly_though_the_fence_is_long_in_coming() {
+    let (rig, mut client, _) = Rig::with_tls_client().await;
+    let frame = |opcode, extras: &[u8], key: &str| {
+        let mut header = [0; 24];
+        (header[0], header[1], header[3]) = (0x80, opcode, key.len() as u8);
+        (header[4], header[11]) = (extras.len() as u8, (extras.len() + key.len()) as u8);
+        [&header, extras, key.as_bytes()].concat()
+    };
+    let (quiet_add, no_op) = (frame(0x12, &[0; 8], SLOW_KEY), frame(0x0a, &[], ""));
+    client.write_all(&quiet_add).await.unwrap();
+    sleep(4500 * MS).await;
+    client.write_all(&no_op).await.unwrap();
+    timeout(10_000 * MS, client.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    assert_eq!(rig.shared.background.dropped(), 0);
 }
