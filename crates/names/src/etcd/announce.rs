@@ -185,7 +185,8 @@ impl Entry {
         client: &Client,
         has_stayed: bool,
     ) -> Result<bool, Status> {
-        division::is_change_held(client, (&self.folder, self.shards.count), has_stayed).await
+        let known = self.division.borrow().agreed;
+        division::is_change_held(client, (&self.folder, self.shards.count), known, has_stayed).await
     }
 
     /// A key that vanishes may only have lost its lease, so callers are slow to believe that. A

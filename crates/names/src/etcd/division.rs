@@ -38,16 +38,23 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 pub(super) async fn is_change_held(
     client: &Client,
     (folder, own): (&str, usize),
+    known: Option<Agreed>,
     was_held: bool,
 ) -> Result<bool, Status> {
     let found = client.get(Keys::one(format!("{folder}/{LOST_KEY}"))).await?;
     let is_lost = lost(&found.pairs) == Some(own);
     // A fleet that waits must not list all the keys at every look.
-    if was_held || !is_lost {
+    if was_held == is_lost {
         return Ok(is_lost);
     }
     let pairs = client.get(Keys::under(folder)).await?.pairs;
-    let is_in_use = pairs.iter().find_map(agreed).is_some_and(|it| it.count == own);
+    let found = pairs.iter().find_map(agreed);
+    if was_held {
+        // If etcd has lost the division again, the key comes back with that.
+        let is_lost_again = known.is_some_and(|it| it.count == own && it.contradicts(found));
+        return Ok(is_lost_again || lost(&pairs) == Some(own));
+    }
+    let is_in_use = found.is_some_and(|it| it.count == own);
     Ok(is_in_use && whole_counts(&listed_after(&pairs, 0)).iter().any(|&it| it != own))
 }
 
@@ -68,7 +75,7 @@ pub(super) enum Occasion {
 #[derive(Clone, Default)]
 pub(super) struct Division {
     /// What the key last said, to put back if etcd loses it or goes back in time.
-    agreed: Option<Agreed>,
+    pub(super) agreed: Option<Agreed>,
     /// When that division's trial began, as this host first heard.
     trial_ms: Option<u64>,
     /// That division is on trial, and this host has never seen it whole.

@@ -16,12 +16,17 @@ use super::watcher::Watcher;
 use super::{LEASE_TIME, renewal_wait, retry_wait};
 use crate::Error;
 
-/// A host that is stopping waits no longer for a silent etcd. It tells its callers as it drains.
-const WITHDRAW_TIME_MAX: Duration = Duration::from_secs(1);
+/// A host that is stopping waits until etcd has been silent for this long, which outlasts an
+/// election or a restart. If it leaves without a word, callers wait out its lease, and then its
+/// time to return. This counts from etcd's last answer, so a process waits once in an outage.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// Later in an outage a withdrawal still gets this long, since etcd may be back.
+const WITHDRAW_TIME: Duration = Duration::from_secs(1);
 /// One that must stay asks again so often, which also shows that etcd is not silent.
 const STAY_STEP: Duration = Duration::from_millis(250);
-/// What it waits for is on a lease, which etcd ends a little late, or prolongs if it restarts.
-const STAY_TIME_MAX: Duration = LEASE_TIME.saturating_add(Duration::from_secs(2));
+/// What it waits for is on a lease, which begins anew if etcd restarts, elects or is emptied. This
+/// allows for two, and an outage between them.
+const STAY_TIME_MAX: Duration = LEASE_TIME.saturating_mul(3);
 
 /// A process's leases have IDs from one block of this size, so that it knows its earlier ones.
 const LEASE_BLOCK: i64 = 1 << 20;
@@ -53,7 +58,7 @@ pub(crate) struct Lease(Keeper, u64);
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.0.order(Order::Withdraw(self.1), WITHDRAW_TIME_MAX);
+        self.0.order(Order::Withdraw(self.1), WITHDRAW_TIME);
     }
 }
 
@@ -79,9 +84,8 @@ impl Keeper {
         self.order(Order::Renew, Duration::ZERO);
     }
 
-    /// Waits until it is carried out, or etcd has been silent for `patience`. A host that stays
-    /// waits through silence: if it left without a word, callers would wait out its lease, and then
-    /// its time to return.
+    /// Waits until it is carried out, or `patience` is over and etcd has been silent for
+    /// [`SILENCE_MAX`]. A host that stays waits through any silence. With no patience, it returns.
     fn order(&self, order: Order, patience: Duration) {
         let (done, wait) = mpsc::sync_channel(1);
         if self.orders.send((order, done)).is_ok() {
@@ -89,8 +93,7 @@ impl Keeper {
             while !left.is_zero() {
                 left = match wait.recv_timeout(left) {
                     Ok(()) => STAY_TIME_MAX,
-                    Err(RecvTimeoutError::Timeout) => patience
-                        .saturating_sub(self.heard_at.lock().map_or(patience, |at| at.elapsed())),
+                    Err(RecvTimeoutError::Timeout) => silence_left(&self.heard_at),
                     Err(RecvTimeoutError::Disconnected) => return,
                 };
             }
@@ -98,10 +101,17 @@ impl Keeper {
     }
 }
 
+/// How much longer a silent etcd is waited for.
+fn silence_left(heard_at: &Mutex<Option<Instant>>) -> Duration {
+    heard_at.lock().map_or(Duration::ZERO, |at| SILENCE_MAX.saturating_sub(at.elapsed()))
+}
+
 /// An order to withdraw an entry, which is announced as before until that is carried out.
 struct Stopping {
     id: u64,
-    stays_since: Option<Instant>,
+    since: Instant,
+    /// etcd has said that the waiting hosts cannot take over yet.
+    is_held: bool,
     done: SyncSender<()>,
 }
 
@@ -137,7 +147,7 @@ impl Holder {
                     renew_at = self.renew(etcd, Some(id));
                 }
                 Ok((Order::Withdraw(id), done)) => {
-                    self.stopping.push(Stopping { id, stays_since: None, done })
+                    self.stopping.push(Stopping { id, since: Instant::now(), is_held: false, done })
                 }
                 Err(RecvTimeoutError::Timeout) if Instant::now() < renew_at => {}
                 Ok((Order::Renew, _)) if is_idle => {}
@@ -147,11 +157,7 @@ impl Holder {
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             for mut order in std::mem::take(&mut self.stopping) {
-                if self.must_stay(etcd, &order) {
-                    if order.stays_since.is_none() {
-                        order.stays_since = Some(Instant::now());
-                        let _ = order.done.try_send(());
-                    }
+                if self.must_stay(etcd, &mut order) {
                     self.stopping.push(order);
                 } else {
                     self.withdraw(etcd, order.id);
@@ -160,14 +166,27 @@ impl Holder {
         }
     }
 
-    fn must_stay(&self, etcd: &Etcd, &Stopping { id, stays_since, .. }: &Stopping) -> bool {
+    fn must_stay(&self, etcd: &Etcd, order: &mut Stopping) -> bool {
+        let Stopping { id, since, is_held, .. } = *order;
         let Some((_, entry)) = self.entries.iter().find(|it| it.0 == id) else { return false };
         let is_replaced = self.entries.iter().any(|it| it.0 != id && it.1.key == entry.key);
-        if is_replaced || stays_since.is_some_and(|since| since.elapsed() > STAY_TIME_MAX) {
+        if is_replaced || since.elapsed() > if is_held { STAY_TIME_MAX } else { SILENCE_MAX } {
             return false;
         }
-        let answer = etcd.call(async |client| entry.must_stay(client, stays_since.is_some()).await);
-        answer.inspect(|_| self.note_answer()).unwrap_or(stays_since.is_some())
+        match etcd.call(async |client| entry.must_stay(client, is_held).await) {
+            Ok(must_stay) => {
+                self.note_answer();
+                if must_stay && !is_held {
+                    order.is_held = true;
+                    let _ = order.done.try_send(());
+                }
+                must_stay
+            }
+            Err(_) if is_held => true,
+            Err(error) => {
+                error.kind() != ErrorKind::Refused && !silence_left(&self.heard_at).is_zero()
+            }
+        }
     }
 
     /// Returns when to renew again. `new` is the id of an entry that has just come.

@@ -184,6 +184,72 @@ fn a_host_that_stays_does_so_through_a_pause_of_etcd() {
     wait_until("callers are moved", || etcd.value("shards").contains("count = 4"));
 }
 
+/// `fault` strikes late in the stay, and gives the key `lost` a new time.
+fn check_that_a_host_stays_through(fault: impl FnOnce(&mut Etcd)) {
+    let Some(mut etcd) = Etcd::start_and_wait() else { return };
+    let old = announce_whole(&etcd.names(), 2);
+    assert!(etcd.control("del --prefix /"));
+    wait_until("the old host is back", || !etcd.value("127.0.0.1:2").is_empty());
+    let _new = announce_whole(&etcd.names(), 4);
+    let leaver = std::thread::spawn(|| drop(old));
+    std::thread::sleep(Duration::from_secs(8));
+    fault(&mut etcd);
+    leaver.join().unwrap();
+    assert_eq!(etcd.value("lost"), "", "it left while nobody could take over");
+    wait_until("callers are moved", || etcd.value("shards").contains("count = 4"));
+}
+
+#[test]
+fn a_host_that_stays_does_so_through_a_restart_of_etcd() {
+    check_that_a_host_stays_through(|etcd| etcd.process.restart().unwrap());
+}
+
+#[test]
+fn a_host_that_stays_does_so_through_a_second_loss() {
+    check_that_a_host_stays_through(|etcd| assert!(etcd.control("del --prefix /")));
+}
+
+/// `fault` begins just before a withdrawal, and `cure` comes so many seconds later.
+fn check_that_etcd_hears_of_a_drain(fault: fn(&mut Etcd), seconds: u64, cure: fn(&mut Etcd)) {
+    let Some(mut etcd) = Etcd::start_and_wait() else { return };
+    let old = announce_whole(&etcd.names(), 2);
+    let _new = announce_whole(&etcd.names(), 4);
+    fault(&mut etcd);
+    let leaver = std::thread::spawn(|| drop(old));
+    std::thread::sleep(Duration::from_secs(seconds));
+    assert!(!leaver.is_finished(), "its process would have ended without a word");
+    cure(&mut etcd);
+    leaver.join().unwrap();
+    wait_until("callers are moved", || etcd.value("shards").contains("count = 4"));
+}
+
+#[test]
+fn a_drain_waits_out_a_pause_of_etcd() {
+    check_that_etcd_hears_of_a_drain(|it| it.process.pause(), 4, |it| it.process.resume());
+}
+
+#[test]
+fn a_drain_waits_out_a_restart_of_etcd() {
+    check_that_etcd_hears_of_a_drain(|it| it.process.kill(), 2, |it| it.process.restart().unwrap());
+}
+
+#[test]
+#[ignore = "known bug: a-drain-in-an-outage-goes-unheard"]
+fn etcd_hears_of_a_drain_however_long_it_was_silent() {
+    check_that_etcd_hears_of_a_drain(|it| it.process.pause(), 15, |it| it.process.resume());
+}
+
+#[test]
+fn a_process_waits_only_once_for_an_etcd_that_is_dead() {
+    let Some(mut etcd) = Etcd::start_and_wait() else { return };
+    let names = etcd.names();
+    let all = Vec::from_iter((1..=6).map(|port| announce(&names, port, Shards::stateless())));
+    etcd.process.kill();
+    let since = Instant::now();
+    drop(all);
+    assert!(since.elapsed() < Duration::from_secs(30));
+}
+
 #[test]
 fn an_outage_of_etcd_does_not_use_up_a_vanished_hosts_time_at_a_caller() {
     let Some(mut etcd) = Etcd::start_and_wait() else { return };
