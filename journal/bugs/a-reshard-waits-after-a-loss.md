@@ -14,4 +14,4 @@
 
 **Test.** `a_host_that_leaves_soon_after_a_loss_stays_until_the_new_ones_can_take_over`. `hosts_that_start_after_a_loss_and_a_drain_get_callers_at_once` is expected to fail.
 
-**Cost.** Each withdrawal reads one more key. While another division waits just after a loss, it takes up to 22 s longer, even for a spare, and reads that key four times a second.
+**Cost.** Each withdrawal reads one more key. While another division waits just after a loss, it takes about 20 s longer, or [up to 60](a-staying-host-leaves-if-etcd-restarts.md), even for a spare, and reads that key four times a second.

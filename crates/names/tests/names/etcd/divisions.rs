@@ -152,6 +152,26 @@ fn a_spare_that_leaves_an_emptied_etcd_gives_up_no_division() {
 }
 
 #[test]
+#[ignore = "known bug: a-spare-gives-up-its-division"]
+fn a_spare_gives_up_no_division_whose_other_host_lapsed_before_the_new_ones_came() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let (names, gate) = etcd.names_behind_gate();
+    let _old = announce_whole(&names, 2);
+    let spare = announce(&etcd.names(), 20, Shards::of(2, 0..2));
+
+    let cut = gate.lock();
+    assert!(etcd.control("del /oncue/map/services/a/127.0.0.1:2"));
+    let _new = announce_whole(&etcd.names(), 4);
+    let leaver = std::thread::spawn(|| drop(spare));
+    // By then it has either decided to stay, or left.
+    std::thread::sleep(Duration::from_secs(5));
+    drop(cut);
+    leaver.join().unwrap();
+    wait_until("the old host is back", || !etcd.value("127.0.0.1:2").is_empty());
+    assert!(etcd.value("shards").contains("count = 2"));
+}
+
+#[test]
 fn a_host_that_leaves_soon_after_a_loss_stays_until_the_new_ones_can_take_over() {
     let Some(etcd) = Etcd::start_and_wait() else { return };
     let old = announce_whole(&etcd.names(), 2);
@@ -214,12 +234,16 @@ fn check_that_etcd_hears_of_a_drain(fault: fn(&mut Etcd), seconds: u64, cure: fn
     let Some(mut etcd) = Etcd::start_and_wait() else { return };
     let old = announce_whole(&etcd.names(), 2);
     let _new = announce_whole(&etcd.names(), 4);
+    let since = Instant::now();
     fault(&mut etcd);
     let leaver = std::thread::spawn(|| drop(old));
     std::thread::sleep(Duration::from_secs(seconds));
     assert!(!leaver.is_finished(), "its process would have ended without a word");
     cure(&mut etcd);
     leaver.join().unwrap();
+    // On a busy machine etcd may take longer to return than a host waits.
+    let was_too_late = since.elapsed() > Duration::from_secs(7);
+    assert!(was_too_late || etcd.value("127.0.0.1:2").contains("served = []"));
     wait_until("callers are moved", || etcd.value("shards").contains("count = 4"));
 }
 
