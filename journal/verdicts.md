@@ -1,9 +1,32 @@
 # The promises, and their verdicts
 
+## A check of `1a9cabc2`
+
+A model that wrote none of the code recorded native clients and gateways on a durable and a volatile cache, on three CPUs of a busy machine. Ten runs made over 6 million requests through 360 faults, with 3 to 6 servers, and three of them mixed in servers of `0be6ce6b`. An audit of disk faults added 260,000 requests. At most one disk was bad at a time.
+Its checker keeps every state that a key can be in, and noticed planted errors. No random run lost a write or gave a wrong answer, but a directed case did both. The promises that are not listed keep their verdicts below.
+
+| promise | verdict | what was seen |
+|---|---|---|
+| P3, P6, P47, P161 | **broken** | After a disk is replaced, an overruled pair gives old values and loses acknowledged writes, with etcd and four servers, which is [now fixed](bugs/a-new-disk-needs-no-warrant.md). P3, P6 and P161 held in the random runs. |
+| P1, P12, P69 | broken within a known limit | In the audit, 32 of 253,653 gateway replies took 50 to 67 ms on shared CPUs. No native call hung or took over a second; their 50 ms was not judged. |
+| P92 | not settled | Nine rolling restarts failed 25 of 269,000 reads, and five of the nine failed none. Calm spells failed 0 of 46,000. Shared CPUs are a known cause. |
+| P2, P39 | kept | No append or count ran twice, also through cuts of about a minute. |
+| P4, P41, P42, P43, P44 | kept | Order, own writes, tokens and linearizable reads held, and no read was over a second stale. |
+| P11, P40, P46, P123 | kept | Kills, power cuts that lose what is unflushed, and old, empty and corrupt disks lost nothing. |
+| P45, P66, P67, P68, P72, P145, P202 | kept | Every reply, `busy` and `timeout` fitted the models. |
+| P125 | kept | No version had two values, and no stale `cas` stored. |
+| P50, P192, P194 | kept within a limit | No value went over 10 ms early or 300 ms late (500 for native clients), also with a new monotonic clock at each reboot. Flushes and wrong wall clocks were not tried. |
+| P144, P151 | kept | Hot keys and volatile caches gave no older or deleted value. |
+| P197 | kept | Through rolling restarts and single kills, the volatile record fitted the durable model. |
+| P52 | kept | After five kills of one server, no process saw a shard's writes fail for over 40 ms. |
+| P78, P133, P135, P150, P154 | kept | Drains, additions and changes of quota ended beside faults, and lost nothing. |
+| P5, P27, P53 to P55, P57, P58, P62, P63, P83, P106 | kept in the audit | It has few samples of each, and the wait for a core is the servers' own figure. |
+| P14, P49, P70, P73, P79, P80, P85, P88, P148, P152, P189, P190, P199 to P201, P203, P211, P214 | kept in part | Answers were right and the cluster came back. Their times, figures and other clauses were not judged. |
+
 ## A check of `d64d0235`
 
 A model that wrote none of the code ran the shipped programs on two CPUs, and took first the promises that the checks below had left out. An exact model judged 150,000 replies through 309 faults and commands, and found one wrong answer: [a time to live that stood still](bugs/a-time-to-live-stands-still.md). No write was lost or ran twice.
-P7 and P224 need more CPUs, and have no verdict. "Within a limit" also marks a check that was made only in part.
+The breaches of P73, P84, P162 and P167 have since been fixed. P7 and P224 need more CPUs, and have no verdict. "Within a limit" also marks a check that was made only in part.
 
 | promise | verdict | what was seen |
 |---|---|---|
