@@ -9,5 +9,6 @@
 **Fix.** The steps now delete the map in the former home too.
 
 **Test.** None runs those steps. `a_home_that_was_empty_when_the_map_left_is_not_refilled` moves a map out of a home that was emptied in that way.
+A script followed the steps on real processes, twice each: after a move to another key, after one to another etcd, with two servers added since the copies, and with an outage since. All eight gave 200 of 200 keys. With the old step 3, `use-etcd` failed as before.
 
 **Cost.** None.

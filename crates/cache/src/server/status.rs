@@ -147,7 +147,8 @@ fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
         return format!(
             "the record of how far the shard had come is lost on {}, so its own disks could be old \
              copies unnoticed; put a disk with that record back, or, if the shard's disks were not \
-             restored, run `oncue cluster drain {} --no-wait --map FILE`, and undo that with \
+             restored or you have put the whole cluster back on purpose, run \
+             `oncue cluster drain {} --no-wait --map FILE`, and undo that with \
              `oncue cluster add` once the shard serves",
             recorders.join(" and "),
             recorders.join(" ")

@@ -175,6 +175,23 @@ fn a_recorder_that_has_lost_its_disk_vouches_for_nothing_even_after_a_restart() 
     wait_until("it has its records again", || !cluster.folder(3).join("records-lost").exists());
 }
 
+/// s4 stands for a new server: it is no recorder before the replacement, and has an empty folder.
+#[test]
+#[ignore = "known bug: a-new-recorder-stops-a-shard-after-a-power-cut"]
+fn a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard() {
+    let mut cluster = Cluster::new(5, 1);
+    cluster.map.servers[4].state = ServerState::Draining;
+    cluster.publish();
+    cluster.stop(4);
+    cluster.empty(4);
+    wait_until("s3 has a record", || cluster.folder(3).join("records").exists());
+    cluster.map.servers[3].state = ServerState::ReplacedBy("s4".into());
+    cluster.map.servers[4].state = ServerState::Active;
+    cluster.publish();
+    cut_power_and_put_back(&mut cluster, &[]);
+    await_whole_shards(&cluster, &[]);
+}
+
 /// s3 has lost its disk and has the map as it was first handed out, and the other disks are old.
 fn start_recorder_with_unfounded_map() -> Cluster {
     let mut cluster = record_writes(4, 3, &[]);
