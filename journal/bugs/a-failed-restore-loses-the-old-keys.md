@@ -16,3 +16,5 @@
 **Tests.** `a_restore_whose_room_is_taken_loses_none_of_the_keys_that_it_deleted`, `a_restore_keeps_the_keys_that_it_replaces_unless_it_succeeds`.
 
 **Cost.** `--replace` takes a backup's time longer, and needs its rights and its room in a folder that it may write, which `--check` does not try. Like any backup, the file lacks stale values, leases, and what a writer saves after its shard was read. The operator deletes a failed run's file.
+
+**Two bugs in the first fix.** It saved only the caches that had keys, and a model that attacked it found what that cost. Going back left the backup's keys in a cache that had been empty. And the look for a first key abandoned a scan, which kept a deleted shard in memory for 30 s, so four restores took a server from 244 to 1,035 MiB. Every cache is now saved, without looking. `going_back_empties_a_cache_that_was_empty` shows the first; the second has no test of its own.

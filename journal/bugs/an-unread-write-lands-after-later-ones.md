@@ -27,7 +27,8 @@
 
 Behind a load of 12,000 sets of 200 bytes, 25 to 98 of 100 later values were still replaced, against 69 to 98 without it. It was undone. Tracking reads as well might mend the last row, but it would still drop writes to save few, and none over TLS, whose socket does not count the requests' bytes.
 
-**What cannot be mended.** Let a write lie in its client's kernel, behind a closed window. The gateway gets the same bytes at the same times whether it was sent before another's `STORED` or after. It must give way in the first case, and win in the second. Only keeping back that `STORED`, for every key, would do for both.
+**What no dating can mend.** Let a write lie in its client's kernel, behind a closed window. The gateway gets the same bytes at the same times whether it was sent before another's `STORED` or after. It must give way in the first case, and win in the second. Only keeping back that `STORED`, for every key, would do for both.
+Another model checked this. It proves no more than that: refusing the later write would be right in both cases, at the cost of P71, and it says nothing of writes in the gateway's own socket.
 
 These were weighed by reasoning, and not built.
 

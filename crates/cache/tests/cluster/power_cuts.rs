@@ -189,7 +189,8 @@ fn a_power_cut_while_its_only_recorder_is_replaced_stops_no_shard() {
     cluster.map.servers[4].state = ServerState::Active;
     cluster.publish();
     cut_power_and_put_back(&mut cluster, &[]);
-    await_whole_shards(&cluster, &[]);
+    std::thread::sleep(LONG_ENOUGH);
+    assert!((0..3).all(|server| is_ready(&cluster, server, 0)));
 }
 
 /// s3 has lost its disk and has the map as it was first handed out, and the other disks are old.

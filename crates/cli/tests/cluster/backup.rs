@@ -446,3 +446,52 @@ fn a_restore_keeps_the_keys_that_it_replaces_unless_it_succeeds() {
     assert!(said.starts_with("restored 220 keys"), "{said}");
     client.expect(&get, &values);
 }
+
+#[test]
+fn going_back_empties_a_cache_that_was_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    fill_mib(&cluster, 30);
+    printed(run(&cluster, &format!("backup {path}")));
+    let mut client = cluster.connect(0);
+    wait_until("it is flushed", || client.first_line("flush_all\r\n") == "OK\r\n");
+    let gets = String::from_iter((0..120).map(|key| format!("mg large{key} q\r\n")));
+    wait_until("that shows", || client.until_no_op(&gets).is_empty());
+
+    let words = format!("{ONCUE} restore {path} --replace --rate-mib 1 --map {}", cluster.map);
+    let slow = respawn(&Vec::from_iter(words.split(' ').map(String::from)));
+    wait_until("it has begun", || client.until_no_op(&gets).contains(&"HD".into()));
+    drop(slow);
+    let [kept] = replaced_keys(folder.path()).try_into().unwrap();
+    printed(run(&cluster, &format!("restore {kept} --replace")));
+    wait_until("it is empty again", || client.until_no_op(&gets).is_empty());
+}
+
+#[test]
+#[ignore = "known bug: a-restore-judges-volatile-room-too-early"]
+fn the_durable_keys_that_a_restore_deletes_make_room_for_its_volatile_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("backup").display().to_string();
+    let cluster = Cluster::start(&folder.path().join("up"), &["--servers", "1", "--shards", "1"]);
+    let succeeds = |words: &str| run(&cluster, words).status.success();
+    printed(run(&cluster, "cache add pages --volatile --shards 1"));
+    let server = &cluster.nodes.servers[0];
+    kill(server.pid);
+    let _server = respawn(&[&server.command[..], &["--memory-limit-mib=32".into()]].concat());
+    fill_mib(&cluster, 20);
+    printed(run(&cluster, &format!("backup {path}")));
+    wait_until("it is flushed", || cluster.connect(0).first_line("flush_all\r\n") == "OK\r\n");
+    wait_until("they are volatile", || {
+        succeeds(&format!("restore {path} --cache default --into pages --replace"))
+    });
+    printed(run(&cluster, &format!("backup {path} --cache default,pages")));
+    let check = format!("restore {path} --replace --check");
+    printed(run(&cluster, &check));
+    fill_mib(&cluster, 24);
+    // Its server takes a moment to share its memory out again.
+    for _ in 0..100 {
+        printed(run(&cluster, &check));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use oncue::{Client, Config, Outcome};
 use oncue_cache::{Cache, Change, Reply, Retry, Session, ShardMap, Value, Write, shard_of};
 use oncue_fleet::MapSource;
@@ -161,20 +161,11 @@ impl Restore<'_> {
             check_target(map, &self.client, (name, &needs), *old_quota_mib, replaces)
                 .context(UNCHANGED)?;
         }
-        if !replaces && let Some((name, _)) = self.caches_with_keys().context(UNCHANGED)?.first() {
-            bail!("{UNCHANGED}: {name} {HAS_KEYS}");
+        for Target { name, cache, .. } in self.targets.iter().filter(|_| !replaces) {
+            let keys = self.reader.count(name, cache, 1).context(UNCHANGED)?;
+            ensure!(keys == 0, "{UNCHANGED}: {name} {HAS_KEYS}");
         }
         self.targets.iter().try_for_each(|it| check_rights(map, &self.client, &it.name))
-    }
-
-    fn caches_with_keys(&self) -> Result<Vec<(String, Cache)>> {
-        let mut caches = Vec::new();
-        for Target { name, cache, .. } in &self.targets {
-            if self.reader.count(name, cache, 1)? > 0 {
-                caches.push((name.clone(), cache.clone()));
-            }
-        }
-        Ok(caches)
     }
 
     fn carry_out(&self, map: &ShardMap, shards_of: impl Fn(&str) -> usize) -> Result<Amount> {
@@ -191,10 +182,12 @@ impl Restore<'_> {
 
     fn save_replaced(&self, map: &ShardMap) -> Result<Option<Replaced>> {
         let Arguments { file, replace, keep_in, rate_mib, .. } = self.arguments;
-        let caches = if *replace { self.caches_with_keys()? } else { Vec::new() };
-        if caches.is_empty() {
+        if !replace {
             return Ok(None);
         }
+        // Empty ones too, so that going back empties them again.
+        let caches =
+            Vec::from_iter(self.targets.iter().map(|it| (it.name.clone(), it.cache.clone())));
         let folder = match keep_in {
             Some(folder) => folder.clone(),
             None => file.canonicalize()?.with_file_name(""),
