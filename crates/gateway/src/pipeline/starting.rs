@@ -130,6 +130,10 @@ impl<Session: Store> Pipeline<'_, Session> {
         now: Time,
     ) {
         let is_unheeded = request.is_unheeded();
+        // The queue was cut while it waited for a turn, so its client may send it again.
+        if !is_unheeded && self.queue.is_cut_before_next() {
+            return;
+        }
         let Request { command, noreply, frame } = request;
         let (command, mut charge) = self.pay_for(command, is_unheeded, STEP_COST_BYTES);
         self.count(&command);

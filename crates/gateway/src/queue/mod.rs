@@ -206,6 +206,11 @@ impl Queue {
         self.cut_at.is_some()
     }
 
+    /// Whether the next request to be pushed would get no reply.
+    pub(crate) fn is_cut_before_next(&self) -> bool {
+        self.cut_at.is_some_and(|first| first <= self.next_request())
+    }
+
     /// Whether it is cut, and has given every reply from before that.
     pub(crate) fn has_said_all(&self) -> bool {
         self.cut_at.is_some_and(|first| first <= self.first_request)

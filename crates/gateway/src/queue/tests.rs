@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use crate::connection::Connection;
 use crate::seats::Progress;
 use crate::socket::in_memory;
+use crate::turns::{TURNS_PER_THREAD, Turn};
 use crate::{Call, Limits, Portions, Shared, Store, serve_one};
 
 const GET: u8 = 0x00;
@@ -87,6 +88,41 @@ async fn a_count_that_has_run_gets_a_reply_though_a_quiet_write_ends_its_connect
         tokio::time::sleep(timeout * 3 / 2).await;
         client.write_all(&request(INCREMENT, 20, "n")).await.unwrap();
         while reply(&mut client).await.expect("its client would send it again").0 != INCREMENT {}
+    }
+}
+
+/// While these are held, the gateway is crowded.
+async fn take_all_turns(shared: &Shared) -> Vec<Turn<'_>> {
+    let mut turns = Vec::new();
+    for _ in 0..TURNS_PER_THREAD {
+        turns.push(shared.turns.wait(oncue::now() + 60 * shared.timeout).await.unwrap());
+    }
+    turns
+}
+
+#[tokio::test]
+async fn a_count_that_waits_for_a_turn_as_its_connection_is_cut_does_not_run_unanswered() {
+    for outcome in [Outcome::Response(Ok(Reply::NotFound)), Outcome::Timeout] {
+        let (timeout, has_run) = (Duration::from_secs(1), Arc::new(Notify::new()));
+        let (store, (mut client, stream)) =
+            (Faulty(outcome, Arc::clone(&has_run)), duplex(1 << 10));
+        let shared = Shared::new(Limits { timeout, ..Limits::default() }, store.clone());
+        let (stream, progress) = (in_memory(stream), Progress::default());
+        let mut serving = pin!(Connection::serve(stream, oncue::now(), store, &shared, progress));
+        client.write_all(&request(DELETE_QUIETLY, 0, "k")).await.unwrap();
+        tokio::time::timeout(timeout * 3 / 2, &mut serving).await.unwrap_err();
+
+        let turns = take_all_turns(&shared).await;
+        client.write_all(&request(INCREMENT, 20, "n")).await.unwrap();
+        assert!(poll_once(&mut serving).await.is_none());
+        has_run.notify_waiters();
+        assert!(poll_once(&mut serving).await.is_none());
+        drop(turns);
+
+        client.shutdown().await.unwrap();
+        serving.await.unwrap();
+        assert_eq!(reply(&mut client).await, None);
+        assert!(poll_once(has_run.notified()).await.is_none(), "its client would send it again");
     }
 }
 

@@ -27,7 +27,7 @@ use crate::parser::Request;
 const LAG_MAX: Duration = Duration::from_millis(1);
 
 /// More than one, so that no thread idles while a turn is being handed on.
-const TURNS_PER_THREAD: usize = 2;
+pub(crate) const TURNS_PER_THREAD: usize = 2;
 
 /// A lone request for one key may pass the line, once for so many steps that turns have started.
 /// Clients that ask for little are then served beside a flood, and cannot hold the line up.
@@ -80,7 +80,7 @@ impl Turns {
     }
 
     /// A turn, unless none comes in time for a request with this deadline.
-    async fn wait(&self, deadline: Time) -> Option<Turn<'_>> {
+    pub(crate) async fn wait(&self, deadline: Time) -> Option<Turn<'_>> {
         let turn = async {
             let turn = match tokio::time::timeout(self.prompt_time, self.free.acquire()).await {
                 Ok(turn) => turn.ok(),
