@@ -1,6 +1,6 @@
 # Some clients hide failures
 
-This is open, but for python-binary-memcached's `get_multi`.
+This is open, but for python-binary-memcached's `get_multi` and libmemcached's binary reads.
 
 **How it showed.** PHP's `get` of a dead shard's key gave `RES_NOTFOUND`, and its `setMulti` returned true. After a failed `get_multi`, python-binary-memcached's next `incr` returned 0, and its `flush_all` returned true.
 
@@ -24,6 +24,31 @@ So nothing makes Dalli's `multi` raise, and no end of a connection makes python-
 A text `get` does not say which client sent it, and the others are promised an error and a usable connection.
 
 **Tests.** `a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connection` and `any_other_failed_batch_has_its_error_and_then_the_end`.
-`a_client_that_stops_reading_at_a_quiet_reads_error_has_its_next_request_answered` is expected to fail: its batch ends with a no-op, and were that left unanswered, clients that read on to it would hang. PHP's case has no test of its own.
+`a_client_that_stops_reading_at_a_quiet_reads_error_has_its_next_request_answered` is expected to fail: its batch ends with a no-op, and were that left unanswered, clients that read on to it would hang.
 
 **Cost.** The error of such a batch waits for its other keys.
+
+## pylibmc, and its library
+
+**How it showed.** With all servers paused, pylibmc 1.6.3's `gets` of a saved key gave `(None, None)`. Its `get` raised there, but gave `None` for saved keys 43 times in a run with stops and outages.
+
+**Who found it.** A model that tested stock clients on real processes.
+
+**Cause.** libmemcached 1.1.4, which PHP's client uses too, reports a fetch that has found nothing as not found, unless its connection failed. `get` raised only just after a hit, as it was in the first trial.
+The gateway sent no miss: in a rerun under `strace`, each of 12 `None`s followed `busy` or `timeout`, and a proxy showed the same. A scripted server and a real memcached gave these, in both protocols:
+
+| the failure | `get`, `gets` | `get_multi` |
+|---|---|---|
+| Any of five lines or seven statuses, alone or with a close or a reset | a miss, but for one `get` that met the reset | empty |
+| A close, a reset or silence, with no reply or half a line | raises | empty |
+| memcached is paused, stopped or killed | raises | empty, but in binary it raised once memcached had gone |
+
+**Fix, in part.** In the binary protocol libmemcached reads with `getk` or `getkq`, and counts its requests in the first two bytes of the opaque. Such a read now gets the connection's end in place of its error.
+In an outage, pylibmc's `get` and `gets` then raised, and PHP's `get` and `getMulti` reported a connection failure.
+
+**What is left.** Nothing that was tried makes pylibmc's `get_multi` raise once it has been sent. A count that has wrapped to 0 passes for python-binary-memcached's.
+In text, libmemcached sends `get k` or `gets k` and nothing before, as any client does. An end with no reply would mend it, but would take from all the others the error and the usable connection that they are promised, so that was not built.
+
+**Tests.** `only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error`. `a_failed_text_read_has_no_reply_that_libmemcached_takes_for_a_miss` is expected to fail.
+
+**Cost.** Such a failure comes 5 ms later, and does not say whether it was `busy` or `timeout`. libmemcached already dropped its connection at each error, and still connects again at once. Another client with such opaques loses its connection too.

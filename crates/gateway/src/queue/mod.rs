@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::Shared;
 use crate::memory::Charge;
-use crate::parser::{Frame, Operation};
+use crate::parser::{Frame, Operation, Rejection};
 use crate::reply::{self, Form, binary};
 use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
@@ -186,6 +186,18 @@ impl Queue {
         self.failed_read.is_some()
     }
 
+    /// Makes the oldest request's error the last reply, or gives the end in its place.
+    fn cut_if_error_misleads(&mut self, shared: &Shared) {
+        if let Some(failure) = self.slots[0].failure_that_passes_for_miss()
+            && !self.has_said_all()
+        {
+            shared.stats.count_failure(failure);
+            self.cut_from(self.first_request);
+        } else if self.slots[0].has_misleading_error() {
+            self.cut_from(self.first_request + 1);
+        }
+    }
+
     /// Has the newest request, a write that may go on for long, hold up no reply after this time.
     /// A quiet meta write then replies with a timeout.
     pub(crate) fn await_last_until(&mut self, time: Time) {
@@ -260,8 +272,8 @@ impl Queue {
                     self.doubted_before = self.first_request;
                 }
             }
-            if !is_skipped && !is_held && self.slots[0].has_misleading_error() {
-                self.cut_from(self.first_request + 1);
+            if !is_skipped && !is_held {
+                self.cut_if_error_misleads(shared);
             }
             has_put = true;
             let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);
@@ -315,8 +327,22 @@ impl Slot {
 
     /// Its frame, if it is a binary read whose client knows its reply only by the key.
     fn batch_frame(&self) -> Option<&Frame> {
+        self.keyed_read_frame().filter(|frame| frame.opaque == 0)
+    }
+
+    fn keyed_read_frame(&self) -> Option<&Frame> {
         let read = Operation::Get { with_key: true, touches: false };
-        self.frame.as_deref().filter(|frame| frame.operation == read && frame.opaque == 0)
+        self.frame.as_deref().filter(|frame| frame.operation == read)
+    }
+
+    /// libmemcached, which pylibmc and PHP use, mostly takes a read's error for a miss, and notices
+    /// only an end with no reply. It is known by its count of requests in the opaque's upper half.
+    fn failure_that_passes_for_miss(&self) -> Option<&Failure> {
+        self.keyed_read_frame().filter(|frame| frame.opaque != 0 && frame.opaque as u16 == 0)?;
+        match self.form {
+            Form::Rejected(Rejection::NoRoomForKeys) => Some(&Failure::OutOfMemory),
+            _ => self.failure.as_ref(),
+        }
     }
 
     fn fails_open_batch(&self) -> bool {

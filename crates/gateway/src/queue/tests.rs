@@ -152,6 +152,36 @@ async fn any_other_failed_batch_has_its_error_and_then_the_end() {
 }
 
 #[tokio::test]
+async fn only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error() {
+    for (opcode, opaque, has_error) in [
+        (GET_WITH_KEY, [0, 1, 0, 0], false),
+        (GET_WITH_KEY_QUIETLY, [7, 0, 0, 0], false),
+        (GET_WITH_KEY, [0, 1, 0, 1], true),
+        (GET_WITH_KEY, [0; 4], true),
+        (GET, [0, 1, 0, 0], true),
+    ] {
+        let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+        let mut requests = [request(GET_WITH_KEY, 0, "good"), request(opcode, 0, "bad")];
+        requests.iter_mut().for_each(|it| it[12..16].copy_from_slice(&opaque));
+        client.write_all(&requests.concat()).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, NOT_FOUND)));
+        assert_eq!(reply(&mut client).await, has_error.then_some((opcode, TIMED_OUT)));
+    }
+}
+
+/// It takes any whole line for a miss, but sends the same bytes as clients that are owed one.
+#[tokio::test]
+#[ignore = "known bug: some-clients-hide-failures"]
+async fn a_failed_text_read_has_no_reply_that_libmemcached_takes_for_a_miss() {
+    let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+    client.write_all(b"gets bad\r\n").await.unwrap();
+    client.shutdown().await.unwrap();
+    let mut reply = String::new();
+    client.read_to_string(&mut reply).await.unwrap();
+    assert!(!reply.contains('\n'), "{reply}");
+}
+
+#[tokio::test]
 async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     let (store, (mut client, stream)) = (Faulty(Outcome::Timeout, Arc::default()), duplex(1 << 10));
     let shared = Shared::new(Limits::default(), store.clone());
