@@ -12,4 +12,4 @@
 
 **Cost.** If such a client keeps its end open, a stop just after an outage takes twice as long as that did: 16.9 s after one of 8 s, against 0.3 s if it has closed. After one of 35 s it gives up at 60 s, and exits with an error although nothing was lost. A slow stop is better than a loss.
 
-**What is left.** A path that stays down for over half as long as the window was shut can lose the next probe too, and outlast the wait.
+**What is left.** A path that stays down for over half as long as the window was shut can lose the next probe too, and [outlast the wait](a-dead-path-outlasts-a-hang-up.md).

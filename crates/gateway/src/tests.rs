@@ -353,11 +353,14 @@ async fn a_client_that_reads_gets_every_withheld_reply_in_order() {
         let rig = Rig::new(None);
         let _stalled = Share::new(&rig.shared.background).admit(0, 0, Time::ZERO);
         let mut client = rig.connect().await.0;
-        send(&mut client, quiet_set(0, 1).repeat(4000) + fence).await;
+        // An error does not name its request, so a reply that does follows each.
+        let pair = |number| format!("{}ms {TAKEN_KEY} 1 q ME O{number}\r\nv\r\n", quiet_set(0, 1));
+        send(&mut client, String::from_iter((0..4000).map(pair)) + fence).await;
         if ends {
             client.shutdown().await.unwrap();
         }
-        let expected = "SERVER_ERROR timeout\r\n".repeat(4000) + last;
+        let pair = |number| format!("SERVER_ERROR timeout\r\nNS O{number}\r\n");
+        let expected = String::from_iter((0..4000).map(pair)) + last;
         let mut replies = vec![0; expected.len()];
         timeout(20_000 * MS, client.read_exact(&mut replies)).await.unwrap().unwrap();
         assert!(replies == expected.as_bytes());
@@ -419,8 +422,8 @@ fn withheld_replies_leave_a_small_pool_room_for_requests() {
     }
 }
 
-#[tokio::test]
-async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
+/// The window is shut for 2 s after a hang-up, and the last write comes this long after it opens.
+async fn assert_takes_write_after_shut_window(delay: Duration) {
     let rig = Rig::new(None);
     let (mut client, served, others) = rig.connect_without_room().await;
     send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(100))).await;
@@ -429,11 +432,23 @@ async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
     drop(others);
     rig.await_writes(108).await;
     // As its kernel would at the next probe.
-    sleep(1000 * MS).await;
+    sleep(delay).await;
     send(&mut client, set(1, 0)).await;
     drop(client);
     served.await.unwrap().unwrap();
     assert_eq!(rig.store.started.lock().len(), 109);
+}
+
+#[tokio::test]
+async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
+    assert_takes_write_after_shut_window(1000 * MS).await;
+}
+
+/// To the gateway, a path that is down is only a delay.
+#[tokio::test]
+#[ignore = "known bug: a-dead-path-outlasts-a-hang-up"]
+async fn a_write_is_taken_after_a_hang_up_however_long_its_path_was_down() {
+    assert_takes_write_after_shut_window(15_000 * MS).await;
 }
 
 #[tokio::test]
