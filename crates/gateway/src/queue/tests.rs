@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use crate::connection::Connection;
 use crate::seats::Progress;
 use crate::socket::in_memory;
+use crate::turns::{TURNS_PER_THREAD, Turn};
 use crate::{Call, Limits, Portions, Shared, Store, serve_one};
 
 const GET: u8 = 0x00;
@@ -90,6 +91,41 @@ async fn a_count_that_has_run_gets_a_reply_though_a_quiet_write_ends_its_connect
     }
 }
 
+/// While these are held, the gateway is crowded.
+async fn take_all_turns(shared: &Shared) -> Vec<Turn<'_>> {
+    let mut turns = Vec::new();
+    for _ in 0..TURNS_PER_THREAD {
+        turns.push(shared.turns.wait(oncue::now() + 60 * shared.timeout).await.unwrap());
+    }
+    turns
+}
+
+#[tokio::test]
+async fn a_count_that_waits_for_a_turn_as_its_connection_is_cut_does_not_run_unanswered() {
+    for outcome in [Outcome::Response(Ok(Reply::NotFound)), Outcome::Timeout] {
+        let (timeout, has_run) = (Duration::from_secs(1), Arc::new(Notify::new()));
+        let (store, (mut client, stream)) =
+            (Faulty(outcome, Arc::clone(&has_run)), duplex(1 << 10));
+        let shared = Shared::new(Limits { timeout, ..Limits::default() }, store.clone());
+        let (stream, progress) = (in_memory(stream), Progress::default());
+        let mut serving = pin!(Connection::serve(stream, oncue::now(), store, &shared, progress));
+        client.write_all(&request(DELETE_QUIETLY, 0, "k")).await.unwrap();
+        tokio::time::timeout(timeout * 3 / 2, &mut serving).await.unwrap_err();
+
+        let turns = take_all_turns(&shared).await;
+        client.write_all(&request(INCREMENT, 20, "n")).await.unwrap();
+        assert!(poll_once(&mut serving).await.is_none());
+        has_run.notify_waiters();
+        assert!(poll_once(&mut serving).await.is_none());
+        drop(turns);
+
+        client.shutdown().await.unwrap();
+        serving.await.unwrap();
+        assert_eq!(reply(&mut client).await, None);
+        assert!(poll_once(has_run.notified()).await.is_none(), "its client would send it again");
+    }
+}
+
 #[tokio::test]
 async fn a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connection() {
     let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
@@ -113,6 +149,36 @@ async fn any_other_failed_batch_has_its_error_and_then_the_end() {
         assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY_QUIETLY, TIMED_OUT)));
         assert_eq!(reply(&mut client).await, None);
     }
+}
+
+#[tokio::test]
+async fn only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error() {
+    for (opcode, opaque, has_error) in [
+        (GET_WITH_KEY, [0, 1, 0, 0], false),
+        (GET_WITH_KEY_QUIETLY, [7, 0, 0, 0], false),
+        (GET_WITH_KEY, [0, 1, 0, 1], true),
+        (GET_WITH_KEY, [0; 4], true),
+        (GET, [0, 1, 0, 0], true),
+    ] {
+        let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+        let mut requests = [request(GET_WITH_KEY, 0, "good"), request(opcode, 0, "bad")];
+        requests.iter_mut().for_each(|it| it[12..16].copy_from_slice(&opaque));
+        client.write_all(&requests.concat()).await.unwrap();
+        assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, NOT_FOUND)));
+        assert_eq!(reply(&mut client).await, has_error.then_some((opcode, TIMED_OUT)));
+    }
+}
+
+/// It takes any whole line for a miss, but sends the same bytes as clients that are owed one.
+#[tokio::test]
+#[ignore = "known bug: some-clients-hide-failures"]
+async fn a_failed_text_read_has_no_reply_that_libmemcached_takes_for_a_miss() {
+    let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+    client.write_all(b"gets bad\r\n").await.unwrap();
+    client.shutdown().await.unwrap();
+    let mut reply = String::new();
+    client.read_to_string(&mut reply).await.unwrap();
+    assert!(!reply.contains('\n'), "{reply}");
 }
 
 #[tokio::test]
