@@ -264,6 +264,25 @@ fn etcd_hears_of_a_drain_however_long_it_was_silent() {
 }
 
 #[test]
+#[ignore = "known bug: a-drain-at-an-emptied-etcd-leaves-early"]
+fn a_drain_at_an_emptied_etcd_stays_for_new_hosts_that_have_yet_to_return() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let old = announce_whole(&etcd.names(), 2);
+    let (names, gate) = etcd.names_behind_gate();
+    let _new = announce_whole(&names, 4);
+    wait_until("the new host is listed", || !etcd.value("127.0.0.1:4").is_empty());
+    let shut = gate.lock().unwrap();
+    assert!(etcd.control("del --prefix /"));
+    let leaver = std::thread::spawn(|| drop(old));
+    wait_until("the division is put back", || !etcd.value("lost").is_empty());
+    drop(shut);
+    leaver.join().unwrap();
+    let can_move = etcd.value("lost").is_empty() || etcd.value("shards").contains("count = 4");
+    assert!(can_move, "it left while nobody could take over");
+    wait_until("callers are moved", || etcd.value("shards").contains("count = 4"));
+}
+
+#[test]
 fn a_process_waits_only_once_for_an_etcd_that_is_dead() {
     let Some(mut etcd) = Etcd::start_and_wait() else { return };
     let names = etcd.names();
