@@ -135,3 +135,11 @@ Its caller now has one lane, and reads from the well replica first. The 20 write
 
 The `hosts` tests once hung for good. An attached worker had been paused inside `malloc`, and another test's `fork` then took every other arena's lock and waited for that one. The cores that would have resumed the worker were in the same process, and needed memory.
 A real service has its host in another process. Each test that attaches a thread beside tests that fork now runs in a process of its own, with the same steps and checks.
+
+## A flush that ran after its timeout
+
+Seed 125892 of the mixed search, one of 50,000, said that a flush had erased a later value. An attempt with a plain flush left at 9.204 s, its caller got `Timeout` at 10.7 s, and another gateway saved a value at 10.79 s. The network delivered the attempt at 12.68 s.
+That is as promised: a write that has timed out may yet run, ahead of its own gateway's later ones. The check took the timeout for the last moment at which it could run.
+
+Excusing whatever follows a timeout would have hidden [a flush that is sent again](bugs/a-timed-out-write-is-sent-again.md). So the check counts only an attempt that left before the timeout, and from the moment at which a leader read it. Without a delay, that never excuses a value of the same gateway.
+Two faults were planted, each for 200 seeds of both searches. The old check and the new failed the same runs: 3 with timed-out writes sent again, and 169 with no flush refused as overtaken.

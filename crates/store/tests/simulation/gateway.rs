@@ -17,6 +17,8 @@ pub(crate) struct Sent {
     pub(crate) at: Time,
     /// With when it ended, and a position that has it if it was saved.
     pub(crate) end: Option<(Ending, Time, Seen)>,
+    /// For a flush, those of the attempts that left with such a flush before it ended.
+    pub(crate) tickets: Vec<u64>,
 }
 
 pub(crate) struct Gateway {
@@ -72,7 +74,7 @@ impl Gateway {
         let timed = (write.clone(), is_dated.then_some(Timing::of_dates(now)));
         let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
-        self.sent.push(Sent { write, retry, is_dated, at: now, end: None });
+        self.sent.push(Sent { write, retry, is_dated, at: now, end: None, tickets: Vec::new() });
     }
 
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
@@ -92,9 +94,11 @@ impl Gateway {
         if std::mem::take(&mut self.is_paused[number]) {
             writer.resume();
         }
+        let mut flushes = Vec::new();
         match writer.poll(now) {
             Step::Send(Attempt { replica, request, flush_wait, deadline, spare, .. }) => {
                 self.last_ticket += 1;
+                flushes.extend(request.writes.iter().filter(|it| it.key == b"*").cloned());
                 self.attempts[number] = Some((self.last_ticket, deadline));
                 let (attempt, time) = ((request.clone(), flush_wait), deadline - spare - now);
                 let header = self.seen.map(|seen| (world.known(), seen));
@@ -115,6 +119,10 @@ impl Gateway {
         self.seen = self.seen.map(|it| it.max(seen));
         for (tag, ending) in self.writers.take_ended(number, now).0 {
             assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
+        }
+        for flush in flushes {
+            let open = self.sent.iter_mut().filter(|it| it.end.is_none() && it.write == flush);
+            open.for_each(|it| it.tickets.push(self.last_ticket));
         }
     }
 }

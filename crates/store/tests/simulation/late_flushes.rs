@@ -136,10 +136,28 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<V
             assert!(!(is_older && is_in_view(sent)), "{name} has outlived a flush");
         } else if is_durable && is_in_view(sent) && !erased.contains(key) {
             let is_older = last_due_at.is_some_and(|at| sent.at <= at + LATENESS_MAX);
-            assert!(is_older, "{name} of {:?} is erased by a flush of {last_due_at:?}", sent.at);
+            let may_go = is_older || may_meet_a_timed_out_flush(world, gateways, sent);
+            assert!(may_go, "{name} of {:?} is erased by a flush of {last_due_at:?}", sent.at);
             erased.insert(key.clone());
         }
     }
+}
+
+/// A flush that has timed out may yet run, by an attempt that was already on its way. It then runs
+/// ahead of its own gateway's later writes, so it takes those only if it has a delay.
+fn may_meet_a_timed_out_flush(world: &World, gateways: &[Gateway], value: &Sent) -> bool {
+    let read_at = |ticket| world.servers.iter().find_map(|it| it.plain_flushes_read_at.get(ticket));
+    gateways.iter().any(|gateway| {
+        let is_own = gateway.sent.iter().any(|it| std::ptr::eq(it, value));
+        gateway.sent.iter().any(|sent| match (&sent.write.change, sent.end) {
+            (Change::FlushAll(Duration::ZERO), _) if is_own => false,
+            (&Change::FlushAll(delay), Some((Ending::Timeout, ..))) => {
+                let mut due = sent.tickets.iter().filter_map(read_at).map(|&at| at + delay);
+                due.any(|at| (value.at..=world.now).contains(&at))
+            }
+            _ => false,
+        })
+    })
 }
 
 /// Each has had a write saved.
@@ -206,6 +224,28 @@ fn a_flush_whose_stamped_attempt_is_held_back_erases_no_later_value() {
         }
         run_ms(&mut world, &mut gateways, 2_000);
         assert!(is_read(&world, 0, "k"), "a delay of {delay_ms} ms, cut after {lead_ms}");
+    }
+}
+
+#[test]
+fn a_flush_that_is_held_back_past_its_timeout_may_erase_only_another_gateways_later_value() {
+    for (writer, may_go) in [(0, false), (1, true)] {
+        let (mut world, mut gateways) = two_gateways();
+        gateways[0].mute_until = world.now + 2 * TIMEOUT;
+        gateways[0].push(flush(0), Retry::Briefly, false, world.now);
+        run_ms(&mut world, &mut gateways, 500);
+        assert!(matches!(gateways[0].sent[1].end, Some((Ending::Timeout, ..))));
+        save(&mut world, &mut gateways, writer, Write::set("k", "v"));
+        let is_excused = |world: &World, gateways: &[Gateway]| {
+            may_meet_a_timed_out_flush(world, gateways, gateways[writer].sent.last().unwrap())
+        };
+        assert!(!is_excused(&world, &gateways), "no attempt has arrived");
+        for (rank, packet) in gateways[0].lost.drain(..) {
+            world.servers[rank].deliver(packet, world.now);
+        }
+        run_ms(&mut world, &mut gateways, 100);
+        assert_eq!(is_excused(&world, &gateways), may_go);
+        assert_eq!(is_read(&world, 0, "k"), !may_go);
     }
 }
 

@@ -1,11 +1,11 @@
 //! One replica's host: its clock, its disk, and the work that it has not done yet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use oncue_store::{
-    Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster, Save, Settings,
-    Snapshot, Table, Time, View, decode, encode,
+    Change, Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster, Save,
+    Settings, Snapshot, Table, Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -66,6 +66,8 @@ pub(crate) struct Server {
     pub(crate) snapshot_save_time: Duration,
     pub(crate) snapshot_saved_at: Time,
     pub(crate) snapshots_installed: u64,
+    /// When it read, as leader, each attempt that has a flush but no `FlushWait`. By ticket.
+    pub(crate) plain_flushes_read_at: BTreeMap<u64, Time>,
     /// If set, its shard is volatile.
     pub(crate) quota_bytes: Option<u64>,
 }
@@ -97,6 +99,7 @@ impl Server {
             snapshot_save_time: Duration::ZERO,
             snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
+            plain_flushes_read_at: BTreeMap::new(),
             quota_bytes: None,
         }
     }
@@ -207,6 +210,12 @@ impl Server {
         let (replica, clock) = (&mut process.replica, now + self.clock_offset);
         let mut stirred = !process.inbox.is_empty();
         for (packet, arrived_at) in process.inbox.drain(..) {
+            if let Packet::Attempt { ticket, attempt: (request, None), .. } = &packet
+                && request.writes.iter().any(|it| matches!(it.change, Change::FlushAll(_)))
+                && replica.status(clock).leads
+            {
+                self.plain_flushes_read_at.insert(*ticket, now);
+            }
             hand_over(packet, replica, arrived_at + self.clock_offset, clock);
         }
         if let Some(time) = self.flush_time.filter(|_| self.saves_in_flush == 0) {
