@@ -29,7 +29,7 @@ The numbers matter to clients, which refuse a lower one and cannot tell two equa
 
 **A restart forgets a move that was in the log.** The leaver and that replica could then renew, while the other stayer went on with the newcomer. So a leaver does not count, and a replica helps only once it has read the map where it lives.
 
-The plan also had a wait of 900 ms for the old epoch's readers. It is not needed: a client that has seen the new epoch is refused by the old one, and any other may be that stale anyway.
+The plan also had a wait of 900 ms for the old epoch's readers. It seemed needless: a client that has seen the new epoch is refused by the old one, and any other may be that stale anyway. That is [wrong once a disk is lost](bugs/a-lower-epoch-serves-beside-a-forgotten-one.md), so a process now waits a second before its first vote.
 
 ## Eviction
 

@@ -204,7 +204,7 @@ impl Replica {
         let disk_id = *recovery.promises.disk_id.get_or_insert(start_id);
         let outputs = recovery.repair().into_iter().map(Output::Save).collect();
         let saving = saving::Saving::new(&recovery);
-        let volatile = volatile::Volatile::new(&recovery);
+        let volatile = volatile::Volatile::new(&recovery, now);
         let Recovery { settings, promises, state, log, .. } = recovery;
         let is_member = promises.roster.members[settings.rank] == settings.member
             && promises.roster.epoch <= promises.epoch;

@@ -118,6 +118,11 @@ impl Promises {
         self.epoch
     }
 
+    /// The latest epoch that the replica has been told of.
+    pub fn heard_epoch(&self) -> Epoch {
+        self.heard_epoch
+    }
+
     /// The index of the replica's last entry, which a snapshot may have replaced.
     pub fn last_index(&self) -> u64 {
         self.last_index

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::settings::{BEAT, STALENESS_MAX};
 use super::{Disk, Problem, Replica};
 use crate::wire::Known;
 use crate::{Epoch, Time};
@@ -16,6 +17,9 @@ use crate::{Epoch, Time};
 const WAIT: Duration = Duration::from_millis(1_500);
 /// The same, while a server that might know of a move has not answered.
 const WAIT_FOR_WITNESSES: Duration = Duration::from_secs(5);
+/// By then no replica answers on the word of a process's last life, even if its clock runs 6% slow.
+const FIRST_VOTE_WAIT: Duration =
+    Duration::from_millis((BEAT.as_millis() + STALENESS_MAX.as_millis()) as u64 * 16 / 15);
 /// Each later rank waits this much longer, so that one usually acts alone.
 const STAGGER: Duration = Duration::from_millis(200);
 /// The wait doubles so often if renewals come to nothing.
@@ -33,6 +37,13 @@ pub(super) struct Renewal {
     stuck: Option<(Epoch, Time)>,
     /// Its own, since it was last trusted.
     attempts: u32,
+    started_at: Time,
+}
+
+impl Renewal {
+    pub(super) fn new(started_at: Time) -> Self {
+        Self { started_at, ..Self::default() }
+    }
 }
 
 impl Replica {
@@ -56,7 +67,15 @@ impl Replica {
     }
 
     pub(super) fn declines_renewal(&self, candidate: usize) -> bool {
-        self.is_renewable() && !self.may_renew_with(candidate)
+        self.is_renewable() && (!self.may_renew_with(candidate) || self.may_have_readers())
+    }
+
+    /// Whether a replica may still answer in an epoch that this one's last life was part of. If the
+    /// disk has forgotten that epoch, a new one may have a lower number, and its clients would take
+    /// those answers for later ones. No epoch comes before the first.
+    fn may_have_readers(&self) -> bool {
+        self.promises.epoch.number > Epoch::FIRST.number
+            && self.volatile.iter().any(|it| self.now < it.renewal.started_at + FIRST_VOTE_WAIT)
     }
 
     fn is_stuck(&self) -> bool {

@@ -8,8 +8,8 @@ use super::eviction::Evicting;
 use super::renewal::Renewal;
 use super::saving::SnapshotJob;
 use super::{Promises, Recovery, Replica, Save, Settings};
-use crate::Epoch;
 use crate::state::State;
+use crate::{Epoch, Time};
 
 pub(super) struct Volatile {
     saved: Promises,
@@ -22,9 +22,9 @@ fn hearsay(&Promises { epoch, heard_epoch, roster, .. }: &Promises) -> Promises 
 }
 
 impl Volatile {
-    pub(super) fn new(recovery: &Recovery) -> Option<Box<Self>> {
+    pub(super) fn new(recovery: &Recovery, now: Time) -> Option<Box<Self>> {
         recovery.settings.limits.is_volatile.then(|| {
-            let (renewal, evicting) = Default::default();
+            let (renewal, evicting) = (Renewal::new(now), Evicting::default());
             Box::new(Self { saved: hearsay(&recovery.promises), renewal, evicting })
         })
     }

@@ -16,11 +16,13 @@ pub(crate) struct Ledger {
     /// By index and term.
     entries: BTreeSet<(u64, u64)>,
     snapshot: (Epoch, u64),
+    heard_epoch: Epoch,
 }
 
 impl Ledger {
     /// Comes before `disk` has the save.
     pub(crate) fn note_save(&mut self, save: &Save, disk: &Disk) {
+        self.heard_epoch = self.heard_epoch.max(save.promises.heard_epoch());
         let first = save.entries.first().map_or(u64::MAX, |it| it.index);
         let dropped = disk.entries.range(if save.clear { 0 } else { first }..);
         // What is set aside was cut off by damage.
@@ -52,6 +54,10 @@ struct Annals {
     committed: (u64, u64),
     /// The end of the longest log from before a later epoch committed anything.
     longest: u64,
+    /// How many epochs had committed something before this one did.
+    turn: Option<usize>,
+    /// A server had flushed this epoch or a higher one, and a fault of its disk took that away.
+    is_forgotten: bool,
 }
 
 #[derive(Default)]
@@ -63,11 +69,19 @@ impl Rules {
         let server = &servers[index];
         let Some(process) = &server.process else { return };
         let glance = process.replica.glance();
-        let mut later = self.0.iter().rev().take_while(|(epoch, _)| **epoch > glance.epoch);
-        let is_superseded = later.any(|(_, it)| it.committed.0 > 0);
+        let known = process.replica.latest_epoch();
+        for (_, annals) in self.0.range_mut(..=server.ledger.heard_epoch).filter(|it| *it.0 > known)
+        {
+            annals.is_forgotten = true;
+        }
+        let is_superseded = self.is_superseded(glance.epoch);
+        let turns = self.0.values().filter(|it| it.turn.is_some()).count();
         let annals = self.0.entry(glance.epoch).or_default();
         annals.check_leader(glance);
         annals.check_entries(glance, &process.replica);
+        if annals.committed.0 > 0 {
+            annals.turn.get_or_insert(turns);
+        }
         if server.quota_bytes.is_none() {
             annals.check_disks(glance.epoch, servers);
         } else if is_superseded {
@@ -76,6 +90,16 @@ impl Rules {
         } else {
             annals.longest = annals.longest.max(glance.last_index);
         }
+    }
+
+    /// An epoch is over once another has begun to commit after it. One with a lower number than an
+    /// earlier one may begin only if a disk has forgotten that.
+    fn is_superseded(&self, epoch: Epoch) -> bool {
+        let turn = self.0.get(&epoch).and_then(|it| it.turn);
+        let mut served = self.0.iter().filter(|(_, it)| it.turn.is_some());
+        served.any(|(other, it)| {
+            turn.is_some() && it.turn > turn || *other > epoch && !it.is_forgotten
+        })
     }
 }
 

@@ -350,6 +350,41 @@ fn a_stayer_begins_no_epoch_on_the_vote_of_a_leaver_that_knows_of_no_move() {
     }
 }
 
+/// Rank 0 begins an epoch and is cut off, and the others serve in a higher one. Then one of those
+/// loses its disk, and reaches only rank 0. A client of that pair would take the third's keys for
+/// later ones than its own writes.
+#[test]
+fn a_lower_epoch_serves_only_once_a_forgotten_one_answers_no_read() {
+    for seed in 0..10 {
+        let mut world = World::volatile(seed, 3, u64::MAX);
+        world.settle();
+        let isolate = |world: &mut World, one| {
+            world.network.severed = (0..3).flat_map(|it| [(it, one), (one, it)]).collect();
+            world.network.lose_all_in_flight();
+        };
+        (0..3).for_each(|rank| world.crash(rank));
+        (0..3).for_each(|rank| world.start(rank));
+        world.run_until("rank 0 begins", |world| world.status(0).unwrap().epoch.number > 1);
+        isolate(&mut world, 0);
+        let lower = world.status(0).unwrap().epoch;
+        // Otherwise chance decides which number is the higher.
+        world.replica(1).hear_of(Latest { epoch: lower, ..Latest::default() });
+        world.run_until("two serve", |world| (1..3).all(|it| world.status(it).unwrap().ready));
+        world.run_ms(1_000);
+        isolate(&mut world, 2);
+        world.swap_disk(1, Default::default());
+        world.start(1);
+        let view = |world: &World, rank: usize| world.servers[rank].readable_view(world.now);
+        world.run_until("rank 0 serves", |world| view(world, 0).is_some());
+        let seen = view(&world, 0).unwrap().seen();
+        assert!(view(&world, 2).is_none_or(|it| it.holds(seen) != Holds::Yes), "seed {seed}");
+        world.network.severed.clear();
+        world.run_ms(1_000);
+        world.settle();
+        Trial::of(world).finish();
+    }
+}
+
 #[test]
 fn a_move_is_settled_by_a_leader_whose_log_was_cut_since_it_last_led() {
     run(3160);
