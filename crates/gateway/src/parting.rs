@@ -41,6 +41,8 @@ pub(crate) struct Parting {
     heard_at: Time,
     /// Nothing that is in the socket came before this.
     unread_since: Time,
+    /// Whether reading can have stood still since then. While it flows, the window keeps opening.
+    may_have_stalled: bool,
     /// By when a client that has missed the opening of its window will have asked about it.
     probed_by: Option<Time>,
     /// The gateway's own waits since it first caught up, which do not count against the client.
@@ -57,6 +59,7 @@ impl Parting {
             caught_up_at: None,
             heard_at: now,
             unread_since,
+            may_have_stalled: true,
             probed_by: None,
             held_for: Duration::ZERO,
             held_since: None,
@@ -65,6 +68,7 @@ impl Parting {
     }
 
     pub(crate) fn note_input(&mut self, now: Time) {
+        self.may_have_stalled |= now - self.heard_at.max(self.unread_since) >= QUIET_TIME;
         self.heard_at = now;
     }
 
@@ -84,7 +88,8 @@ impl Parting {
     pub(crate) fn note_drained(&mut self, bytes: u64, now: Time) {
         self.held_for += now - self.held_since.take().unwrap_or(now);
         let shut_for = now - std::mem::replace(&mut self.unread_since, now);
-        if bytes >= WINDOW_BYTES_MIN && shut_for >= QUIET_TIME {
+        let may_have_stalled = std::mem::take(&mut self.may_have_stalled);
+        if may_have_stalled && bytes >= WINDOW_BYTES_MIN && shut_for >= QUIET_TIME {
             let patience = QUIET_TIME + PROBE_INTERVAL_MAX.min(2 * shut_for);
             self.probed_by = self.probed_by.max(Some(now + patience));
         }
@@ -157,6 +162,15 @@ mod tests {
             assert_eq!(judge_after(&mut parting, 0, 10_249), Verdict::Wait);
             assert_eq!(judge_after(&mut parting, 0, 10_250), Verdict::Quiet);
         }
+    }
+
+    #[test]
+    fn a_long_batch_that_is_read_without_a_stall_puts_off_no_close() {
+        let mut parting = Parting::new(at(0), at(0));
+        assert_eq!(judge_after(&mut parting, 0, 0), Verdict::Wait);
+        (10..600).step_by(10).for_each(|ms| parting.note_input(at(ms)));
+        assert_eq!(judge_after(&mut parting, 2 << 20, 600), Verdict::Wait);
+        assert_eq!(judge_after(&mut parting, 0, 850), Verdict::Quiet);
     }
 
     #[test]
