@@ -1,5 +1,7 @@
 # A full etcd records nothing
 
+It is fixed for three servers, and open for [four or five](#among-four-servers).
+
 **How it showed.** Of three servers, one was down, and etcd's space alarm was up. The other two saved writes, booted on old disks, and gave 10 old values of 10. The only sign was one line in a log.
 
 **Who found it.** A model that tested upgrades and moves of the map, on real processes.
@@ -14,7 +16,7 @@ A server mends its own seal once it serves all its shards and has stored its ent
 | A start waits while etcd is full. | It gives the same old values once the alarm has ended. |
 | A pair refuses writes that it cannot record. | Calls are promised to go on without etcd. |
 | A gap counts as an entry beyond every log. | One restart would stop a sound running shard, and only `trust` could end that. |
-| Seals among four or five servers too. | Those have recorders, so they would wait for less gain. |
+| Seals among four or five servers too. | Those have recorders, so they would wait for less gain. That overlooked a recorder which is down. |
 
 **Tests.** `two_old_disks_give_no_answer_although_etcd_is_full`, `sound_disks_go_on_once_a_full_etcd_has_caught_up_or_an_operator_has_spoken`, `the_status_says_that_a_full_etcd_records_nothing`.
 
@@ -22,3 +24,15 @@ A server mends its own seal once it serves all its shards and has stored its ent
 Each of three servers reads its seal every 6.4 s. A start makes one more call, and the status two.
 
 **What is left.** The writes of the last second, those of an outage of etcd, and an etcd that was full before the seals were placed.
+
+## Among four servers
+
+**How it showed.** A shard's third and its only recorder were down, and etcd was full. It still gave warrants, so the pair saved ten keys. The pair booted on old disks, etcd got room, and all four started. A new gateway read the old value of each of the four keys that it tried. With an etcd that was not full, the shard stopped.
+
+**Who found it.** A model that tested the seals, on real processes.
+
+**Cause.** `sealing_servers` is empty from four active servers on, though the recorders may be down. So nothing marks the gap. Five servers run the same code, and were not tried.
+
+**Fix.** None has been built. Seals could cover these fleets too, but would bring them the cost above, and [a replacement that waits](a-broken-seal-holds-up-a-replacement.md).
+
+**Test.** `two_old_disks_of_four_give_no_answer_although_etcd_was_full` is expected to fail. It passes if etcd has room before the writes.

@@ -155,14 +155,19 @@ fn the_record_in_etcd_moves_with_the_map() {
 
 /// Three servers, of which s2 is down.
 fn begin_with_a_full_etcd() -> (Story, oncue_rig::Process) {
-    let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
+    leave_a_pair_with_a_full_etcd("3")
+}
+
+/// Of so many servers, only s0 and s1 run.
+fn leave_a_pair_with_a_full_etcd(servers: &str) -> (Story, oncue_rig::Process) {
+    let mut story = Story::begin_with(&["--shards", "1", "--servers", servers, "--etcd"], "first");
     let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
     let (launch, url) = oncue_rig::etcd(ip.into(), &story.folder.path().join("small"));
     let etcd = launch.args(["--quota-backend-bytes=1000000"]).spawn().unwrap();
     story.cluster.nodes.etcd.as_mut().unwrap().url = url;
     wait_until("it is up", || story.etcdctl(&["get", "x"]).status.success());
     story.move_map();
-    story.stop(2, SIGKILL);
+    (2..story.pids.len()).for_each(|server| story.stop(server, SIGKILL));
     let ballast = "x".repeat(100_000);
     wait_until("it is full", || !story.etcdctl(&["put", "x", &ballast]).status.success());
     (story, etcd)
@@ -184,6 +189,24 @@ fn two_old_disks_give_no_answer_although_etcd_is_full() {
     story.save("k", "second");
     std::thread::sleep(super::STANDSTILL);
     cut_power(&mut story, [Old, Old, Kept]);
+    (0..3).for_each(|_| story.assert_stands_still());
+}
+
+#[test]
+#[ignore = "known bug: a-full-etcd-records-nothing"]
+fn two_old_disks_of_four_give_no_answer_although_etcd_was_full() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let (mut story, _etcd) = leave_a_pair_with_a_full_etcd("4");
+    (0..2).for_each(|server| story.freeze_and_copy(server));
+    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.save("k", "second");
+    // The writes of the last second need not be recorded.
+    std::thread::sleep(super::STANDSTILL);
+    (0..2).for_each(|server| story.stop(server, SIGKILL));
+    story.make_room_in_etcd();
+    (0..4).for_each(|server| story.reboot(server, if server < 2 { Old } else { Kept }));
     (0..3).for_each(|_| story.assert_stands_still());
 }
 
