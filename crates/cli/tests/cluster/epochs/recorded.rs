@@ -264,6 +264,31 @@ fn sound_disks_go_on_once_a_full_etcd_has_caught_up_or_an_operator_has_spoken() 
 }
 
 #[test]
+#[ignore = "known bug: a-broken-seal-holds-up-a-replacement"]
+fn a_dead_server_is_replaced_although_its_seal_is_broken() {
+    let Some((mut story, _etcd)) = require(Need::Etcd).then(begin_with_a_full_etcd) else { return };
+    let source = MapSource::open(story.cluster.map.as_ref(), None).unwrap();
+    wait_until("the seal of s0 is broken", || {
+        story.save("k", "second");
+        source.kept_entries().is_err_and(|it| it.to_string().contains("writes of s0"))
+    });
+    story.restart(2, Kept);
+    story.await_ready(2);
+    story.stop(0, SIGKILL);
+    story.make_room_in_etcd();
+
+    let ip = story.cluster.nodes.servers[0].udp.ip();
+    printed(story.run(&format!("cluster replace s0 s3={ip}:7503 --no-wait")));
+    let (_heir, started) = (crate::fleet::serve(&story.cluster, 3), Instant::now());
+    wait_until("s3 has the replica", || {
+        assert!(started.elapsed() < 3 * super::STANDSTILL, "it waits: {:?}", source.unrecorded());
+        let map = source.refresh().unwrap();
+        map.replica_counts()[map.server_index("s3").unwrap()] > 0
+    });
+    story.assert_all_are_read();
+}
+
+#[test]
 fn a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer() {
     for follows in [false, true] {
         let Some(new) = SecureEtcd::start() else { return };
