@@ -131,6 +131,20 @@ fn an_interrupted_move_back_is_finished_by_its_repetition_and_by_no_other() {
 }
 
 #[test]
+#[ignore = "known bug: a-new-quota-bars-a-move-back"]
+fn the_map_moves_back_after_a_change_of_a_quota() {
+    let Some((etcd, map)) = begin(4) else { return };
+    let (path, quota) = (etcd.copy(&map, &etcd.url).0, 64.try_into().ok());
+    let set_quota = |map: &mut ShardMap| {
+        map.caches[0].quota_mib = quota;
+        Ok(())
+    };
+    move_to(&path, &etcd.url, "/new").unwrap().edit(set_quota).unwrap();
+    let back = move_to(&path, &etcd.url, KEY).unwrap();
+    assert_eq!(back.refresh().unwrap().caches[0].quota_mib, quota);
+}
+
+#[test]
 fn of_two_moves_at_once_only_one_succeeds() {
     let Some((etcd, map)) = begin(4) else { return };
     let (rivals_file, url) = (etcd.copy(&map, &etcd.url).0, etcd.url.clone());
