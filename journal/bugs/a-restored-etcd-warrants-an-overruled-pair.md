@@ -24,6 +24,7 @@ A server checks that beside each reading for a warrant, and a steward every 10 s
 2. etcd's folder is copied at noon, an operator trusts the third, and at one etcd starts on the copy.
 
 etcd and the pair have the same bytes in both. The pair is promised to go on in the first, so it does in the second.
+Another model checked this argument, and found it a trade-off and no proof: refusing every new term prevents the loss, at a cost in availability. etcd 3.5 and later were not tried.
 A restored snapshot also passes if it has the same members, and has caught up with the stamp's term and index before any server looks. Where etcd refuses a user its status, only the id and the term count.
 
 **Tests.** `a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check` and `a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard` restore real snapshots. `an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant` puts a head back.
