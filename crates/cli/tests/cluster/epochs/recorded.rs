@@ -280,10 +280,9 @@ fn a_dead_server_is_replaced_although_its_seal_is_broken() {
     let ip = story.cluster.nodes.servers[0].udp.ip();
     printed(story.run(&format!("cluster replace s0 s3={ip}:7503 --no-wait")));
     let (_heir, started) = (crate::fleet::serve(&story.cluster, 3), Instant::now());
-    wait_until("s3 has the replica", || {
-        assert!(started.elapsed() < 3 * super::STANDSTILL, "it waits: {:?}", source.unrecorded());
-        let map = source.refresh().unwrap();
-        map.replica_counts()[map.server_index("s3").unwrap()] > 0
+    wait_until("s0 leaves the map", || {
+        assert!(started.elapsed() < 2 * super::STANDSTILL, "it waits: {:?}", source.unrecorded());
+        source.refresh().unwrap().server_index("s0").is_err()
     });
     story.assert_all_are_read();
 }
