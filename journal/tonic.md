@@ -91,10 +91,10 @@ No adapter is written, since version 0.10 calls itself a preview that is not for
 | calls on a connection | 1,024, and 2,048 with the writes that it has given up. Such a call counts, with its memory, until its server has answered or its deadline has passed. |
 | what a connection has sent in vain | After a million frames that no call has read, or 512 streams that were reset for an error, it is asked to leave, and has 80 s. |
 | a request's metadata | 32 KiB. Several times that makes HTTP/2 close the connection, and its other calls end as `INTERNAL`. |
-| malformed or oversized requests on a connection | 64 more than its calls. It is then read no further, and is cut off as a silent client is. |
+| malformed or oversized requests on a connection | 64 more than its calls. It is then read no further, is asked to leave, and has 80 s. |
 | memory for calls | 256 MiB, or `--buffers-mib`, of which one connection gets half at most. Beyond it calls are `UNAVAILABLE`. At twice that, responses are lost, as `INTERNAL`. |
 | a client that leaves any response untaken | is cut off after 20 to 22 s. Its open calls first end as `DEADLINE_EXCEEDED`, which may wait up to 60 s for room in its socket. What is unfinished then is reset, which may wait as long. It keeps its place until it closes or is silent for 40 s, up to 60 s more. While it has a refusal for which there was no memory, its further calls stay unread. |
-| a client that is silent or gone | is cut off after 20 s in its TLS handshake or its preface, after 40 s without taking a byte that waits for it, and after 80 s if it answers no ping. If it has had an outcome in the last 60 s of those, it keeps its place for 40 to 60 s more. |
+| a client that is silent or gone | is cut off after 20 s in its TLS handshake or its preface, or when TCP gives its machine up. The row above, and a limit of 40 s without taking a waiting byte, hold only [while the gateway lacks room](bugs/a-begun-grpc-response-is-lost-with-its-connection.md). |
 
 ## The interoperability tests
 

@@ -19,13 +19,16 @@ A running gateway now renews each of those limits while that count moves and is 
 On real processes, a client read 12 responses of 256 KiB at 4 KB/s. It lost 11 outcomes before, and none after, in one run each.
 To keep the socket nearly empty with `TCP_NOTSENT_LOWAT` was turned down: it would cut off after 20 s the slow readers whose responses now fit in the socket.
 
-**What is open.** Each of these loses its outcomes.
-- A client that takes nothing for 40 s. Until it reads again, the gateway sees just what it sees of one that never will, and that one must lose its place. The same goes for one whose own kernel has taken everything, and that reads none of it in time.
-- A client that is still reading when a stopping gateway reaches its limit of 200 s.
-- Any client of a gateway that is killed, or that it cannot reach. A write that ran just before and one that did not look the same to it, and its own library makes the code.
+**A second argument that was wrong.** This page said that a gateway cannot tell a frozen client from a dead one, and so cut both off after 40 s. It can: a frozen client's kernel answers TCP's probes. Stock tonic gave `OK` after a pause of 100 s where the gateway gave `UNAVAILABLE`.
+Three timers ended such a connection: the 20 s for a response, `TCP_USER_TIMEOUT`, which fires even when probes are answered, and HTTP/2's pings. The pings and the kernel's limit are gone. The other limits now run only while the gateway lacks room:
+a response is given up only if over half of the memory is in use, and a connection only if every place is taken or the gateway is stopping. A connection whose calls were all refused is owed nothing, and is held to the limits as before.
+Two other ways were considered. To keep the cut-off at 20 s and only wait longer with the resets would have changed no test, but turns a good response into `INTERNAL` for no need. To switch the kernel's limit on under pressure would end a long-frozen connection at its next probe, which can be at once or two minutes away.
 
-**Test.** `a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads`, `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_client_whose_ping_waits_behind_an_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
-For what is open, `a_write_has_an_outcome_however_long_its_client_takes_to_read`, which is expected to fail.
+**What cannot be helped.** A gateway that is killed, that cannot reach its client, or that must stop or free a place before the client reads, leaves the client's library to make the code.
+In one history the write runs, and the gateway is killed before the client reads the response. In the other the gateway is killed just before it forwards the write. The client has read the same bytes in both, so its library gives the same code. Stock tonic and grpcio servers both gave `UNAVAILABLE` when they were killed so.
+
+**Test.** `a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads`, `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_silent_client_whose_kernel_has_taken_its_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
+For a frozen client, `a_write_has_an_outcome_however_long_its_client_takes_to_read`.
 
 **Cost.** A stop takes about 60 s if a client is frozen or gone, and up to 200 s if one reads slowly, where it took 22. A slow reader that is cut off can keep its place, and one frame's memory, for as long as it reads.
 A call that is reset has no message that says why, and may have been one that the gateway had refused.

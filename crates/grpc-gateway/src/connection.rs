@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use oncue::TIMEOUT_MAX;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -33,6 +33,8 @@ const METADATA_BYTES_MAX: u32 = 32 << 10;
 /// A moment is this part of the gateway's patience, which makes it a second.
 pub(crate) const MOMENTS: u32 = 20;
 const PREFACE_BYTES: usize = 24;
+const PROBES: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 
 type Ending = Result<(), Box<dyn Error + Send + Sync>>;
 
@@ -44,26 +46,34 @@ pub(crate) async fn run(
     mut leaving: watch::Receiver<()>,
 ) {
     let _ = stream.set_nodelay(true);
-    // hyper's keep-alive ends a connection by writing to it, which a full socket holds up for ever.
-    let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(2 * gateway.limits.patience));
+    // The kernel's probes find a machine that has gone. HTTP/2's pings would also give up on a
+    // client that is only frozen.
+    let _ = SockRef::from(&stream).set_tcp_keepalive(&PROBES);
     let client = Arc::new(Client::new(&gateway, peer));
     let counts = &gateway.counts;
     counts.connections.fetch_add(1, Relaxed);
     counts.open_connections.fetch_add(1, Relaxed);
-    let reader = Reader::new(&stream, &leaving);
+    let has_place = || counts.open_connections.load(Relaxed) < gateway.limits.connections as u64;
+    let may_stay = || client.may_have_run_a_call() && has_place();
+    let (reader, patience) = (Reader::new(&stream, &leaving, &may_stay), gateway.limits.patience);
     let life = async {
+        let client = Arc::clone(&client);
         let Some(tls) = &gateway.tls else {
             return speak(&gateway, (stream, &reader), client, leaving).await;
         };
         let stream = tokio::select! {
-            stream = timeout(gateway.limits.patience, tls.accept(stream)) => stream,
+            stream = timeout(patience, tls.accept(stream)) => stream,
             _ = leaving.changed() => return Ok(()),
         };
         counts.failed_handshakes.fetch_add((!matches!(stream, Ok(Ok(_)))).into(), Relaxed);
         let stream = stream??;
         speak(&gateway, (stream, &reader), client, leaving).await
     };
-    if let Err(error) = life.await {
+    let ending = tokio::select! {
+        ending = life => ending,
+        () = reader.until_stuck(2 * patience, patience / MOMENTS) => Err("it reads nothing".into()),
+    };
+    if let Err(error) = ending {
         tracing::debug!(%peer, %error, "a connection has failed");
     }
     counts.open_connections.fetch_sub(1, Relaxed);
@@ -71,21 +81,18 @@ pub(crate) async fn run(
 
 async fn speak(
     gateway: &Shared,
-    (mut stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader),
+    (mut stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader<'_>),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
-    // That keep-alive starts only after the preface.
     let (patience, mut preface) = (gateway.limits.patience, [0; PREFACE_BYTES]);
     tokio::select! {
         read = timeout(patience, stream.read_exact(&mut preface)) => read??,
         _ = leaving.changed() => return Ok(()),
     };
     let mut intake = Intake::new(&preface, &mut stream, Arc::clone(&client));
-    let ending = serve(gateway, &mut intake, Arc::clone(&client), leaving).await;
-    // The keep-alive also gives up on a client whose ping only waits behind its outcomes.
-    let may_be_reading =
-        reader.is_behind() || intake.answered_at.is_some_and(|at| at.elapsed() < 3 * patience);
+    let ending = serve(gateway, (&mut intake, reader), Arc::clone(&client), leaving).await;
+    let may_be_reading = intake.has_answered;
     let last_words = intake.last_words();
     if last_words.is_empty() && !may_be_reading {
         ending?;
@@ -102,7 +109,7 @@ async fn speak(
 /// To close while the client still sends would reset the connection, and lose what is unsent.
 async fn linger(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    reader: &Reader,
+    reader: &Reader<'_>,
     patience: Duration,
 ) -> Ending {
     // HTTP/2 has done this already, unless it was cut off.
@@ -115,7 +122,7 @@ async fn linger(
 
 async fn serve(
     gateway: &Shared,
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    (stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader<'_>),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
@@ -131,7 +138,6 @@ async fn serve(
     });
     let mut connection = pin!(
         Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
             .auto_date_header(false)
             .max_concurrent_streams(STREAMS_MAX)
             // All of an honest client's calls can reach their deadlines before any is accepted.
@@ -139,8 +145,6 @@ async fn serve(
             .max_local_error_reset_streams(ERRORS_MAX)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_header_list_size(METADATA_BYTES_MAX)
-            .keep_alive_interval(3 * patience)
-            .keep_alive_timeout(patience)
             .serve_connection(TokioIo::new(stream), forward)
     );
     let (moment, drain) = (patience / MOMENTS, gateway.limits.drain);
@@ -177,7 +181,8 @@ async fn serve(
             }
             drained_at = Some(drained_at.map_or(at, |before| before.min(at)));
         }
-        if client.unsent.has_overdue() {
+        let has_room = reader.is_spared() && !gateway.memory.is_short();
+        if !has_room && client.unsent.has_overdue() {
             break "it does not take its responses";
         } else if drained_at.is_some_and(|at| at <= Instant::now()) {
             break "it was asked to leave, and has not";
@@ -188,22 +193,26 @@ async fn serve(
     tracing::debug!(client = ?client.address, reason, "a connection is cut off");
     client.answer_all();
     connection.as_mut().graceful_shutdown();
-    finish(connection, &client, moment, if shuts_all_out { 1 } else { 3 * MOMENTS }).await
+    let moments = if shuts_all_out { 1 } else { 3 * MOMENTS };
+    finish(connection, (&client, reader), moment, moments).await
 }
 
 /// The last answers need no window, but a slow reader's socket may have no room for them yet.
-/// The kernel ends the connection sooner if the client takes nothing at all.
+/// A client that takes nothing at all gets less time, since its responses' memory is wanted.
 async fn finish(
     mut connection: impl Future<Output = hyper::Result<()>> + Unpin,
-    client: &Client,
+    (client, reader): (&Client, &Reader<'_>),
     moment: Duration,
     moments: u32,
 ) -> Ending {
-    for _ in 0..moments {
+    let left_at_first = reader.bytes_left();
+    for passed in 1..=moments {
         if let Ok(ending) = timeout(moment, &mut connection).await {
             return Ok(ending?);
         } else if !client.is_write_blocked.load(Relaxed) {
             return Ok(());
+        } else if passed == MOMENTS && reader.bytes_left() == left_at_first {
+            break;
         }
     }
     client.takes_no_frames.store(true, Relaxed);
@@ -211,7 +220,7 @@ async fn finish(
     Ok(())
 }
 
-/// A client's library answers pings for ever. It may keep its place until another wants that.
+/// A client that makes no call may keep its place until another wants that.
 struct Idleness {
     since: Instant,
     calls: Option<u64>,
@@ -245,7 +254,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let own = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let ((_staying, leaving), patience) = (watch::channel(()), Duration::from_secs(20));
-        let reader = Reader::new(&own, &leaving);
+        let reader = Reader::new(&own, &leaving, &|| false);
         let started = Instant::now();
         assert!(linger(own, &reader, patience).await.is_err());
         assert_eq!(started.elapsed(), 2 * patience);

@@ -19,7 +19,6 @@ pub(crate) struct Door {
     /// The last that was let in.
     last_stream: u32,
     farewell: Farewell,
-    pings_unanswered: usize,
     sent: Cutter,
     /// Of the frame that is being received: the start of its head, or how much is left after that.
     part_of_head: Vec<u8>,
@@ -51,14 +50,12 @@ impl Door {
     }
 
     pub(crate) fn note_sent(&mut self, bytes: &[u8]) {
-        self.sent.cut(bytes, |head, piece| {
+        self.sent.cut(bytes, |head, _| {
             if head.kind == GO_AWAY && self.farewell == Farewell::NotBegun {
                 self.farewell = Farewell::Begun;
-            } else if head.kind == PING && head.flags & ACK == 0 && piece.is_empty() {
-                self.pings_unanswered += 1;
-                if self.farewell == Farewell::Begun {
-                    self.farewell = Farewell::Pinged;
-                }
+            } else if head.kind == PING && head.flags & ACK == 0 && self.farewell == Farewell::Begun
+            {
+                self.farewell = Farewell::Pinged;
             }
         });
     }
@@ -82,9 +79,7 @@ impl Door {
     fn lets_in(&mut self, head: Head) -> bool {
         match head.kind {
             PING if head.flags & ACK != 0 => {
-                // One that only asked whether the client is there may be answered first.
-                self.pings_unanswered = self.pings_unanswered.saturating_sub(1);
-                if self.farewell == Farewell::Pinged && self.pings_unanswered == 0 {
+                if self.farewell == Farewell::Pinged {
                     (self.farewell, self.is_shut) = (Farewell::Settled, true);
                 }
                 true
@@ -131,11 +126,9 @@ mod tests {
     fn streams_are_let_in_until_the_last_ping_is_answered_however_the_bytes_are_cut() {
         for piece_bytes in 1..100 {
             let mut door = Door::new(0);
-            let sent =
-                [frame(PING, 0, 0), frame(GO_AWAY, 0, 0), frame(PING, 0, 0), frame(PING, ACK, 0)];
+            let sent = [frame(GO_AWAY, 0, 0), frame(PING, 0, 0), frame(PING, ACK, 0)];
             sent.concat().chunks(piece_bytes).for_each(|piece| door.note_sent(piece));
             let frames = [
-                (PING, ACK, 0, true),
                 (HEADERS, 0, 1, true),
                 (PING, ACK, 0, true),
                 (HEADERS, 0, 3, false),

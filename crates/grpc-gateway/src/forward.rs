@@ -47,6 +47,8 @@ pub(crate) struct Client {
     patience: Duration,
     calls: Semaphore,
     calls_made: AtomicU64,
+    /// Those that have certainly not run.
+    calls_refused: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
     is_closing: watch::Sender<bool>,
     /// It is near a limit that HTTP/2 sets for its whole life.
@@ -78,6 +80,7 @@ impl Client {
             patience: gateway.limits.patience,
             calls: Semaphore::new(CALLS_MAX),
             calls_made: AtomicU64::new(0),
+            calls_refused: AtomicU64::new(0),
             unsent: Arc::default(),
             is_closing: watch::Sender::new(false),
             worn_out: Notify::new(),
@@ -103,6 +106,11 @@ impl Client {
         self.calls_made.load(Relaxed)
     }
 
+    /// Otherwise it loses nothing by taking the end of its connection for `UNAVAILABLE`.
+    pub(crate) fn may_have_run_a_call(&self) -> bool {
+        self.calls_refused.load(Relaxed) < self.calls_made()
+    }
+
     /// The call, or its refusal, is charged for before this returns, and so before another is read.
     ///
     /// A write's handler goes on when its call is given up. So the call stays open too, in a task
@@ -119,7 +127,10 @@ impl Client {
         let admitted = match self.admit(&request) {
             Ok(charge) => Ok((request, charge)),
             // The room beyond the limit is kept for the outcomes of calls that may have run.
-            Err(refusal) => Err(self.queue(*refusal, Charge::add_to_request)),
+            Err(refusal) => {
+                self.calls_refused.fetch_add(1, Relaxed);
+                Err(self.queue(*refusal, Charge::add_to_request))
+            }
         };
         async move {
             let (request, charge) = match admitted {
@@ -194,6 +205,11 @@ impl Client {
     }
 
     fn fail(&self, status: &Status) -> Response<WholeBody> {
+        let is_refusal = matches!(
+            status.code(),
+            Code::InvalidArgument | Code::Unavailable | Code::Unimplemented
+        );
+        self.calls_refused.fetch_add(is_refusal.into(), Relaxed);
         let message = String::from_iter(status.message().chars().take(REFUSAL_CHARS_MAX));
         self.queue(Status::new(status.code(), message).into_http(), Charge::add_to_response)
     }

@@ -12,7 +12,6 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::Instant;
 
 use crate::door::Door;
 use crate::forward::Client;
@@ -39,8 +38,8 @@ pub(crate) struct Intake<Stream> {
     frames: Frames,
     tables: Tables,
     unfinished: Unfinished,
-    /// When a call's outcome last went into the socket.
-    pub(crate) answered_at: Option<Instant>,
+    /// A call's outcome has gone into the socket.
+    pub(crate) has_answered: bool,
     wear: Wear,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
@@ -99,7 +98,7 @@ impl<Stream> Intake<Stream> {
             frames: Frames { bytes_to_next: preface.len(), ..Frames::default() },
             tables: Tables::new(preface.len()),
             unfinished: Unfinished::new(preface.len()),
-            answered_at: None,
+            has_answered: false,
             wear: Wear::new(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
             door: Door::new(preface.len()),
@@ -134,8 +133,9 @@ impl<Stream> Intake<Stream> {
                 return Poll::Pending;
             }
         }
-        // It still gets its responses, until it is cut off for a ping whose answer is not read.
+        // It still gets its responses, until its time to leave is over.
         if self.strays > self.client.calls_made() + STRAYS_MAX {
+            self.client.worn_out.notify_one();
             return Poll::Pending;
         }
         let account = &self.client.account;
@@ -156,9 +156,7 @@ impl<Stream> Intake<Stream> {
         self.door.note_sent(bytes);
         let open = self.unfinished.len();
         self.unfinished.note_sent(bytes);
-        if self.unfinished.len() < open {
-            self.answered_at = Some(Instant::now());
-        }
+        self.has_answered |= self.unfinished.len() < open;
         self.wear.note_sent(bytes);
         self.look_at_wear();
     }

@@ -36,6 +36,11 @@ impl Memory {
     pub(crate) fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }
+
+    /// Whether responses that nobody takes should make way, before calls have to be refused.
+    pub(crate) fn is_short(&self) -> bool {
+        self.used_bytes() > self.limit_bytes / 2
+    }
 }
 
 impl Account {

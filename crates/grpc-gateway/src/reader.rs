@@ -1,7 +1,8 @@
-//! Tells a client that reads slowly from one that does not read, by what is left in its socket.
+//! Decides how long to wait for a client that has outcomes to read.
 //!
-//! A socket holds megabytes, and the outcomes are at their end. By then a connection has given back
-//! its memory, and holds only its place, as any client may. So it gets all the time that it uses.
+//! A frozen client's kernel still answers, and nobody can know whether the client will wake. So it
+//! keeps its place for as long as no other needs that. Otherwise it must be reading, which shows in
+//! what is left in its socket: that holds megabytes, and the outcomes are at their end.
 
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::pin;
@@ -10,32 +11,33 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::error::Elapsed;
-use tokio::time::timeout;
-
-use crate::frames::HEAD_BYTES;
-
-/// The ping that a client has not answered, and the GOAWAY that follows.
-const FAREWELL_BYTES: usize = 2 * (HEAD_BYTES + 8);
+use tokio::time::{Instant, sleep, timeout};
 
 /// It is of use only while its stream is open.
-pub(crate) struct Reader {
+pub(crate) struct Reader<'a> {
     socket: RawFd,
     /// It closes when the gateway is stopping.
     leaving: watch::Receiver<()>,
+    /// Whether a call of this client may have run, and the gateway has a free place for another.
+    may_stay: &'a (dyn Fn() -> bool + Sync),
 }
 
-impl Reader {
-    pub(crate) fn new(stream: &TcpStream, leaving: &watch::Receiver<()>) -> Self {
-        Self { socket: stream.as_raw_fd(), leaving: leaving.clone() }
+impl<'a> Reader<'a> {
+    pub(crate) fn new(
+        stream: &TcpStream,
+        leaving: &watch::Receiver<()>,
+        may_stay: &'a (dyn Fn() -> bool + Sync),
+    ) -> Self {
+        Self { socket: stream.as_raw_fd(), leaving: leaving.clone(), may_stay }
     }
 
-    /// Whether an outcome may be among the bytes that it has yet to take.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.bytes_left() > FAREWELL_BYTES
+    /// Whether it has no time limit at present.
+    pub(crate) fn is_spared(&self) -> bool {
+        !self.is_stopping() && (self.may_stay)()
     }
 
-    /// Gives `work` that `time`, and as long again whenever the client has taken bytes in it and
-    /// has more to take. A gateway that is stopping gives no more, since it has to end.
+    /// Gives `work` that `time`, and as long again whenever the client is spared, or has taken bytes
+    /// in it and has more to take. A gateway that is stopping gives no more, since it has to end.
     pub(crate) async fn allow<T>(
         &self,
         time: Duration,
@@ -46,13 +48,29 @@ impl Reader {
             let before = self.bytes_left();
             let is_reading = || ![0, before].contains(&self.bytes_left());
             match timeout(time, &mut work).await {
-                Err(_) if is_reading() && self.leaving.has_changed().is_ok() => {}
+                Err(_) if self.is_spared() || is_reading() && !self.is_stopping() => {}
                 result => return result,
             }
         }
     }
 
-    fn bytes_left(&self) -> usize {
+    /// Ends once the client has taken none of its waiting bytes for `time`, and was not spared in it.
+    pub(crate) async fn until_stuck(&self, time: Duration, moment: Duration) {
+        let (mut since, mut before) = (Instant::now(), 0);
+        while since.elapsed() < time {
+            sleep(moment).await;
+            let left = if self.is_spared() { 0 } else { self.bytes_left() };
+            if left == 0 || left != before {
+                (since, before) = (Instant::now(), left);
+            }
+        }
+    }
+
+    pub(crate) fn bytes_left(&self) -> usize {
         oncue_host::unsent_bytes(&self.socket)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.leaving.has_changed().is_err()
     }
 }

@@ -13,7 +13,7 @@ use crate::frames::{
     hold_up_a_response, late_puts, leave, let_pass, literal, read_every_outcome, read_frame,
     read_until_closed, start_put,
 };
-use crate::{PATIENCE, Site, note};
+use crate::{PATIENCE, Site, crowded, note};
 
 /// The client is like any other on a real network: it acknowledges each piece as it reads it, a
 /// little after that was sent. On loopback, a library reads too soon to show this every time.
@@ -104,7 +104,7 @@ async fn a_gateway_that_stops_runs_no_late_call_of_a_client_that_has_yet_to_answ
 #[tokio::test]
 async fn a_slow_reader_that_is_cut_off_learns_that_its_write_may_have_run() {
     let patience = 2 * PATIENCE;
-    let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+    let mut site = Site::new(None, crowded(patience)).await;
     let (mut stream, _running) = fill_the_sockets(&mut site).await;
     let_pass(patience + patience / 5).await;
     let (mut bytes, mut piece) = (Vec::new(), vec![0; 1 << 20]);
@@ -121,7 +121,7 @@ async fn a_slow_reader_that_is_cut_off_learns_that_its_write_may_have_run() {
 #[tokio::test]
 async fn a_client_that_is_cut_off_and_still_sends_is_not_reset() {
     let patience = 2 * PATIENCE;
-    let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+    let mut site = Site::new(None, crowded(patience)).await;
     let mut stream = hold_up_a_response(&mut site).await;
     let_pass(patience + patience / 5).await;
     read_until_closed(&mut stream).await;
@@ -132,21 +132,15 @@ async fn a_client_that_is_cut_off_and_still_sends_is_not_reset() {
 }
 
 #[tokio::test]
-async fn a_client_whose_ping_waits_behind_an_outcome_is_not_reset() {
-    let (patience, ping) = (2 * PATIENCE, 6);
-    let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+async fn a_silent_client_whose_kernel_has_taken_its_outcome_is_not_reset() {
+    let limits = Limits::default();
+    let mut site = Site::new(None, limits).await;
     let mut stream = start_put(&site).await;
-    let running = site.puts.recv().await.unwrap();
-    let_pass(3 * patience + patience / 5).await;
-    await_frame(&mut stream, ping).await;
-    drop(running);
+    drop(site.puts.recv().await.unwrap());
     while !matches!(read_frame(&mut stream).await.unwrap(), (1, flags, _) if flags & 1 == 1) {}
-    let_pass(patience + patience / 5).await;
-    read_until_closed(&mut stream).await;
-    for _ in 0..5 {
-        stream.write_all(&frame(8, 0, 0, &[0, 0, 0, 1])).await.expect("it is not reset");
-        sleep(Duration::from_millis(20)).await;
-    }
+    let_pass(100 * limits.patience).await;
+    stream.write_all(&late_puts(1..2)).await.unwrap();
+    timeout(PATIENCE, site.puts.recv()).await.expect("its next call runs").unwrap();
 }
 
 #[tokio::test]
@@ -163,9 +157,11 @@ async fn a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_
 #[tokio::test]
 async fn calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off() {
     let (patience, internal_error) = (2 * PATIENCE, [0, 0, 0, 2]);
-    let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+    // Its responses take over half of this, and its place is not wanted.
+    let limits = Limits { patience, buffer_bytes: 20 << 20, ..Limits::default() };
+    let mut site = Site::new(None, limits).await;
     let (mut stream, _running) = fill_the_sockets(&mut site).await;
-    let_pass(5 * patience).await;
+    let_pass(50 * patience).await;
     let resets = read_every_outcome(&mut stream).await;
     assert!(!resets.is_empty() && resets.iter().all(|it| *it == internal_error), "{resets:?}");
 }
@@ -216,7 +212,7 @@ async fn a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing() {
 #[tokio::test]
 async fn a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads() {
     let patience = 2 * PATIENCE;
-    let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+    let mut site = Site::new(None, crowded(patience)).await;
     let (mut stream, _running) = fill_the_sockets(&mut site).await;
     socket2::SockRef::from(&stream).set_recv_buffer_size(64 << 10).unwrap();
     let (mut bytes, mut piece) = (Vec::new(), vec![0; 8 << 20]);
@@ -233,11 +229,10 @@ async fn a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: a-begun-grpc-response-is-lost-with-its-connection"]
 async fn a_write_has_an_outcome_however_long_its_client_takes_to_read() {
     let patience = 2 * PATIENCE;
     let mut site = Site::new(None, Limits { patience, ..Limits::default() }).await;
     let (mut stream, _running) = fill_the_sockets(&mut site).await;
     let_pass(11 * patience).await;
-    read_every_outcome(&mut stream).await;
+    assert_eq!(read_every_outcome(&mut stream).await, [[0; 4]; 0], "calls were reset");
 }

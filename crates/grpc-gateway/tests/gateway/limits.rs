@@ -9,8 +9,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
-use crate::frames::{call_and_read_nothing, frame, literal, read_frame};
-use crate::{EMPTY_NOTE, PATIENCE, Site, note, status_of};
+use crate::frames::{call_and_read_nothing, frame, let_pass, literal, read_frame};
+use crate::{EMPTY_NOTE, PATIENCE, Site, crowded, note, status_of};
 
 /// One client, with one call open at a time, gives up each once its handler has started.
 #[tokio::test]
@@ -34,7 +34,7 @@ async fn calls_that_are_given_up_take_bounded_memory_of_their_server() {
 #[tokio::test]
 async fn a_client_that_takes_only_its_small_responses_is_cut_off() {
     let patience = Duration::from_secs(1);
-    let site = Site::new(None, Limits { patience, ..Limits::default() }).await;
+    let site = Site::new(None, crowded(patience)).await;
     let stream = TcpStream::connect(site.address).await.unwrap();
     stream.set_nodelay(true).unwrap();
     let mut builder = h2::client::Builder::new();
@@ -106,6 +106,21 @@ async fn a_client_that_reads_no_status_loses_its_place() {
         }
     };
     timeout(PATIENCE / 2, gets_in).await.expect("it is cut off");
+}
+
+#[tokio::test]
+async fn a_client_that_reads_nothing_and_has_had_only_refusals_loses_its_place() {
+    let limits = Limits::default();
+    let mut site = Site::new(None, limits).await;
+    let mut deaf = call_and_read_nothing(&site, 1000, ("grpc-timeout", "soon")).await;
+    let is_closed = async {
+        while deaf.write_all(&frame(8, 0, 0, &[0, 0, 0, 1])).await.is_ok() {
+            let_pass(limits.patience).await;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(50 * limits.patience, is_closed).await.expect("it is cut off");
+    assert!(site.puts.try_recv().is_err());
 }
 
 /// A call of 3 MiB needs 6 MiB to be free, which the statuses leave no longer.
