@@ -1,13 +1,13 @@
-# A sound service can exit as its host restarts
+# A sound service exited as its host restarted
 
-**This is open.**
-
-**How it shows.** A busy attached service's host stops, on CPUs that other programs crowd. `serve` then fails with "a handler does not return", although none waits for anything.
+**How it showed.** A busy attached service's host stopped, on CPUs that other programs crowded. `serve` then failed with "a handler does not return", although none waited for anything.
 
 **Who found it.** `a_busy_service_attaches_again_after_every_restart_of_its_host` failed beside six other clusters and a build. With 24 copies of it on 12 busy CPUs, at least 4 of 72 runs failed, each of up to 500 restarts.
 
-**Cause.** It has not been traced. `await_workers` gives a worker the hang limit to end, by the clock, and takes its weight away after a quarter of that, so one that waits for a CPU may be starved. A lost wake-up has not been ruled out.
+**Wrong guesses.** A starved worker, since one loses its weight after a quarter of the hang limit, and a lost wake-up.
 
-**What is left to try.** Count the worker's CPU time there, or its time asleep.
+**Cause.** `await_workers` first asked whether any worker still ran, and then, with a fresh look, whether all that ran were overdue. If the last one ended between the two looks, all of none were overdue. Crowded CPUs only widened that gap.
 
-**Test.** `busy_services_attach_again_on_crowded_cpus` is expected to fail at times.
+**Fix.** The running workers are listed once for both questions.
+
+**Test.** The one above. `busy_services_attach_again_on_crowded_cpus` runs many copies of it, and is run only when asked for.

@@ -175,13 +175,18 @@ impl Session {
     /// host has gone gets as long as if that had stayed, and had detached it after its deadline.
     fn await_workers(&self) -> Result<(), Error> {
         let workers = std::mem::take(&mut *self.workers.lock());
-        let running =
-            || workers.iter().enumerate().filter(|(_, (thread, _))| !thread.is_finished());
         let (since, limit) = (now(), self.welcome.hang_limit);
-        while running().next().is_some() {
-            let late = running().filter(|&(core, _)| self.must_give_way(core, since));
-            late.filter_map(|(_, &(_, id))| id).for_each(os::give_way);
-            if running().all(|(core, _)| now() - since.max(self.deadline(core) + limit) > limit) {
+        loop {
+            // Listed once, since the last may end at any moment, and all of none would be hung.
+            let running = workers.iter().enumerate().filter(|(_, (it, _))| !it.is_finished());
+            let running = Vec::from_iter(running.map(|(core, &(_, id))| (core, id)));
+            if running.is_empty() {
+                return Ok(());
+            }
+            let late = running.iter().filter(|&&(core, _)| self.must_give_way(core, since));
+            late.filter_map(|&(_, id)| id).for_each(os::give_way);
+            let is_hung = |core| now() - since.max(self.deadline(core) + limit) > limit;
+            if running.iter().all(|&(core, _)| is_hung(core)) {
                 return Err(Error::Invalid(
                     "a handler does not return, so the host has detached this service; find what \
                      it loops on or waits for, and start the process again"
@@ -192,7 +197,6 @@ impl Session {
             self.end_calls(Time::NEVER);
             std::thread::sleep(TICK / 10);
         }
-        Ok(())
     }
 }
 
