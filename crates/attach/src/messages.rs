@@ -57,8 +57,8 @@ pub(crate) enum ToHost<'a> {
         call: u64,
         at_ns: u64,
     },
-    /// It takes `EndedAmidSilence` and `FellSilent`. This follows `Hello` in its letter, where no
-    /// older host looks.
+    /// This follows `Hello` in its letter. Without it, a host of the last release would send no
+    /// `EndedAmidSilence` or `FellSilent`.
     TakesSilences,
 }
 

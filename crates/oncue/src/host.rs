@@ -86,6 +86,11 @@ impl Host {
         self.runtime.config()
     }
 
+    /// The services that may [attach](Binding::attachments), and have no process at present.
+    pub fn unattached_services(&self) -> Vec<&'static str> {
+        self.door.iter().flat_map(Door::unattached).collect()
+    }
+
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
         self.runtime.stats()

@@ -26,9 +26,21 @@ pub(crate) struct Subject {
     pub(crate) is_draining: AtomicBool,
 }
 
+/// Fails while a service that may attach to `host` has no process, since its calls then fail.
+pub fn check_attached(host: &Host) -> Result<(), String> {
+    match &host.unattached_services()[..] {
+        [] => Ok(()),
+        names => Err(format!("waiting for {} to attach; see its log", names.join(" and "))),
+    }
+}
+
 impl Subject {
+    fn readiness(&self) -> Result<(), String> {
+        check_attached(&self.host).and_then(|()| (self.check)())
+    }
+
     fn report(&self) -> Report {
-        let (is_draining, problem) = (self.is_draining.load(Relaxed), (self.check)().err());
+        let (is_draining, problem) = (self.is_draining.load(Relaxed), self.readiness().err());
         Report { is_draining, problem, ..Report::of(&self.name, &self.host) }
     }
 }
@@ -44,7 +56,7 @@ pub(crate) fn routes(subject: Arc<Subject>) -> Router {
 
 async fn ready(State(subject): State<Arc<Subject>>) -> impl IntoResponse {
     let is_draining = subject.is_draining.load(Relaxed);
-    match if is_draining { Err("draining".into()) } else { (subject.check)() } {
+    match if is_draining { Err("draining".into()) } else { subject.readiness() } {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }

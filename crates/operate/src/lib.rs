@@ -24,6 +24,7 @@ mod visitors;
 
 use std::net::SocketAddr;
 
+pub use endpoints::check_attached;
 use oncue::{Error, Host};
 pub use operator::{Operated, Operator};
 #[cfg(feature = "policy")]

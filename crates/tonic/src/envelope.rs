@@ -11,8 +11,11 @@
 use bytes::{Buf, Bytes};
 use http::header::{CONTENT_TYPE, TE};
 use http::{HeaderMap, HeaderName, HeaderValue};
-use oncue::Buffer;
+use oncue::{Buffer, Failure};
 use tonic::Status;
+
+const FOREIGN: &str =
+    "the message is not gRPC's; use oncue-tonic on both sides, or call through a gRPC gateway";
 
 const END: u8 = 0;
 const LITERAL: u8 = 1;
@@ -54,30 +57,27 @@ impl Envelope {
     }
 
     pub(crate) fn decode(buffer: Buffer) -> Result<Self, Status> {
-        Self::decode_rest(Bytes::from_owner(buffer))
+        Self::decode_rest(Bytes::from_owner(buffer)).ok_or_else(|| Status::internal(FOREIGN))
     }
 
-    /// It fails unless the request names `path`.
-    pub(crate) fn decode_request(buffer: Buffer, path: &str) -> Result<Self, Status> {
+    /// It fails unless the request names `path`. Its sender may not speak gRPC at all, and would
+    /// take a response that holds a status for a success. So these errors are the transport's.
+    pub(crate) fn decode_request(buffer: Buffer, path: &str) -> Result<Self, Failure> {
         let mut rest = Bytes::from_owner(buffer);
-        if take_text(&mut rest).ok_or_else(foreign)? != path {
-            return Err(Status::unimplemented(
-                "the service's host has no such method; check its name",
-            ));
-        }
-        Self::decode_rest(rest)
-    }
-
-    fn decode_rest(mut rest: Bytes) -> Result<Self, Status> {
-        match (take_fields(&mut rest), take_fields(&mut rest)) {
-            (Some(headers), Some(trailers)) => Ok(Self { headers, trailers, body: rest }),
+        let foreign = || Failure::Error(FOREIGN.into());
+        match take_text(&mut rest) {
+            Some(named) if named == path => Self::decode_rest(rest).ok_or_else(foreign),
+            Some(named) if named.starts_with(b"/") => Err(Failure::NotHere(
+                "the service's host has no such method; check its name".into(),
+            )),
             _ => Err(foreign()),
         }
     }
-}
 
-fn foreign() -> Status {
-    Status::internal("the message is not gRPC's; use oncue-tonic on both sides")
+    fn decode_rest(mut rest: Bytes) -> Option<Self> {
+        let (headers, trailers) = (take_fields(&mut rest)?, take_fields(&mut rest)?);
+        Some(Self { headers, trailers, body: rest })
+    }
 }
 
 fn put_field(buffer: &mut Buffer, (name, value): (&HeaderName, &HeaderValue)) {

@@ -74,7 +74,8 @@ impl Schema {
                 Kind::Read | Kind::Streaming => RawMethod::raw_read(name, method),
             };
             service = if kind == Kind::Streaming {
-                service.handle_with_code(declared, move |_, _| async move {
+                service.handle_with_code(declared, move |_, request| async move {
+                    Envelope::decode_request(request, path)?;
                     Ok(encode(&failed(status::streaming(name, method))))
                 })
             } else {
@@ -94,6 +95,7 @@ async fn handle(
     context: Context,
     request: Buffer,
 ) -> Result<(Buffer, Option<ErrorCode>), Failure> {
+    let request = Envelope::decode_request(request, uri.path())?;
     let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
     let mut response = match answering.await {
         Ok(response) => response,
@@ -116,9 +118,8 @@ async fn answer(
     server: impl Server,
     uri: Uri,
     context: Context,
-    request: Buffer,
+    Envelope { mut headers, body: data, .. }: Envelope,
 ) -> Result<Envelope, Status> {
-    let Envelope { mut headers, body: data, .. } = Envelope::decode_request(request, uri.path())?;
     context.trace().inspect(|it| trace::put_in(&mut headers, it));
     let mut request =
         Request::new(tonic::body::Body::new(WholeBody { data, ..Default::default() }));

@@ -13,10 +13,10 @@ use std::time::Duration;
 use nix::sys::socket::{UnixCredentials, getsockopt, sockopt};
 use oncue_proto::Time;
 
-use super::lodging::Lodging;
+use super::lodging::{Claim, Lodging};
 use super::tenancy::Tenancy;
 use crate::line::{self, Letter};
-use crate::messages::{self, ToHost, ToService, VERSION};
+use crate::messages::{ToHost, ToService, VERSION};
 use crate::os;
 
 /// For each name that a user may take: one version serving, one arriving, and some leaving.
@@ -111,7 +111,7 @@ fn attend(
     let ToHost::Hello { version, name, methods } = line::read(socket, &mut buffer)? else {
         return Err(ErrorKind::InvalidData.into());
     };
-    let lodging = match choose(lodgings, version, name, peer.uid()) {
+    let lodging = match choose(lodgings, version, (name, methods), peer.uid()) {
         Ok(lodging) => lodging,
         Err(reason) => {
             tracing::warn!(pid = peer.pid(), "refused a service: {reason}");
@@ -119,11 +119,10 @@ fn attend(
             return Ok(());
         }
     };
+    let has_methods = !methods.is_empty();
     let methods = methods.chars().filter(|it| !it.is_control()).take(METHODS_TEXT_BYTES_MAX);
     let about = format!("{} [attached, process {}]", String::from_iter(methods), peer.pid());
-    let takes_silences = matches!(messages::each(&buffer).nth(1), Some(Ok(ToHost::TakesSilences)));
-    let (tenancy, welcome, files) =
-        Tenancy::new(lodging, socket, peer.pid(), about, takes_silences)?;
+    let (tenancy, welcome, files) = Tenancy::new(lodging, socket, peer.pid(), about)?;
     *made = Some(Arc::clone(&tenancy));
     Letter::new(&ToService::Welcome(welcome), None).write_to(socket)?;
     let (memories, recalls) = files.split_at(2);
@@ -139,7 +138,8 @@ fn attend(
     socket.set_write_timeout(None)?;
 
     lodging.house.warden.watch(&tenancy);
-    lodging.move_in(&tenancy, Time::from_nanos(started_at_ns).min(oncue_host::now()));
+    let started_at = Time::from_nanos(started_at_ns).min(oncue_host::now());
+    lodging.move_in(&tenancy, Claim { has_methods, started_at });
     tracing::info!(service = lodging.name, pid = peer.pid(), "attached");
     listen(socket, lodging, &tenancy, &mut buffer);
     // Its line may not be cut yet, and a process that is released exits. This one is to come back.
@@ -150,7 +150,7 @@ fn attend(
 fn choose<'a>(
     lodgings: &'a [Arc<Lodging>],
     version: u32,
-    name: &str,
+    (name, methods): (&str, &str),
     user: u32,
 ) -> Result<&'a Lodging, String> {
     if version != VERSION {
@@ -160,8 +160,15 @@ fn choose<'a>(
         ));
     }
     match lodgings.iter().find(|lodging| lodging.name == name) {
-        Some(lodging) if lodging.users.contains(&user) => Ok(lodging),
-        Some(_) => Err(format!("user {user} may not attach as {name}; permit it on the host")),
+        Some(lodging) if !lodging.users.contains(&user) => {
+            Err(format!("user {user} may not attach as {name}; permit it on the host"))
+        }
+        // A program that only makes calls has none, but this one would fail every call to it.
+        Some(lodging) if methods.is_empty() && lodging.has_had_methods() => Err(format!(
+            "it has no methods, and an earlier version of {name} had some; add its handlers before \
+             it is run, or restart the host if it is to have none"
+        )),
+        Some(lodging) => Ok(lodging),
         None => Err(format!("the host does not expect {name:.64?}; permit that name on the host")),
     }
 }

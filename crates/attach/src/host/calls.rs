@@ -164,8 +164,7 @@ impl Tenancy {
                     .end(id, Verdict::Response(Status::Failed, error.to_string().as_bytes()));
             }
         };
-        errand.drawn =
-            (self.takes_silences && may_be_drawn(&addresses)).then(|| Arc::clone(&replicas));
+        errand.drawn = may_be_drawn(&addresses).then(|| Arc::clone(&replicas));
         let preferred = preferred.and_then(|index| addresses.get(usize::from(index)));
         let preferred =
             preferred.and_then(|&address| replicas.addresses().position(|it| it == address));
@@ -277,7 +276,7 @@ impl Tenancy {
             let in_reach = addresses.iter().copied().filter(|&it| resolve(&[it]).is_ok());
             resolve(&Addresses::from_iter(in_reach)).map_err(|_| error)
         })?;
-        if self.takes_silences && may_be_drawn(addresses) {
+        if may_be_drawn(addresses) {
             let mut drawn = self.calls.drawn.lock();
             let routes = replicas.routes().iter().take(SHARDS_MAX.saturating_sub(drawn.len()));
             for route in routes {

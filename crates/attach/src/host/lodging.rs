@@ -27,10 +27,17 @@ pub(super) struct Lodging {
     version: Arc<AtomicU64>,
     /// The process that gets new requests.
     current: ArcSwapOption<Lease>,
-    /// When that process started. It is locked to change which that is.
-    current_started_at: Mutex<Time>,
+    /// That process's, or the last one's. It is locked to change which that is.
+    current_claim: Mutex<Claim>,
     /// Each is locked only by its own core.
     loans: Arc<[CachePadded<Mutex<Loans>>]>,
+}
+
+/// Of two processes that want a name, the one with the greater claim has it.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(super) struct Claim {
+    pub(super) has_methods: bool,
+    pub(super) started_at: Time,
 }
 
 impl Lodging {
@@ -43,25 +50,33 @@ impl Lodging {
             calls_turned_away: Arc::default(),
             version: Arc::default(),
             current: ArcSwapOption::empty(),
-            current_started_at: Mutex::default(),
+            current_claim: Mutex::default(),
             loans: (0..house.cpus.len()).map(|core| Mutex::new(Loans::new(core)).into()).collect(),
         }))
     }
 
     /// The queue is the host's, so a request goes to one version or the other and none is lost.
-    pub(super) fn move_in(&self, tenancy: &Arc<Tenancy>, started_at: Time) {
-        let mut current_started_at = self.current_started_at.lock();
+    pub(super) fn move_in(&self, tenancy: &Arc<Tenancy>, claim: Claim) {
+        let mut current_claim = self.current_claim.lock();
         let lease = Arc::new(Lease(Arc::clone(tenancy)));
         // An old version that was frozen or cut off must not take the name back from a new one.
-        let is_taken = self.current.load().as_ref().is_some_and(|it| !it.0.is_over());
-        if is_taken && started_at < *current_started_at {
+        if self.is_taken() && claim < *current_claim {
             return tenancy.release();
         }
-        *current_started_at = started_at;
+        *current_claim = claim;
         let old = self.current.swap(Some(lease));
         self.version.fetch_add(1, Relaxed);
         old.inspect(|old| old.0.release());
         tenancy.line.tell(&ToService::Attached);
+    }
+
+    pub(super) fn has_had_methods(&self) -> bool {
+        self.current_claim.lock().has_methods
+    }
+
+    /// Whether a process takes its requests.
+    pub(super) fn is_taken(&self) -> bool {
+        self.current.load().as_ref().is_some_and(|it| !it.0.is_over())
     }
 
     /// Returns whether requests were going to it.

@@ -107,6 +107,11 @@ impl Door {
         builder.spawn(admit).map(drop)
     }
 
+    /// The names that no process serves at present.
+    pub fn unattached(&self) -> impl Iterator<Item = &'static str> {
+        self.lodgings.iter().filter(|lodging| !lodging.is_taken()).map(|lodging| lodging.name)
+    }
+
     /// A service for each name, to give to the host.
     pub fn services(&self) -> impl Iterator<Item = Hosted> {
         self.lodgings.iter().map(|lodging| {

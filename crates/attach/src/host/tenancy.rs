@@ -30,7 +30,6 @@ pub(super) struct Tenancy {
     pub(super) name: &'static str,
     /// Its line in the host's catalogue.
     pub(super) about: String,
-    pub(super) takes_silences: bool,
     pub(super) house: Arc<House>,
     pub(super) seats: Seats,
     pub(super) bays: Bays,
@@ -78,7 +77,6 @@ impl Tenancy {
         socket: &Arc<UnixStream>,
         pid: i32,
         about: String,
-        takes_silences: bool,
     ) -> io::Result<(Arc<Self>, Welcome, Vec<OwnedFd>)> {
         let house = Arc::clone(&lodging.house);
         let (cores, last_turn) = (house.cpus.len(), rand::random());
@@ -98,7 +96,6 @@ impl Tenancy {
         let tenancy = Self {
             name: lodging.name,
             about,
-            takes_silences,
             house,
             seats,
             bays,

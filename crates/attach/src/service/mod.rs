@@ -104,6 +104,7 @@ impl Uplink {
         while !self.is_stopping.load(SeqCst) {
             match Session::open(&self.socket, service, reactor, self.resolve.get().cloned()) {
                 Ok(session) if self.see_out(&session, started_at)? => break,
+                Ok(_) if self.is_stopping.load(SeqCst) => break,
                 Ok(_) => tracing::warn!("detached from the host; attaching again"),
                 Err(Failure::Lasting(error)) => return Err(error),
                 Err(Failure::Passing(error)) if warn_at <= oncue_host::now() => {

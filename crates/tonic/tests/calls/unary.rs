@@ -247,3 +247,20 @@ async fn mistakes_get_statuses_that_say_what_to_change() {
     let error = Schema::default().service(NotesServer::new(Handler(echo))).err().unwrap();
     assert!(error.to_string().contains("descriptors"), "{error}");
 }
+
+/// As `oncue call` and C callers send it.
+#[tokio::test]
+async fn a_request_that_is_not_grpc_fails_in_a_way_that_its_caller_knows() {
+    let (server, caller) = (serve(echo), caller());
+    let client = caller.client().with_timeout(PATIENCE);
+    let shard = client.shard(&[server.address()]).unwrap();
+    let plain_protobuf = b"\x0a\x0cHello, world";
+    for method in ["Get", "Follow"] {
+        for request in [&b""[..], plain_protobuf] {
+            let method = oncue::Method::raw_read("notes.Notes", method);
+            let error =
+                client.call(&shard, method, request.into()).await.into_result().unwrap_err();
+            assert!(error.to_string().contains("not gRPC's"), "{error}");
+        }
+    }
+}

@@ -52,12 +52,13 @@ async fn healthy(State(running): State<Shared>) -> Result<&'static str, Unavaila
 }
 
 async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailable> {
-    let Running { server, is_draining, .. } = loaded(&running)?;
+    let Running { server, host, is_draining, .. } = loaded(&running)?;
     if is_draining.load(Relaxed) {
         return Err(unavailable("draining\n".into()));
     }
     if server.is_ready() {
-        return Ok("ready\n");
+        let attached = oncue_operate::check_attached(host);
+        return attached.map(|()| "ready\n").map_err(|reason| unavailable(reason + "\n"));
     }
     let doubt = server
         .may_lack_replicas()
