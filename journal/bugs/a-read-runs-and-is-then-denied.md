@@ -15,4 +15,7 @@ A server does the same within one attempt, when it runs a read again whose respo
 
 The second cannot be refined away. A caller whose first attempt met silence, and whose second is denied, cannot tell a replica that was dead all along from one that ran the read under an older policy and died. So either some denials are hidden after an ordinary fault, or `Denied` can follow a run after a revocation. A third ending, "denied, and may have run", would be true of both, but every program that matches on `Denied` would miss it.
 
-**Tests.** `a_read_that_ran_before_its_caller_was_revoked_does_not_end_as_denied`, `a_read_that_is_revoked_while_it_waits_to_run_again_does_not_end_as_denied` and `a_hedge_is_no_denial_of_a_read_that_has_run_on_another_replica` are marked. Any fix must keep `a_caller_that_was_never_allowed_is_told_so_although_its_reads_are_hedged`.
+**The promise was wrong, and now says so.** In one history a read's first attempt goes to a replica that is already dead. In the other that replica runs it, while the caller is allowed, and dies before its answer leaves. The policy then changes, and the second attempt is denied.
+The caller and the surviving replica have received the same in both. To say `Busy` in both hides the denial from every caller that was never allowed and has met one dead replica or lost datagram. So for as long as reads are retried, a denied read may have run while it was allowed. grpcio 1.51 with retries did the same on real processes.
+
+**Tests.** `a_denied_read_may_have_run_while_it_was_allowed_and_a_denied_write_has_not`, `a_hedged_read_that_is_denied_ran_only_while_it_was_allowed`, `a_read_that_is_revoked_while_it_waits_to_run_again_does_not_run_again` and `a_caller_that_was_never_allowed_is_told_so_although_its_reads_are_hedged`.

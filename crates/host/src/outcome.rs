@@ -96,7 +96,8 @@ pub enum ErrorKind {
     TooLarge,
     /// The request or the response was not of the method's type.
     Undecodable,
-    /// The server's credential does not let this workload call the method, which has not run.
+    /// The server's credential does not let this workload call the method. A denied write has not
+    /// run. An earlier attempt of a denied read may have, while the workload was still allowed.
     Denied,
 }
 
