@@ -14,10 +14,11 @@ fn main() -> anyhow::Result<()> {
     let plan = Plan::new(workload, Size { servers: 1, cores: 16, whole_pages: false });
     let (arrivals, mut bytes) = (Arrivals::new(&plan, 0, 1.0), vec![0; 1 << 20]);
     for (label, with_payloads) in [("drawing", false), ("drawing, writing and checking", true)] {
-        let (started, mut due_ns) = (Instant::now(), 0);
+        let (started, mut due_ns, mut calls) = (Instant::now(), 0, Vec::new());
         for _ in 0..CALLS {
             let (next_ns, mut random) = arrivals.advance(&plan, due_ns);
-            let call = black_box(arrivals.single_call(&plan, due_ns, &mut random));
+            arrivals.draw_calls(&plan, due_ns, &mut random, &mut calls);
+            let call = black_box(calls.pop());
             due_ns = next_ns;
             let expected = match call.filter(|_| with_payloads).map(|call| call.operation) {
                 Some(Operation::Compute(request)) => {

@@ -116,5 +116,6 @@ fn workload(seed: u64, burst: &Burst) -> Workload {
         services: SERVICES.map(service).into(),
         events: Vec::new(),
         portion: Portion::WHOLE,
+        bundling: workload::Bundling::None,
     }
 }

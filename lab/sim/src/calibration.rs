@@ -27,6 +27,8 @@ pub struct RealRun {
     workload: String,
     servers: usize,
     cores: usize,
+    #[serde(default)]
+    bundles: oncue_bench::workload::Bundling,
     pages_per_server_per_second: f64,
     offered: u64,
     responses: u64,
@@ -46,6 +48,7 @@ impl RealRun {
         self.check(workload)?;
         let mut workload = workload.clone();
         workload.pages_per_server_per_second = self.pages_per_server_per_second;
+        workload.bundling = self.bundles;
         workload.set_seconds(SIMULATED_SECONDS);
         let mut options = Options { servers: Some(1), ..Options::default() };
         options.hardware.stalls_per_second = 0.0;

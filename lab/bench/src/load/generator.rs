@@ -1,5 +1,6 @@
 //! Open-loop load, started from the polling cores of a real host.
 
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,7 +20,7 @@ use super::tasks::{Spawner, Tasks};
 use crate::clock::RunClock;
 use crate::measure::Tally;
 use crate::node::{BuilderSpec, NodeSpec};
-use crate::plan::{Arrivals, IncastStart, Plan};
+use crate::plan::{Arrivals, Call, IncastStart, Plan};
 use crate::workload::Effect;
 
 /// Any core carries on a stream that is overdue by this much.
@@ -33,6 +34,11 @@ const CALLS_PER_TURN_MAX: usize = 256;
 /// How many calls a core takes in one turn from an incast, or from another core's stream. It is
 /// small, so that all cores share that work.
 const SHARED_CALLS_PER_TURN_MAX: usize = 4;
+
+thread_local! {
+    /// Those of a slice's arrival, kept so that none allocates.
+    static CALLS: RefCell<Vec<Call>> = RefCell::default();
+}
 
 /// Offers one builder process's share of the load.
 pub(crate) struct Generator {
@@ -220,9 +226,12 @@ impl Generator {
             &self.builders[stream.builders[random.random_range(0..stream.builders.len())]];
         let Some(next_pages) = &stream.next_pages else {
             let page_id = random.random();
-            let call = stream.arrivals.single_call(&self.plan, due_ns, &mut random);
-            builder.start(call.as_slice(), due_ns, page_id, Origin::Single);
-            return 1;
+            return CALLS.with_borrow_mut(|calls| {
+                calls.clear();
+                stream.arrivals.draw_calls(&self.plan, due_ns, &mut random, calls);
+                builder.start(calls, due_ns, page_id, Origin::Single);
+                calls.len()
+            });
         };
         let Drawn { id, calls, .. } = next_pages.take(due_ns);
         let page = self.ledger.open_page(due_ns, calls.len());

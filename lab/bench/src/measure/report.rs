@@ -41,6 +41,9 @@ pub struct Setting {
     pub servers: usize,
     pub cores: usize,
     pub builders: usize,
+    /// Those of the builders that call each server.
+    pub callers: usize,
+    pub bundles: crate::workload::Bundling,
     pub builder_cores: usize,
     pub pinned: bool,
     pub shaped: bool,

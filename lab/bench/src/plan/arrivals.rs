@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
 
+use super::bundles::Bundles;
 use super::{Call, Plan, Purpose};
 use crate::workload::Effect;
 
@@ -18,7 +19,7 @@ use crate::workload::Effect;
 pub struct Arrivals {
     stream: u64,
     gap_mean_ns: f64,
-    /// The most pages, or on a slice calls, that one page of the calm rate can become.
+    /// The most pages, or on a slice calls and bundles, that one page of the calm rate can become.
     bound: f64,
 }
 
@@ -27,10 +28,13 @@ impl Arrivals {
     pub fn new(plan: &Plan, stream: u64, share: f64) -> Self {
         let mut bound = plan.surge_bound(None);
         if !plan.size.whole_pages {
-            let services = plan.workload.services.iter().enumerate();
-            let calls =
-                services.map(|(index, each)| each.calls_per_page * plan.surge_bound(Some(index)));
-            bound *= calls.sum::<f64>();
+            let calls = plan.workload.services.iter().enumerate().map(|(index, each)| {
+                // Reads in bundles are no arrivals of their own.
+                let bundled =
+                    if plan.bundles.is_some() { 1.0 - plan.write_share(index) } else { 0.0 };
+                each.calls_per_page * (plan.surge_bound(Some(index)) - bundled)
+            });
+            bound *= calls.sum::<f64>() + plan.bundles.as_ref().map_or(0.0, Bundles::per_page);
         }
         Self { stream, gap_mean_ns: 1e9 / (plan.pages_per_second() * share * bound), bound }
     }
@@ -52,14 +56,30 @@ impl Arrivals {
         random.random::<f64>() * self.bound < plan.surge(None, due_ns)
     }
 
-    /// On a slice: the call that a candidate becomes, if it is kept.
-    pub fn single_call(&self, plan: &Plan, due_ns: u64, random: &mut impl Rng) -> Option<Call> {
+    /// On a slice: adds to `calls` those that a candidate becomes, which are all from one builder.
+    pub fn draw_calls(
+        &self,
+        plan: &Plan,
+        due_ns: u64,
+        random: &mut impl Rng,
+        calls: &mut Vec<Call>,
+    ) {
         let (mut point, pages) = (random.random::<f64>() * self.bound, plan.surge(None, due_ns));
-        let service = (0..plan.workload.services.len()).find(|&service| {
-            point -= pages * plan.calls_per_page(service, due_ns);
+        let mut falls_in = |per_page: f64| {
+            point -= pages * per_page;
             point < 0.0
-        })?;
-        Some(plan.draw_call(service, due_ns, random))
+        };
+        if let Some(bundles) = plan.bundles.as_ref().filter(|it| falls_in(it.per_page())) {
+            return bundles.draw(plan, due_ns, random, calls);
+        }
+        for (service, each) in plan.workload.services.iter().enumerate() {
+            let bundled = each.calls_per_page * plan.bundled_share(service, due_ns);
+            if falls_in(plan.calls_per_page(service, due_ns) - bundled) {
+                return calls.push(plan.draw_call(service, due_ns, random));
+            } else if falls_in(bundled * plan.write_share(service)) {
+                return calls.push(plan.draw_write(service, due_ns, random));
+            }
+        }
     }
 }
 

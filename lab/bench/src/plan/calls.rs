@@ -62,6 +62,26 @@ impl Plan {
         Call { service, shard: key.shard(), operation }
     }
 
+    /// As [`Self::draw_call`], but never a write.
+    pub(super) fn draw_read(&self, service: usize, at_ns: u64, random: &mut impl Rng) -> Call {
+        let mut calls = std::iter::repeat_with(|| self.draw_call(service, at_ns, random));
+        calls.find(|call| !matches!(call.operation, Operation::Write(_))).expect("it has no end")
+    }
+
+    /// A write to a cache.
+    pub(super) fn draw_write(&self, service: usize, at_ns: u64, random: &mut impl Rng) -> Call {
+        let key = self.draw_key(service, at_ns, random);
+        Call { service, shard: key.shard(), operation: Operation::Write(key) }
+    }
+
+    /// Of a service's calls.
+    pub(super) fn write_share(&self, service: usize) -> f64 {
+        match &self.workload.services[service].kind {
+            ServiceKind::Cache(cache) => cache.write_fraction,
+            ServiceKind::Compute(_) => 0.0,
+        }
+    }
+
     /// A read or a compute call, to a given shard.
     pub(super) fn draw_read_of_shard(
         &self,

@@ -3,6 +3,7 @@
 //! Times here are nanoseconds since the start of the warm-up.
 
 mod arrivals;
+mod bundles;
 mod calls;
 mod domains;
 mod faults;
@@ -54,6 +55,8 @@ pub struct Plan {
     windows: Vec<Window>,
     /// For each service; `None` for those that are not caches.
     key_spaces: Vec<Option<keys::KeySpace>>,
+    /// On a slice whose calls come in groups.
+    bundles: Option<bundles::Bundles>,
 }
 
 /// Keeps the draws for one purpose independent of all the others.
@@ -64,6 +67,7 @@ enum Purpose {
     Incast,
     Value,
     ReadWork,
+    Bundles,
 }
 
 impl Plan {
@@ -78,10 +82,12 @@ impl Plan {
             end_ns,
             windows: Vec::new(),
             key_spaces: Vec::new(),
+            bundles: None,
         };
         plan.windows = plan.workload.events.iter().map(|event| Window::new(event, &plan)).collect();
         let services = plan.workload.services.iter();
         plan.key_spaces = services.map(|service| keys::KeySpace::new(service, &plan)).collect();
+        plan.bundles = bundles::Bundles::new(&plan);
         plan
     }
 
@@ -145,6 +151,12 @@ impl Plan {
     fn surge(&self, target: Option<usize>, at_ns: u64) -> f64 {
         let on = self.surges(target).filter(|(window, _)| window.contains(at_ns));
         on.map(|(_, factor)| factor).product()
+    }
+
+    /// The part of a service's calm rate of reads that comes in bundles. What a surge of that
+    /// service adds comes alone.
+    fn bundled_share(&self, service: usize, at_ns: u64) -> f64 {
+        if self.bundles.is_some() { self.surge(Some(service), at_ns).min(1.0) } else { 0.0 }
     }
 
     /// No value of [`Self::surge`] is higher.

@@ -18,7 +18,7 @@ fn calls(plan: &Plan) -> Vec<(u64, Call)> {
         while due_ns < plan.end_ns() {
             let (next_ns, mut random) = arrivals.advance(plan, due_ns);
             if !plan.size.whole_pages {
-                page.extend(arrivals.single_call(plan, due_ns, &mut random));
+                arrivals.draw_calls(plan, due_ns, &mut random, &mut page);
             } else if arrivals.keeps_page(plan, due_ns, &mut random) {
                 plan.draw_page(due_ns, &mut random, &mut page);
             }
@@ -158,4 +158,31 @@ fn only_a_fault_that_may_overlap_takes_further_replicas_and_none_hits_a_server_t
     let mut hit = all_strikes(&racked_plan(5, &format!("{pause}\nmay_overlap = true")));
     hit.sort_unstable();
     assert_eq!(hit, [0, 1, 2, 3, 4]);
+}
+
+fn bundled(event: &str) -> Vec<(u64, Call)> {
+    let workload = plan(SLICE, event).workload;
+    calls(&Plan::new(Workload { bundling: crate::workload::Bundling::Cover, ..workload }, SLICE))
+}
+
+#[test]
+fn bundles_have_the_same_calls_in_as_many_groups_as_a_page_has_servers() {
+    let calls = bundled("");
+    for (service, per_page) in [100.0, 80.0, 60.0, 30.0, 20.0, 10.0].into_iter().enumerate() {
+        assert_near(&calls, |_, call| call.service == service, 2000.0 * per_page, 0.03);
+    }
+    assert_near(&calls, |_, call| matches!(call.operation, Operation::Write(_)), 1440.0, 0.1);
+    // The best cover of 270 reads has 160 servers, and 30 large requests have nearly one each.
+    let groups_a_page = calls.chunk_by(|one, next| one.0 == next.0).count() / 2000;
+    assert!((185..200).contains(&groups_a_page), "{groups_a_page}");
+}
+
+#[test]
+fn a_services_surge_changes_only_its_own_calls_in_bundles() {
+    for factor in [0.5, 3.0] {
+        let event = "[[event]]\nkind = 'surge'\nservice = 'graph'\nat = 0\nfor_ms = 1000";
+        let calls = bundled(&format!("{event}\nfactor = {factor:?}"));
+        assert_near(&calls, |_, call| call.service == 1, 160_000.0 * factor, 0.02);
+        assert_near(&calls, |_, call| call.service == 0, 200_000.0, 0.02);
+    }
 }

@@ -123,12 +123,15 @@ impl Fleet {
         }
         let builders =
             layout.seats.iter().filter(|seat| seat.page_weight > 0 && !seat.holds_replicas);
+        let callers = builders.clone().map(|seat| seat.builders.max(1)).sum();
         Setting {
             system: "oncue",
             rig: layout.rig,
             servers: size.servers,
             cores: size.cores,
-            builders: builders.clone().map(|seat| seat.builders.max(1)).sum(),
+            builders: callers,
+            callers,
+            bundles: self.plan.workload.bundling,
             builder_cores: builders.map(|seat| seat.cores.count()).sum(),
             pinned: matches!(spec.cores, CoreSpec::Pinned(_)),
             shaped: self.network.is_shaped()

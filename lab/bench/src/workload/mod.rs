@@ -42,6 +42,31 @@ pub struct Workload {
     pub events: Vec<Event>,
     /// Which part of a larger load this is.
     pub portion: Portion,
+    /// How calls come to a slice.
+    pub bundling: Bundling,
+}
+
+/// Which of a page's calls come to a slice's server together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Bundling {
+    /// Each call comes alone.
+    #[default]
+    None,
+    /// Those that the page planner sends to one server of the whole fleet.
+    Cover,
+}
+
+impl std::str::FromStr for Bundling {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "none" => Ok(Self::None),
+            "cover" => Ok(Self::Cover),
+            _ => Err("give none or cover"),
+        }
+    }
 }
 
 /// The hosts of a workload, at full size.

@@ -44,6 +44,7 @@ fn workload(root: &Section) -> Result<Workload> {
     let events = events.iter().map(|section| event(section, &fleet, &services));
     Ok(Workload {
         portion: super::Portion::WHOLE,
+        bundling: super::Bundling::None,
         name: root.get("name")?.text()?.into(),
         about: root.optional("about", |entry| entry.text())?.unwrap_or_default().into(),
         seed: root.count("seed", 0..=usize::MAX)?.unwrap_or(1) as u64,

@@ -167,7 +167,7 @@ impl Builder {
         self.source_due_ns = Some(next_ns).filter(|&next_ns| next_ns < plan.end_ns());
         let (mut calls, mut page) = (Vec::new(), None);
         if context.world.is_slice() {
-            calls.extend(arrivals.single_call(plan, due_ns, &mut random));
+            arrivals.draw_calls(plan, due_ns, &mut random, &mut calls);
         } else if arrivals.keeps_page(plan, due_ns, &mut random) {
             plan.draw_page(due_ns, &mut random, &mut calls);
             page = self.open_page(due_ns, calls.len(), context);

@@ -90,12 +90,15 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
     let (size, full_size) = (world.plan.size, &world.plan.workload.fleet);
     let builder_hosts = if world.builders.start > 0 { world.builders.len() } else { 0 };
     let builders = fleet.hosts().skip(world.builders.start).take(builder_hosts);
+    let callers = if world.is_slice() { full_size.builders } else { builder_hosts };
     Setting {
         system: "oncue",
         rig: "sim",
         servers: size.servers,
         cores: size.cores,
-        builders: if world.is_slice() { full_size.builders } else { builder_hosts },
+        builders: callers,
+        callers,
+        bundles: world.plan.workload.bundling,
         builder_cores: builders.map(|host| host.cores()).sum(),
         pinned: true,
         shaped: true,

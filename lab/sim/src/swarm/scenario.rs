@@ -58,6 +58,7 @@ impl Scenario {
         let workload = Workload {
             name: "swarm".into(),
             portion: oncue_bench::workload::Portion::WHOLE,
+            bundling: oncue_bench::workload::Bundling::None,
             about: String::new(),
             seed,
             warmup_seconds: 0.0,

@@ -9,7 +9,7 @@ use clap::{Args, ValueEnum};
 use oncue::{Datapath, Grants, Lending, Prefix};
 use oncue_bench::measure::Slo;
 use oncue_bench::run::{Options, Rig};
-use oncue_bench::workload::{Portion, Workload};
+use oncue_bench::workload::{Bundling, Portion, Workload};
 use oncue_sim::{Balance, ComputeReplicas, Hardware, RealRun};
 
 use super::peers::System;
@@ -43,6 +43,9 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "MS", requires = "cluster")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=45))]
     timeout_ms: Option<u64>,
+    /// On a slice: none, or cover, which groups calls as a fleet's pages do for one server.
+    #[arg(long, value_name = "HOW", default_value = "none")]
+    bundles: Bundling,
     /// Multiplies the number of keys.
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
     scale_keys: f64,
@@ -150,6 +153,12 @@ impl Arguments {
         workload.set_seconds(self.seconds.unwrap_or(workload.seconds));
         workload.scale_keys(self.scale_keys);
         workload.take_portion(self.builder.unwrap_or(Portion::WHOLE));
+        let is_slice = matches!((self.on, self.servers), (On::Slice, _) | (On::Sim, Some(1)));
+        ensure!(
+            is_slice || self.bundles == Bundling::None,
+            "whole pages make their own bundles; use --on slice, or drop --bundles"
+        );
+        workload.bundling = self.bundles;
         Ok(workload)
     }
 
