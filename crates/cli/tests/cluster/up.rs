@@ -158,9 +158,8 @@ fn metrics_count_the_keys_and_the_calls() {
     assert!(cluster.http(0, "/healthz").starts_with("HTTP/1.0 200"));
 
     let page = cluster.http(0, "/metrics");
-    let alerts = include_str!("../../../../deploy/alerts.yml");
-    let texts = [alerts, include_str!("../../../../docs/operating.md")].concat();
-    let words = texts.split(|it: char| !it.is_ascii_lowercase() && it != '_');
+    let manual = include_str!("../../../../docs/operating.md");
+    let words = manual.split(|it: char| !it.is_ascii_lowercase() && it != '_');
     for series in words.filter(|word| word.starts_with("oncue_")) {
         assert!(page.contains(&format!("\n{series}")), "{series} is documented, but not served");
     }

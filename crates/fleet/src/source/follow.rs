@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -27,7 +27,6 @@ const FILE_RETRY: Duration = Duration::from_secs(1);
 struct Follower<Take> {
     source: MapSource,
     taker: Mutex<Taker<Take>>,
-    is_troubled: AtomicBool,
     /// Wakes the thread that copies a map from etcd to the file.
     copier: Option<SyncSender<()>>,
 }
@@ -51,7 +50,6 @@ impl MapSource {
         let follower = Arc::new(Follower {
             source: source.clone(),
             taker: Mutex::new(Taker { take, taken: None }),
-            is_troubled: false.into(),
             copier,
         });
         let resolver = Arc::clone(&follower);
@@ -63,7 +61,7 @@ impl MapSource {
                     Some(_) => (follower.follow_etcd(&mut backoff), backoff.next_wait()),
                     None => (follower.follow_file(), FILE_RETRY),
                 };
-                if !follower.is_troubled.swap(true, Ordering::Relaxed) {
+                if !source.0.is_troubled.swap(true, Ordering::Relaxed) {
                     tracing::warn!("cannot follow the shard map, and will keep trying: {error}");
                 }
                 sleep(wait);
@@ -90,7 +88,7 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
             self.source.etcd_lag().inspect(|advice| tracing::warn!("{advice}"));
         }
         self.give_news()?;
-        self.is_troubled.store(false, Ordering::Relaxed);
+        self.source.0.is_troubled.store(false, Ordering::Relaxed);
         Ok(())
     }
 
@@ -116,7 +114,8 @@ impl<Take: FnMut(&ShardMap) -> Result<(), oncue_cache::Error>> Follower<Take> {
         let (mut stale, mut compared) = (Found::new(), Vec::new());
         loop {
             sleep(LOOKUP_INTERVAL);
-            let (map, is_troubled) = (source.latest(), self.is_troubled.load(Ordering::Relaxed));
+            let (map, is_troubled) =
+                (source.latest(), self.source.0.is_troubled.load(Ordering::Relaxed));
             let names = map.servers.iter().filter(|it| it.host.is_some()).count();
             let is_in_etcd = source.0.etcd.is_some();
             if is_troubled || !is_in_etcd {

@@ -43,6 +43,8 @@ struct Inner {
     etcd: Option<Mutex<Home>>,
     latest: Mutex<Arc<ShardMap>>,
     is_confirmed: AtomicBool,
+    /// Its follower's last attempt has failed.
+    is_troubled: AtomicBool,
     /// What etcd lacked when it last answered.
     lag: Mutex<Option<String>>,
     /// As of the follower's last look.
@@ -136,6 +138,7 @@ impl MapSource {
             etcd,
             latest,
             is_confirmed,
+            is_troubled: false.into(),
             lag: Mutex::default(),
             file_mark,
             hosts: Mutex::default(),
@@ -151,6 +154,13 @@ impl MapSource {
     /// that is empty, or behind that copy, says nothing for it.
     pub fn is_confirmed(&self) -> bool {
         self.0.is_confirmed.load(Ordering::Acquire)
+    }
+
+    /// Whether it [follows](Self::follow) the map at present, and so would hear of a change.
+    pub fn is_current(&self) -> bool {
+        self.is_confirmed()
+            && !self.0.is_troubled.load(Ordering::Relaxed)
+            && self.etcd_lag().is_none()
     }
 
     /// Advice for an operator, if etcd was empty or behind this copy when it last answered.

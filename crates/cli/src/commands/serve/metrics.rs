@@ -4,6 +4,7 @@ use oncue_cache::{ReplicaStatus, ScrubStats};
 use oncue_operate::metrics::Page;
 
 use super::Snapshot;
+use super::snapshot::MapState;
 
 pub(super) fn render(snapshot: &Snapshot) -> String {
     let mut page = snapshot.report.metrics();
@@ -24,11 +25,21 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
     }
     let help = "The memory that its replicas' keys may take together.";
     page.gauge("store_memory_limit_bytes", help, &[], snapshot.memory_limit_bytes as f64);
+    add_map(&mut page, &snapshot.map);
     snapshot
         .replicas
         .iter()
         .for_each(|replica| add_replica(&mut page, replica, snapshot.memory_limit_bytes));
     page.to_string()
+}
+
+fn add_map(page: &mut Page, map: &MapState) {
+    let help = "Always 1. Its label tells one cluster of the store from another.";
+    page.gauge("store_info", help, &[("store", &map.cluster)], 1.0);
+    page.gauge("map_version", "The version of the shard map in use.", &[], map.version as f64);
+    let source = [("source", if map.is_in_etcd { "etcd" } else { "file" })];
+    let help = "1 while the shard map's source can be read, and is not behind this server's copy.";
+    page.gauge("map_source_up", help, &source, map.is_current.into());
 }
 
 fn add_replica(page: &mut Page, replica: &ReplicaStatus, limit_bytes: u64) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use oncue_cache::{ReplicaStatus, ScrubStats};
+use oncue_fleet::MapSource;
 use oncue_operate::Report;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,25 @@ pub(crate) struct Snapshot {
     pub(crate) memory_limit_bytes: u64,
     #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
+    #[serde(default)]
+    pub(crate) map: MapState,
+}
+
+/// How a server stands with the shard map.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MapState {
+    pub(crate) cluster: String,
+    pub(crate) version: u64,
+    pub(crate) is_in_etcd: bool,
+    pub(crate) is_current: bool,
+}
+
+impl MapState {
+    fn of(source: &MapSource) -> Self {
+        let (map, is_current) = (source.latest(), source.is_current());
+        let (cluster, is_in_etcd) = (map.cluster.clone(), map.etcd.is_some());
+        Self { cluster, version: map.version, is_in_etcd, is_current }
+    }
 }
 
 impl Running {
@@ -39,6 +59,7 @@ impl Running {
             scrub: self.server.scrub_stats(),
             memory_limit_bytes: self.memory_limit_bytes,
             replicas: self.server.status(),
+            map: MapState::of(&self.source),
         }
     }
 }
