@@ -136,6 +136,11 @@ impl ShardMap {
         self.format.unwrap_or(0).max(FIRST_IN_MAPS)
     }
 
+    /// Whether every server reads format 13, so that what it adds may be written and sent.
+    pub fn has_format_13(&self) -> bool {
+        self.format() >= 13
+    }
+
     /// Fails if its format is too new for this release to serve it or change it. A client may still
     /// use it.
     pub fn check_format(&self) -> Result<(), Error> {

@@ -19,6 +19,7 @@ pub(super) struct Holding {
     pub(super) wish: Option<Move>,
     pub(super) epoch: Epoch,
     pub(super) quota_bytes: u64,
+    pub(super) format: u32,
     pub(super) warrant_need: WarrantNeed,
     /// The map lives in etcd, which has not confirmed it since the start.
     pub(super) is_from_a_copy: bool,
@@ -27,6 +28,7 @@ pub(super) struct Holding {
 impl Holding {
     /// Tells a replica what the map says of it.
     pub(super) fn inform(&self, replica: &mut Replica) {
+        replica.set_format(self.format);
         replica.handle_epoch(self.epoch);
         replica.handle_map(self.roster, self.wish);
         replica.set_map_is_a_copy(self.is_from_a_copy);

@@ -54,6 +54,7 @@ pub(super) fn holdings<'a>(
             wish,
             epoch: cache.epoch(shard),
             quota_bytes: cache.shard_quota_bytes(),
+            format: map.format(),
             warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
             is_from_a_copy: map.etcd.is_some(),
         })
@@ -160,6 +161,7 @@ impl Keeper {
         }
         let needs_restart = lacks_a_cache(&map, &shared);
         let is_urgent = needs_restart
+            || map.format() > before.format()
             || !(coming.is_empty() && change.departures.is_empty())
             || shared.is_map_in_doubt.load(Ordering::Acquire);
         let unsaved = Unsaved { map, is_confirmed: true, change };

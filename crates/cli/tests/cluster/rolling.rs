@@ -30,6 +30,7 @@ fn an_upgrade_rolls_forward_and_back_until_the_format_is_raised() {
     let (get, values) = cluster.connect(0).fill(100);
     let upgrade = || oncue(&[NEXT, "cluster", "upgrade", "--map", &cluster.map]);
     let verify = || oncue(&["verify", "--seconds=3", "--timeout-ms=5000", "--map", &cluster.map]);
+    let next = format!("format {}", oncue_cache::newest_format() + 1);
     let mut processes = [None, None, None];
     let mut roll = |server: usize, flag: Option<&str>| {
         stop(&cluster, server, processes[server].take());
@@ -48,7 +49,7 @@ fn an_upgrade_rolls_forward_and_back_until_the_format_is_raised() {
         (0..3).for_each(|server| roll(server, Some(NEXT)));
         (0..3).for_each(|server| roll(server, None));
         (0..2).for_each(|server| roll(server, Some(NEXT)));
-        assert!(String::from_utf8_lossy(&upgrade().stderr).contains("format 13: s2."));
+        assert!(String::from_utf8_lossy(&upgrade().stderr).contains(&format!("{next}: s2.")));
         roll(2, Some(NEXT));
         printed(upgrade());
         printed(verify());
@@ -60,7 +61,10 @@ fn an_upgrade_rolls_forward_and_back_until_the_format_is_raised() {
     let change = ["cluster", "repair", "--map", &cluster.map];
     for output in [oncue(&command), oncue(&change)] {
         let said = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && said.contains("the map has format 13"), "{said}");
+        assert!(
+            !output.status.success() && said.contains(&format!("the map has {next}")),
+            "{said}"
+        );
     }
 }
 

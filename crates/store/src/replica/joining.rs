@@ -175,6 +175,7 @@ impl Replica {
             epoch_in_map,
             confirmation,
             quota_bytes,
+            format,
             volatile,
             clock,
             state,
@@ -213,7 +214,7 @@ impl Replica {
         (self.epoch_in_map, self.confirmation) = (epoch_in_map, confirmation);
         (self.quota_bytes, self.volatile, self.warrants) = (quota_bytes, volatile, warrants);
         (self.stopping, self.is_server_catching_up) = (stopping, is_server_catching_up);
-        self.clock = clock.for_later_epoch();
+        (self.clock, self.format) = (clock.for_later_epoch(), format);
         self.let_go(state.table);
     }
 }

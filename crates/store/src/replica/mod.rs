@@ -153,6 +153,8 @@ pub struct Replica {
     reserve_open_until: Time,
     headroom: Headroom,
     quota_bytes: u64,
+    /// The one that its map names, or 0 until it is told.
+    format: u32,
     /// The least that its keys have taken since its servers last had memory to spare.
     bytes_when_filled: u64,
     volatile: Option<Box<volatile::Volatile>>,
@@ -222,6 +224,7 @@ impl Replica {
             reserve_open_until: now,
             headroom: Headroom::default(),
             quota_bytes: u64::MAX,
+            format: 0,
             bytes_when_filled: u64::MAX,
             volatile,
             stopping: false,
@@ -259,6 +262,17 @@ impl Replica {
     pub fn set_room(&mut self, room: Room) {
         self.room = if self.is_volatile() { self.room } else { room };
         self.note_filling();
+    }
+
+    /// Tells the replica which format the map names. Until then it keeps to format 12.
+    pub fn set_format(&mut self, format: u32) {
+        self.format = format;
+    }
+
+    /// Whether it may write and send what format 13 adds. It must read that regardless, since its
+    /// peers may have a later map.
+    pub fn has_format_13(&self) -> bool {
+        self.format >= 13
     }
 
     /// Does only the part of [`Replica::advance`] that other replicas and the disk wait for. A host

@@ -44,6 +44,8 @@ pub(crate) struct Server {
     pub(crate) map: Map,
     /// The one that its map names.
     pub(crate) epoch: Epoch,
+    /// Likewise.
+    pub(crate) format: u32,
     /// The next start can prove that the disk is as the last process left it.
     pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
@@ -82,6 +84,7 @@ impl Server {
             member: roster.members[rank],
             map: (roster, None),
             epoch: Epoch::default(),
+            format: 13,
             has_proof: false,
             process: None,
             disk,
@@ -112,6 +115,7 @@ impl Server {
     pub(crate) fn take_map(&mut self, map: Map) {
         self.map = map;
         if let Some(Process { replica, .. }) = &mut self.process {
+            replica.set_format(self.format);
             replica.handle_map(map.0, map.1);
             replica.handle_epoch(self.epoch);
         }

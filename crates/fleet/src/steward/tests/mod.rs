@@ -24,7 +24,7 @@ const CAPACITY: Capacity = Capacity {
     is_stopping: false,
     is_reserved: false,
     saved_map_digest: None,
-    newest_format: 12,
+    newest_format: 13,
 };
 
 struct Fleet {

@@ -131,8 +131,8 @@ fn whichever_write_is_the_first_to_reach_an_old_log_raises_its_format() {
     let writes: [fn(&Log) -> io::Result<()>; 2] = [
         |log| log.write([(SHARD, &save(1, [1], 1))].into_iter()),
         |log| {
-            log.set_identity(identity_of("s0"))
-                .map(|()| assert_eq!(log.identity(), Some(identity_of("s0"))))
+            let identity = Identity::of_owner("ours", "s0").to_bytes();
+            log.set_identity(identity.clone()).map(|()| assert_eq!(log.identity(), Some(identity)))
         },
     ];
     for write in writes {
@@ -147,11 +147,14 @@ fn whichever_write_is_the_first_to_reach_an_old_log_raises_its_format() {
 fn a_folder_that_a_later_release_has_begun_to_convert_is_left_alone() {
     let folder = Folder::new();
     folder.open().log.set_identity(identity_of("s0")).unwrap();
-    let later = encode(&(FORMAT + 1, "in another layout"));
+    let later = encode(&(crate::newest_format() + 1, "in another layout"));
     let checksum = xxhash_rust::xxh3::xxh3_64(&later).to_le_bytes();
     fs::write(folder.path("owner"), [&later[..], &checksum].concat()).unwrap();
     let files = ["owner", "stamp", "log/0000000000000001.raftlog"];
     let contents = || files.map(|name| fs::read(folder.path(name)).unwrap());
     let (before, error) = (contents(), folder.try_open().err().unwrap().to_string());
-    assert!(error.contains(&format!("is in disk format {}", FORMAT + 1)) && contents() == before);
+    assert!(
+        error.contains(&format!("is in disk format {}", crate::newest_format() + 1))
+            && contents() == before
+    );
 }
