@@ -46,10 +46,14 @@ enum Verdict {
     Passed,
 }
 
-/// Runs the tests, and returns nextest's report. Each runs alone, since some need every core.
-fn try_out(tests: &[&str], skip_log: &Path) -> Result<String> {
+/// Runs the tests, so many at a time, and returns nextest's report.
+fn try_out(tests: &[&str], threads: usize, skip_log: &Path) -> Result<String> {
+    if tests.is_empty() {
+        return Ok(String::new());
+    }
     let mut run = crate::tools::nextest("default")?;
-    run.args(["--run-ignored=only", "--test-threads=1", "--status-level=pass", "--color=never"]);
+    run.args(["--run-ignored=only", "--status-level=pass", "--color=never"]);
+    run.arg(format!("--test-threads={threads}"));
     let output = run.args(tests).env(SKIP_LOG_VARIABLE, skip_log).output();
     Ok(String::from_utf8_lossy(&output.context("cannot run nextest")?.stderr).into())
 }
@@ -69,8 +73,16 @@ fn verdict(test: &str, report: &str, skipped: &str) -> Result<Verdict> {
 /// are run only if asked for, and decide nothing.
 pub(crate) fn run(runs_all: bool) -> Result<()> {
     let (all, skip_log) = (all(), tempfile::NamedTempFile::new()?);
-    let due = all.iter().filter(|known| known.is_certain || runs_all).map(|known| &*known.test);
-    let report = try_out(&Vec::from_iter(due), skip_log.path())?;
+    let names = |is_certain| {
+        Vec::from_iter(all.iter().filter(|it| it.is_certain == is_certain).map(|it| &*it.test))
+    };
+    // Half of the cores stay idle, so that a test fails for its bug and not for its neighbours.
+    let together = try_out(&names(true), crate::cores().div_ceil(2), skip_log.path())?;
+    // A neighbour could also hide a bug, so only a test that passes alone shows that one is mended.
+    let mut alone = names(true);
+    alone.retain(|test| verdict(test, &together, "").is_ok_and(|it| it == Verdict::Passed));
+    alone.extend(names(false).into_iter().filter(|_| runs_all));
+    let report = try_out(&alone, 1, skip_log.path())? + &together;
     let skipped = std::fs::read_to_string(skip_log)?;
     let mut mended = Vec::new();
     for Known { bug, test, is_certain } in all {
@@ -92,6 +104,8 @@ pub(crate) fn run(runs_all: bool) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     fn read(page: &str) -> String {
@@ -132,9 +146,20 @@ mod tests {
         }
     }
 
+    /// The text under a heading, up to the next of its level.
+    fn section<'a>(page: &'a str, heading: &str) -> &'a str {
+        let (_, rest) = page.split_once(&format!("\n## {heading}\n")).expect(heading);
+        rest.split("\n## ").next().unwrap()
+    }
+
     #[test]
-    fn the_readme_names_every_open_bug_in_the_same_order() {
+    fn the_readme_names_each_open_loss_or_wrong_answer_and_counts_the_other_bugs() {
         let (readme, issues) = (read("README.md"), read("docs/known-issues.md"));
-        assert_eq!(bugs_linked_from(&readme), bugs_linked_from(&issues));
+        let distinct = |text| BTreeSet::from_iter(bugs_linked_from(text));
+        let wrong = distinct(section(&issues, "Can lose a write, run it twice or answer wrongly"));
+        assert_eq!(distinct(&readme), wrong, "the README must link these bugs, and no other");
+        let others = distinct(&issues).difference(&wrong).count();
+        let link = format!("[{others} other known issues](docs/known-issues.md");
+        assert!(readme.contains(&link), "the README must have the link {link})");
     }
 }

@@ -5,7 +5,11 @@ mod fuzz;
 mod interleavings;
 mod interop;
 mod package;
+mod python;
+mod released;
+mod search;
 mod setup;
+mod steps;
 mod test;
 mod tools;
 mod tree;
@@ -17,12 +21,19 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+/// The build folder of clippy, rustdoc and the packages, which share what they have checked.
+const LINT_FOLDER: &str = "target/lint";
+/// It leads here even after a build has replaced this program's file.
+const THIS_PROGRAM: &str = "/proc/self/exe";
+
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
     /// Checks the format and the lints, and runs the quick tests. It installs nothing.
     Test(test::Arguments),
-    /// Installs the Debian packages that some tests need, and enables none of their services.
+    /// Runs the simulations, the swarm, and the fault and mixed tests on new seeds.
+    Search(search::Arguments),
+    /// Installs the programs that some tests need, and enables none of their services.
     Setup,
     /// Lists the open bugs, and checks that their tests still fail, as `test --slow` also does.
     Bugs {
@@ -49,11 +60,18 @@ enum Task {
     Interop,
     /// Packages the crates, and checks that the packages compile, as `test --slow` does.
     Package,
+    /// Builds the last release's program for the test of an upgrade, as `test --slow` does.
+    Released,
+    /// Lints the Python outside the tests, and checks its types, as `test --slow` does.
+    Python,
+    /// Checks the dependencies' licences and sources, as `test --slow` does.
+    Deny,
 }
 
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Test(arguments) => test::run(&arguments),
+        Task::Search(arguments) => search::run(arguments),
         Task::Setup => setup::run(),
         Task::Bugs { all } => bugs::run(all),
         Task::Swarm { arguments } => swarm(&arguments),
@@ -62,6 +80,9 @@ fn main() -> Result<()> {
         Task::Interleavings { planted: true } => interleavings::plant_bugs(),
         Task::Interop => interop::run(),
         Task::Package => package::run(),
+        Task::Released => released::run(),
+        Task::Python => python::run(),
+        Task::Deny => run_checked(&mut tools::deny()?, "see above"),
     }
 }
 
@@ -70,6 +91,23 @@ fn cargo(arguments: &str) -> Command {
     let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
     cargo.args(arguments.split(' '));
     cargo
+}
+
+/// Not `cargo xtask`, which would wait for any build that is under way.
+fn xtask(task: &str) -> Command {
+    let mut xtask = Command::new(THIS_PROGRAM);
+    xtask.arg(task);
+    xtask
+}
+
+fn build_tests() -> Command {
+    let mut build = cargo("test --workspace --no-run --quiet");
+    build.current_dir(tree::root());
+    build
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Runs `command`, and gives `advice` if it fails.
@@ -81,7 +119,9 @@ fn run_checked(command: &mut Command, advice: &str) -> Result<()> {
 }
 
 fn describe(command: &Command) -> String {
-    let program = Path::new(command.get_program()).file_name();
+    let is_this = command.get_program() == THIS_PROGRAM;
+    let program = if is_this { "xtask".as_ref() } else { Path::new(command.get_program()) };
+    let program = program.file_name();
     let words = program.into_iter().chain(command.get_args()).map(OsStr::to_string_lossy);
     Vec::from_iter(words).join(" ")
 }

@@ -12,7 +12,7 @@ use crate::tree::root;
 use crate::{cargo, run_checked};
 
 pub(crate) fn run() -> Result<()> {
-    let (names, target) = (published_names()?, root().join("target"));
+    let (names, target) = (published_names()?, root().join(crate::LINT_FOLDER));
     let mut package =
         cargo("package --quiet --no-verify --exclude-lockfile --allow-dirty --target-dir");
     package.arg(&target).args(names.iter().flat_map(|name| ["--package", name]));

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use oncue_testing::{META_MEMCACHE, PACKAGES, PYTHON, PYTHON_PATH, has_meta_memcache};
+use oncue_testing::{META_MEMCACHE, Need, PACKAGES, PYTHON, PYTHON_LINTS, PYTHON_PATH};
 
 use crate::run_checked;
 
@@ -30,9 +30,10 @@ pub(crate) fn run() -> Result<()> {
             run_checked(as_root("systemctl").args(["disable", "--now", service]), advice)?;
         }
     }
-    if !has_meta_memcache() {
+    if !Need::MetaMemcache.is_met() || !Need::PythonLints.is_met() {
         let install = ["-m", "pip", "install", "--quiet", "--upgrade", "--target", PYTHON_PATH];
-        run_checked(Command::new(PYTHON).args(install).arg(META_MEMCACHE), "see above")?;
+        let mut pip = Command::new(PYTHON);
+        run_checked(pip.args(install).arg(META_MEMCACHE).args(PYTHON_LINTS), "see above")?;
     }
     Ok(())
 }

@@ -31,6 +31,16 @@ fn every_test_is_either_quick_or_slow() {
     assert_eq!(filter("quick"), format!("not ({})", filter("slow")));
 }
 
+/// A seed under any other name would never run.
+#[test]
+fn every_seed_that_has_failed_names_a_test() {
+    let paths = ["crates", "lab"].map(|folder| files(&root().join(folder), "rs")).concat();
+    let code = String::from_iter(paths.iter().map(|path| std::fs::read_to_string(path).unwrap()));
+    for (test, _) in oncue_testing::failed_seeds() {
+        assert!(code.contains(&format!("fn {test}()")), "rename {test} in failed_seeds.txt");
+    }
+}
+
 /// Then a newcomer can read them in some order. A folder counts as its `mod.rs`.
 #[test]
 fn the_modules_of_the_stores_server_and_client_import_each_other_in_no_circle() {

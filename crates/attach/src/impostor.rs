@@ -162,8 +162,7 @@ impl Impostor {
 #[test]
 fn nothing_that_a_service_says_harms_its_host_or_its_successor() {
     let folder = tempfile::tempdir().unwrap();
-    let (path, seed) = (folder.path().join("socket"), rand::random());
-    println!("the seed is {seed}");
+    let (path, seed) = (folder.path().join("socket"), oncue_testing::seed());
     let (host, caller) = (start_host(&path), Host::bind(config()).unwrap().start().unwrap());
     let client = caller.client().with_timeout(PATIENCE);
     let shard = client.shard(&[host.address()]).unwrap();

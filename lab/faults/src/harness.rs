@@ -19,10 +19,7 @@ const SECRET_FILE: &str = "secret";
 
 /// The source of all of a test's choices. It prints its seed, which a failed test then shows.
 pub fn random() -> SmallRng {
-    let parse = |text: String| text.parse().expect("ONCUE_SEED is a whole number");
-    let seed = std::env::var("ONCUE_SEED").map_or_else(|_| rand::random::<u32>().into(), parse);
-    println!("to repeat this test's choices, set ONCUE_SEED={seed}");
-    SmallRng::seed_from_u64(seed)
+    SmallRng::seed_from_u64(oncue_testing::seed())
 }
 
 /// The clock of every record.

@@ -2,7 +2,7 @@
 //!
 //! A test starts real processes, puts them under load, breaks them, and holds the clients' record
 //! against `docs/promises.md`. It moves on when a condition holds, never after a time, so a slow
-//! machine only makes it longer. To see each run's figures, or to repeat its choices:
+//! machine only makes it longer. To see each run's figures, with another seed than its own:
 //!
 //! ```text
 //! ONCUE_SEED=7 cargo test -p oncue-faults -- --nocapture

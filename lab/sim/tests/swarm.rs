@@ -35,12 +35,17 @@ fn no_call_fails_after_faults_that_leave_a_small_path() {
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let run = |seed| {
-        run_seed(seed, |_| {}).unwrap_or_else(|error| {
-            panic!("{error}\nto repeat it: cargo xtask swarm --seed {seed}")
-        })
-    };
-    let coverage: Coverage = (0..200).into_par_iter().map(run).sum();
+    let seeds = oncue_testing::seeds(0..200);
+    let runs: Vec<_> = seeds.par_iter().map(|&seed| run_seed(seed, |_| {})).collect();
+    for (seed, run) in seeds.iter().zip(&runs) {
+        let Err(error) = run else { continue };
+        println!("{error}\n{}", oncue_testing::how_to_repeat(*seed));
+        println!("to see all that it did: cargo xtask swarm --seed {seed}");
+    }
+    let coverage: Coverage = runs.into_iter().map(Result::unwrap).sum();
+    if seeds.len() < 200 {
+        return;
+    }
     assert!(coverage.disks_lost > 100 && coverage.unanswered > 1000, "too gentle: {coverage:?}");
     assert!(coverage.deferred > 5000 && coverage.small_paths > 100, "too gentle: {coverage:?}");
     assert!(coverage.long_calls > 10_000 && coverage.deaths > 100, "too gentle: {coverage:?}");

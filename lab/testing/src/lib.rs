@@ -10,15 +10,19 @@
 //! }
 //! ```
 
+mod seeds;
+
 use std::fmt::Debug;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
+
+pub use seeds::{SEED_VARIABLE, SEEDS_VARIABLE, failed_seeds, how_to_repeat, seed, seeds};
 
 /// The environment variable that names the file in which skipped tests list themselves.
 pub const SKIP_LOG_VARIABLE: &str = "ONCUE_SKIP_LOG";
@@ -42,8 +46,13 @@ pub const PYTHON: &str = "/usr/bin/python3";
 /// Where the Python packages that Debian lacks are installed, for the tests alone.
 pub const PYTHON_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/python");
 
-/// The one such package, as `pip` names it.
+/// One such package, as `pip` names it.
 pub const META_MEMCACHE: &str = "meta-memcache==4.3.0";
+/// The others, which check our own Python.
+pub const PYTHON_LINTS: [&str; 2] = ["mypy==2.4.1", "ruff==0.17.5"];
+
+/// The commit of the last release, from which a cluster must roll to this one and back.
+pub const LAST_RELEASE: &str = "0d5881fc";
 
 const IPROUTE: Package = Package { name: "iproute2", probe: &["tc", "-V"] };
 const ETCD: Package = Package { name: "etcd-server", probe: &["etcd", "--version"] };
@@ -117,6 +126,8 @@ pub enum Need {
     Pymemcache,
     /// [`META_MEMCACHE`], for [`PYTHON`] with [`PYTHON_PATH`].
     MetaMemcache,
+    /// [`PYTHON_LINTS`], in the same way.
+    PythonLints,
     /// The `grpc` and `google.protobuf` modules, for [`PYTHON`].
     Grpcio,
     /// The `redis-server` program.
@@ -131,9 +142,16 @@ pub enum Need {
     CpuQuota,
     /// The `promtool` program.
     Promtool,
+    /// The program at [`released_program`].
+    ReleasedProgram,
 }
 
 impl Need {
+    /// Whether this machine has it.
+    pub fn is_met(self) -> bool {
+        self.missing().is_none()
+    }
+
     fn missing(self) -> Option<&'static str> {
         let packages: &[Package] = match self {
             Need::Ipv6 => return std::net::UdpSocket::bind("[::1]:0").err().map(|_| "IPv6"),
@@ -179,16 +197,29 @@ impl Need {
             Need::Grpcio => &[GRPCIO, PROTOBUF],
             Need::Redis => &[REDIS],
             Need::Promtool => &[PROMETHEUS],
-            Need::MetaMemcache => return (!has_meta_memcache()).then_some(META_MEMCACHE),
+            Need::MetaMemcache => return (!imports("meta_memcache")).then_some(META_MEMCACHE),
+            Need::PythonLints => return (!imports("mypy, ruff")).then_some("mypy and ruff"),
             Need::Pymemcache => &[PYMEMCACHE],
+            Need::ReleasedProgram => {
+                let advice = "the last release, which `cargo xtask released` builds";
+                return (!released_program().exists()).then_some(advice);
+            }
         };
         packages.iter().find(|package| !package.is_installed()).map(|package| package.name)
     }
 }
 
-/// Whether [`META_MEMCACHE`] is installed.
-pub fn has_meta_memcache() -> bool {
-    succeeds(&["env", &format!("PYTHONPATH={PYTHON_PATH}"), PYTHON, "-c", "import meta_memcache"])
+fn imports(modules: &str) -> bool {
+    let path = format!("PYTHONPATH={PYTHON_PATH}");
+    succeeds(&["env", &path, PYTHON, "-c", &format!("import {modules}")])
+}
+
+/// The `oncue` of [`LAST_RELEASE`]: the one that `ONCUE_RELEASED` names, or else the one that
+/// `cargo xtask released` builds.
+pub fn released_program() -> PathBuf {
+    let built =
+        format!("{}/../../target/released/oncue-{LAST_RELEASE}", env!("CARGO_MANIFEST_DIR"));
+    std::env::var_os("ONCUE_RELEASED").unwrap_or(built.into()).into()
 }
 
 /// Where cgroups that limit CPU time are made, in either version.
@@ -220,12 +251,17 @@ pub fn is_in_own_process() -> bool {
     if std::env::var_os(VARIABLE).is_some() {
         return true;
     }
+    run_again(VARIABLE, "1");
+    false
+}
+
+/// Runs the calling test in another process, which has this in its environment.
+fn run_again(variable: &str, value: &str) {
     let mut again = Command::new(std::env::current_exe().expect("the test's program has a path"));
-    again.args(std::thread::current().name()).arg("--exact").env(VARIABLE, "1");
+    again.args(std::thread::current().name()).arg("--exact").env(variable, value);
     let output = again.output().expect("the test's program starts");
     let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success() && report.contains(" 1 passed"), "{report}{errors}");
-    false
 }
 
 /// Waits until `condition` holds.

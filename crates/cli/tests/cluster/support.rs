@@ -21,7 +21,7 @@ pub(crate) fn oncue(arguments: &[&str]) -> Output {
 }
 
 pub(crate) fn run(cluster: &Cluster, words: &str) -> Output {
-    run_with_map(words, &cluster.map)
+    cluster.run(words)
 }
 
 pub(crate) fn run_with_map(words: &str, map: impl AsRef<Path>) -> Output {
@@ -86,23 +86,39 @@ pub(crate) struct Cluster {
     up: Process,
     pub(crate) nodes: ClusterFile,
     pub(crate) map: String,
+    /// What its nodes are started with.
+    pub(crate) program: String,
     memory: Scratch,
 }
 
 impl Cluster {
     /// Three servers unless `flags` say otherwise, with the patience that a loaded machine needs.
     pub(crate) fn start(folder: &Path, flags: &[&str]) -> Cluster {
+        Self::start_with(ONCUE, folder, flags)
+    }
+
+    /// If `program` is a link, a node that starts again runs whatever that leads to by then.
+    pub(crate) fn start_with(program: &str, folder: &Path, flags: &[&str]) -> Cluster {
         let servers = (!flags.contains(&"--servers")).then_some("--servers=3");
         let launch =
-            Launch::new(ONCUE).args(["up"]).args(servers).args(["--timeout-ms", "5000", "--dir"]);
+            Launch::new(program).args(["up"]).args(servers).args(["--timeout-ms", "5000", "--dir"]);
         let mut up = launch.args([folder]).args(flags).piped().spawn().unwrap();
         let mut lines = BufReader::new(up.take_stdout().unwrap()).lines();
         let (report, ready) = std::sync::mpsc::sync_channel(1);
         std::thread::spawn(move || report.send(lines.any(|line| line.unwrap() == "ready")));
         assert_eq!(ready.recv_timeout(Duration::from_secs(120)), Ok(true), "it never said ready");
-        let nodes = ClusterFile::read(folder.join("cluster.json")).unwrap();
+        let mut nodes = ClusterFile::read(folder.join("cluster.json")).unwrap();
+        for server in nodes.servers.iter_mut().filter(|it| it.netns.is_none()) {
+            server.command[0] = program.into();
+        }
         let map = folder.join("map.toml").display().to_string();
-        Cluster { up, nodes, map, memory: Scratch::in_memory().unwrap() }
+        Cluster { up, nodes, map, program: program.into(), memory: Scratch::in_memory().unwrap() }
+    }
+
+    /// Runs its program with these words and its map.
+    pub(crate) fn run(&self, words: &str) -> Output {
+        let mut command = Command::new(&self.program);
+        command.args(words.split(' ')).args(["--map", &self.map]).output().unwrap()
     }
 
     /// Starts a dead server as if its machine had rebooted: with no proof of its disk in memory.

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedMutRandom, SliceRandom};
 
-use crate::support::{Cluster, ONCUE, kill, oncue, signal};
+use crate::support::{Cluster, kill, signal};
 
 const FIRST_GATEWAY_PORT: u16 = 11300;
 
@@ -60,7 +60,8 @@ impl<'a> Machines<'a> {
         let port = FIRST_GATEWAY_PORT + self.gateways.len() as u16;
         let address = SocketAddr::new(self.cluster.nodes.servers[0].udp.ip(), port);
         let flags = format!("--cache {cache} --timeout-ms {timeout_ms} --listen {address}");
-        let launch = Launch::new(ONCUE).args(["gateway", "--log-level=error", "--map"]);
+        let launch =
+            Launch::new(&self.cluster.program).args(["gateway", "--log-level=error", "--map"]);
         self.gateways
             .push(launch.args([&self.cluster.map]).args(flags.split(' ')).spawn().unwrap());
         address
@@ -70,6 +71,14 @@ impl<'a> Machines<'a> {
         for process in self.servers.iter_mut().map(|it| &mut it.1).chain(&mut self.gateways) {
             assert_eq!(process.exit_status(), None, "a process ended by itself");
         }
+    }
+
+    pub(super) fn server(&mut self, place: usize) -> &mut Process {
+        self.servers.iter_mut().find(|it| it.0 == place).map(|it| &mut it.1).unwrap()
+    }
+
+    pub(super) fn gateways(&mut self) -> &mut [Process] {
+        &mut self.gateways
     }
 
     /// Returns once the fault is over.
@@ -119,7 +128,7 @@ impl<'a> Machines<'a> {
 impl Drop for Machines<'_> {
     fn drop(&mut self) {
         for command in ["cluster", "shard"].into_iter().filter(|_| std::thread::panicking()) {
-            let output = oncue(&[command, "status", "--map", &self.cluster.map]);
+            let output = self.cluster.run(&format!("{command} status"));
             print!("{}", String::from_utf8_lossy(&output.stdout));
         }
     }

@@ -10,24 +10,20 @@
 mod clients;
 mod faults;
 mod journal;
+mod load;
 mod operator;
+mod releases;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use oncue::{Config, Host, Secret};
-use oncue_cache::Cache;
-use oncue_faults::Crew;
-use oncue_fleet::MapSource;
-use oncue_testing::{Need, require, wait_until};
+use oncue_testing::{Need, require};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use self::clients::Way;
 use self::faults::{FAULTS, Machines};
-use self::journal::{Journal, KINDS};
-use self::operator::{CHORES, Operator};
+use self::load::Load;
+use self::operator::CHORES;
 use crate::support::Cluster;
 
 #[test]
@@ -45,31 +41,10 @@ fn every_feature_keeps_its_promises_through_faults_with_the_map_in_etcd() {
 fn mix(flags: &[&str]) {
     let (mut random, folder) = (oncue_faults::random(), tempfile::tempdir().unwrap());
     let cluster = Cluster::start(folder.path(), &[flags, &["--shards", "4"]].concat());
-    let secret = Secret::load(folder.path().join("secret")).unwrap();
-    let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
-    let host = Host::bind(config).unwrap().start().unwrap();
     operator::add_caches(&cluster);
-    let source = MapSource::open(cluster.map.as_ref(), None).unwrap();
-    let native = |name: &str| {
-        let cache = Cache::new(&source.latest(), name).unwrap();
-        let follower = cache.clone();
-        source.follow(move |map| follower.follow(map)).unwrap();
-        Way::Native(cache.into(), host.client())
-    };
-
-    let (mut machines, mut crew) = (Machines::take_over(&cluster), Crew::default());
-    let journals = KINDS.map(|kind| Arc::new(Journal::new(kind)));
-    for journal in &journals {
-        let native = native(journal.kind.name);
-        clients::create_lists(&native);
-        let gateways = [40, 1000].map(|ms| machines.add_gateway(journal.kind.name, ms));
-        for way in gateways.map(Way::Gateway).into_iter().chain([native]) {
-            let (journal, random) = (journal.clone(), SmallRng::from_rng(&mut random));
-            crew.spawn(move |stop| clients::work(&way, &journal, random, &stop));
-        }
-    }
-    let operator =
-        Operator { cluster: &cluster, journals: &journals, copy: native(operator::COPY) };
+    let mut machines = Machines::take_over(&cluster);
+    let load = Load::start(&cluster, &mut machines, &mut random);
+    let operator = load.operator();
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(FAULTS.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (FAULTS, CHORES);
@@ -83,23 +58,9 @@ fn mix(flags: &[&str]) {
             std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
             machines.inflict(fault, &mut random);
         });
-        operator::insist(&cluster, "cluster status");
-        let goals = journals.each_ref().map(|it| it.saved().map(|count| count + 10));
-        wait_until("each cache saves writes of each sort", || {
-            crew.assert_running();
-            machines.assert_running();
-            let has_met = |(journal, goal): (&Arc<Journal>, _)| {
-                std::iter::zip(journal.saved(), goal).all(|(count, goal)| count >= goal)
-            };
-            journals.iter().zip(goals).all(has_met)
-        });
+        load.await_progress(&mut machines);
     }
-    crew.finish();
-    for journal in &journals {
-        clients::read_back(&native(journal.kind.name), journal, None);
-        let findings = journal.verdict();
-        assert!(findings.is_clean(), "{}: {findings}", journal.kind.name);
-    }
+    load.check();
 }
 
 /// Gives each once, in a new order, before it gives any again.

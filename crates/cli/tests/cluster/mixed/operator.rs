@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 use super::clients::{Way, read_back};
 use super::journal::{Journal, KINDS};
-use crate::support::{Cluster, oncue};
+use crate::support::Cluster;
 
 /// The cache that backups are restored into.
 pub(super) const COPY: &str = "copy";
@@ -31,7 +31,7 @@ pub(super) fn insist(cluster: &Cluster, words: &str) -> u64 {
     let (mut start_ns, mut last_said) = (0, Vec::new());
     wait_until(words, || {
         start_ns = now_ns();
-        let output = oncue(&Vec::from_iter(words.split(' ').chain(["--map", &cluster.map])));
+        let output = cluster.run(words);
         if !output.status.success() && last_said != output.stderr {
             print!("{words}: {}", String::from_utf8_lossy(&output.stderr));
             last_said = output.stderr;
