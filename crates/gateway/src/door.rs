@@ -16,7 +16,7 @@ use crate::{Shared, serve_tcp, tcp};
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
-/// Many round trips within a data centre. Whoever knocks in this time is refused a second later.
+/// Many round trips within a data centre.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(5);
 
 pub(crate) struct Door<'a> {
@@ -59,7 +59,9 @@ impl<'a> Door<'a> {
     }
 
     async fn admit_backlog(&mut self, listener: TcpListener) -> io::Result<()> {
-        tcp::stop_handshakes(&listener)?;
+        if let Err(error) = tcp::stop_handshakes(&listener) {
+            tracing::warn!("a client that connects just as the port closes will be reset: {error}");
+        }
         tokio::time::sleep(HANDSHAKE_TIME).await;
         // Tokio's would say that it is empty on what it last heard from the kernel.
         let listener = listener.into_std()?;

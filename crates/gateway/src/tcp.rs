@@ -6,6 +6,7 @@
 
 use std::io;
 use std::net::Shutdown;
+use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use nix::libc::{self, c_int};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
-use socket2::{SockFilter, SockRef, TcpKeepalive};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 
 /// An idle client whose machine has gone is noticed within a minute.
@@ -127,17 +128,14 @@ pub(crate) fn end_if_peer_has_gone(stream: &TcpStream) {
     }
 }
 
-/// Has the kernel begin no more handshakes, so that the backlog can be emptied for good.
+/// Has the kernel refuse new clients, so that the backlog can be emptied for good. Handshakes that
+/// have begun go on.
+///
+/// It ties the listener to a network interface that does not exist, which any user may do since
+/// Linux 5.7. A filter would need `CAP_NET_ADMIN`.
 pub(crate) fn stop_handshakes(listener: &TcpListener) -> io::Result<()> {
-    const FLAGS_OFFSET: u32 = 13;
-    const SYN: u32 = 0x02;
-    let step = |code: u32, if_not, operand| SockFilter::new(code as u16, 0, if_not, operand);
-    SockRef::from(listener).attach_filter(&[
-        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, FLAGS_OFFSET),
-        step(libc::BPF_JMP | libc::BPF_JSET, 1, SYN),
-        step(libc::BPF_RET, 0, 0),
-        step(libc::BPF_RET, 0, u32::MAX),
-    ])
+    // The option is the same for IPv6.
+    SockRef::from(listener).bind_device_by_index_v4(NonZero::new(c_int::MAX.cast_unsigned()))
 }
 
 pub(crate) fn stop_sending(stream: &TcpStream) {
@@ -209,6 +207,19 @@ mod tests {
             std::mem::offset_of!(InfoStart, last_ack_received_ms),
             std::mem::offset_of!(libc::tcp_info, tcpi_last_ack_recv)
         );
+    }
+
+    #[tokio::test]
+    async fn a_listener_that_has_stopped_handshakes_refuses_new_clients_and_keeps_its_backlog() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut client = TcpStream::connect(address).await.unwrap();
+        stop_handshakes(&listener).unwrap();
+        let refusal = TcpStream::connect(address).await.unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::ConnectionRefused);
+        let mut stream = listener.accept().await.unwrap().0;
+        client.write_u8(7).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 7);
     }
 
     #[tokio::test]

@@ -1,7 +1,10 @@
 //! A gateway drops no write in silence.
 
+use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -27,8 +30,7 @@ impl Outage {
         let folder = Scratch::new().unwrap();
         let cluster = Cluster::start(folder.path(), &["--shards", "3"]);
         let address = free_address();
-        let launch =
-            Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]).args(gateway_flags);
+        let launch = gateway_of_an_ordinary_user(&folder).args(gateway_flags);
         let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
         let gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();
         let outage = Self { address, gateway, cluster, folder };
@@ -91,6 +93,29 @@ impl Outage {
     fn counter(&self) -> String {
         insist(&mut self.cluster.connect(0), "incr n 0\r\n").remove(0)
     }
+}
+
+/// Root may do things to a socket that those who run a gateway may not. So if the test is root, it
+/// gives `nobody` a copy of the cluster's map and secret, and runs the gateway with no capabilities.
+fn gateway_of_an_ordinary_user(folder: &Scratch) -> Launch {
+    const NOBODY: u32 = 65_534;
+    let gateway = |launch: Launch, home: &Path| {
+        launch.args(["gateway", "--map"]).args([home.join("map.toml")])
+    };
+    if folder.path().metadata().unwrap().uid() != 0 {
+        return gateway(Launch::new(ONCUE), folder.path());
+    }
+    let home = folder.path().join("nobody");
+    fs::set_permissions(folder.path(), Permissions::from_mode(0o755)).unwrap();
+    fs::create_dir(&home).unwrap();
+    for name in ["map.toml", "secret"] {
+        fs::copy(folder.path().join(name), home.join(name)).unwrap();
+        chown(home.join(name), Some(NOBODY), Some(NOBODY)).unwrap();
+    }
+    let drop_rights = format!(
+        "--reuid={NOBODY} --regid={NOBODY} --clear-groups --bounding-set=-all --pdeathsig=keep"
+    );
+    gateway(Launch::new("setpriv").args(drop_rights.split(' ')).args([ONCUE]), &home)
 }
 
 /// Repeats a request until the store answers it.
@@ -171,6 +196,17 @@ fn a_gateway_that_stops_saves_every_write_that_its_kernel_has_taken() {
     });
     assert!(outage.gateway.wait().success());
     assert_eq!(outage.counter(), taken.to_string());
+}
+
+#[test]
+fn a_gateway_that_stops_saves_the_writes_of_clients_that_wait_to_be_accepted() {
+    let mut outage = Outage::ended(&[]);
+    outage.pause_gateway(|| {
+        (0..4000).for_each(|_| outage.connect().send("incr n 1 noreply\r\n"));
+        signal(outage.gateway.pid(), Signal::SIGTERM);
+    });
+    let status = outage.gateway.wait();
+    assert_eq!((&*outage.counter(), status.code()), ("4000", Some(0)));
 }
 
 #[test]
