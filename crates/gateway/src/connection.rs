@@ -24,7 +24,6 @@ use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 use crate::tcp;
-use crate::withholding::Withholding;
 
 /// How far a read may reach past the value that is being received. What it brings is not known
 /// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
@@ -81,7 +80,8 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     may_never_read: bool,
     /// Its last request was a write that wants no reply.
     is_unfenced: bool,
-    withholding: Withholding,
+    /// Its present pipeline has a request that wants a reply, so its client is taken to be reading.
+    is_awaited: bool,
     stage: Stage,
     peer_checked_at: Time,
 }
@@ -116,7 +116,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             arrivals: Arrivals::new(&shared.pulse, opened_at),
             may_never_read: true,
             is_unfenced: false,
-            withholding: Withholding::default(),
+            is_awaited: false,
             stage: Stage::Open,
             peer_checked_at: oncue::now(),
         };
@@ -144,7 +144,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 parting.note_held_back(oncue::now());
             }
         }
-        let is_sending = !self.socket.output.is_empty() && !self.withholding.has_replies();
+        let is_sending = !self.socket.output.is_empty();
         let waits_for_memory = !is_sending
             && (self.is_leaving()
                 || self.starved_since.is_some()
@@ -198,14 +198,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             self.pipeline.poll_calls(context);
-            if !self.withholds_output(context) {
-                // A client that does not read stops here, and so stops being read.
-                ready!(self.socket.poll_send(context));
-            }
-            let withheld = self.socket.output.len();
-            let bytes_max = withheld + self.socket.output_bytes_max();
+            // A client that does not read stops here, and so stops being read.
+            ready!(self.socket.poll_send(context));
+            let bytes_max = self.socket.output_bytes_max();
             let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
-            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len() - withheld);
+            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
             let has_read = self.read_requests(context);
             if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
                 self.hang_up_soon(context);
@@ -220,28 +217,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 return Poll::Pending;
             }
         }
-    }
-
-    fn withholds_output(&mut self, context: &mut Context) -> bool {
-        if self.withholding.is_awaited() || self.socket.output.is_empty() {
-            return false;
-        }
-        let now = oncue::now();
-        let lacks_room = self.is_backed_up || self.starved_since.is_some();
-        // The last few bytes of a load can keep TCP's window shut on the rest.
-        let may_be_shut = lacks_room || self.pipeline.waits_for_window() || self.is_streaming();
-        if self.socket.unread_bytes() > if may_be_shut { 0 } else { SHORT_PIPELINE_BYTES_MAX } {
-            self.withholding.expect_input(now);
-        }
-        let can_keep = !self.is_leaving() && self.socket.can_keep_output();
-        let Some(wait) = self.withholding.wait(can_keep, now) else { return false };
-        self.alarm.ring_within(wait, context);
-        true
-    }
-
-    /// Whether more input prolongs the withholding. It must not put off a hang-up.
-    fn is_streaming(&self) -> bool {
-        self.pipeline.is_long_with_withheld() && !self.pipeline.is_cut()
     }
 
     /// Dalli throws away a last reply that it reads together with the end, and then asks again.
@@ -284,7 +259,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     /// Whether a hang-up finds the client within quiet writes, after which it need not read.
     fn may_have_closed(&self) -> bool {
-        (self.shared.is_stopping() || !self.withholding.is_awaited())
+        (self.shared.is_stopping() || !self.is_awaited)
             && (self.is_unfenced || self.parser.noreply_value().is_some())
     }
 
@@ -328,7 +303,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
                         has_read |= self.pipeline.end_batch();
-                        self.pipeline.note_drained(self.withholding.has_replies(), now);
+                        self.pipeline.note_drained(now);
                         self.wind_down(now);
                         // Tokio may be yet to hear of a new socket's input, or of a pause's.
                         is_drained = bytes_read > 0
@@ -344,7 +319,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 let request = self.parser.abandon(&self.socket.input);
                 self.add(request, now);
             } else {
-                has_read |= self.withholding.end();
                 break;
             }
             has_read = true;
@@ -364,9 +338,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn note_read(&mut self, bytes: usize, now: Time) {
         self.pipeline.note_read(bytes, now);
         self.arrivals.note_read(bytes);
-        if self.is_streaming() {
-            self.withholding.expect_input(now);
-        }
         if let Stage::Parting(parting) = &mut self.stage {
             parting.note_input(now);
         }
@@ -472,14 +443,23 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             let Some(request) = request else { return };
             if let Command::FlushAll(delay) = request.command
                 && request.is_unheeded()
-                && (delay.is_zero() || !self.parser.has_met_date())
             {
-                // Its client has gone on while it lay in the socket, and others may have stored.
-                let from = self.socket.last_arrival();
-                let doubt = self.arrivals.doubt(from, self.socket.segments_received());
-                self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
+                self.time_flush(delay);
             }
             self.take_whole(request, now);
+        }
+    }
+
+    /// Says when a flush that nobody waits for is due.
+    fn time_flush(&mut self, delay: Duration) {
+        if delay.is_zero() {
+            // Its client has gone on while it lay in the socket, and others may have stored.
+            let from = self.socket.last_arrival();
+            let doubt = self.arrivals.doubt(from, self.socket.segments_received());
+            self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
+        } else if !self.parser.has_met_date() {
+            // The gateway may have been paused since it last looked at the clock.
+            self.pipeline.count_times_from(Timing::of_durations(oncue::now()));
         }
     }
 
@@ -500,9 +480,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
         if !self.is_unfenced {
-            self.withholding.end();
+            self.is_awaited = true;
         } else if self.owes_nothing() && !self.pipeline.is_cut() {
-            self.withholding.begin(self.shared.timeout, now);
+            self.is_awaited = false;
         }
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.

@@ -34,7 +34,6 @@ mod tests;
 mod tls;
 mod turns;
 mod window;
-mod withholding;
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

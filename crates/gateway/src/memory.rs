@@ -18,9 +18,6 @@ const ALLOWANCE_BYTES: isize = 16 * 1024;
 /// from the first quarter of the pool, and one round of reads gets this part of what is left there.
 const SPARE_PARTS: isize = 32;
 
-/// One such part of the pool holds the timeouts of all the writes that a connection has room for.
-const SLACK_PARTS: usize = 128;
-
 /// How a read ends whose values were not fetched, for want of memory.
 pub(crate) const NO_ROOM: &str = "the gateway has no memory for these values";
 
@@ -68,11 +65,6 @@ impl Account {
 
     pub(crate) fn is_pool_low(&self) -> bool {
         self.pool.lent_bytes.load(Relaxed) > self.pool.bytes_max / 2
-    }
-
-    /// How much it may hold that it could do without. Its requests must not go short for that.
-    pub(crate) fn slack_bytes(&self) -> usize {
-        if self.is_pool_low() { 0 } else { self.pool.bytes_max() / SLACK_PARTS }
     }
 
     /// Whether to take on nothing more for now, so that small requests stay within the allowance.

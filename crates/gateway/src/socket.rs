@@ -23,9 +23,6 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 /// Both, while the pool is low. That leaves most of the allowance for the requests themselves.
 const SCARCE_BYTES_MAX: usize = 2 << 10;
 
-/// How much output may be [withheld](crate::withholding): the timeouts of over 40,000 writes.
-const WITHHELD_BYTES_MAX: usize = 1 << 20;
-
 /// How long a client may sit on borrowed memory while the pool is low.
 const HOARDING_MAX: Duration = Duration::from_secs(2);
 
@@ -207,15 +204,6 @@ impl<Client: Stream> Socket<Client> {
 
     pub(crate) fn output_bytes_max(&self) -> usize {
         if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { OUTPUT_BYTES_MAX }
-    }
-
-    /// Charges for the output. Says whether there is room to keep it, and none of it has left.
-    pub(crate) fn can_keep_output(&mut self) -> bool {
-        let size = self.account.slack_bytes().clamp(SCARCE_BYTES_MAX, WITHHELD_BYTES_MAX);
-        (1..size).contains(&self.output.len())
-            && self.blocked_since.is_none()
-            && !self.is_deaf
-            && self.output_charge.set(self.output.capacity())
     }
 
     /// Is ready once all the output has left, or never can.

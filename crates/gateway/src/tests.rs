@@ -286,7 +286,7 @@ async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_sho
 
 #[tokio::test]
 async fn a_reset_counts_against_a_stop_though_a_reply_meets_it_first() {
-    // Only the replies to quiet writes are withheld.
+    // Quiet writes that wait have no replies of their own.
     let cases = ["", "verbosity 1\r\n"].map(|first| [(first, true), (first, false)]);
     for (first, is_reset) in cases.concat() {
         let rig = Rig::new(None);
@@ -334,8 +334,7 @@ async fn a_client_that_closes_before_any_reply_loses_no_quiet_write() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: a-late-reply-resets-a-closed-client"]
-async fn a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_replies() {
+async fn a_closed_client_loses_no_quiet_write_though_memory_is_short() {
     let rig = Rig::new(None);
     let (mut client, served, others) = rig.connect_without_room().await;
     let mut hoard = Charge::new(&Account::new(Arc::clone(&rig.shared.pool)));
@@ -348,23 +347,45 @@ async fn a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_re
 }
 
 #[tokio::test]
-async fn a_client_that_reads_gets_every_withheld_reply_in_order() {
-    for (fence, last, ends) in [("mn\r\n", "MN\r\n", false), ("", "", true), ("", "", false)] {
-        let rig = Rig::new(None);
-        let _stalled = Share::new(&rig.shared.background).admit(0, 0, Time::ZERO);
-        let mut client = rig.connect().await.0;
-        // An error does not name its request, so a reply that does follows each.
-        let pair = |number| format!("{}ms {TAKEN_KEY} 1 q ME O{number}\r\nv\r\n", quiet_set(0, 1));
-        send(&mut client, String::from_iter((0..4000).map(pair)) + fence).await;
-        if ends {
-            client.shutdown().await.unwrap();
-        }
-        let pair = |number| format!("SERVER_ERROR timeout\r\nNS O{number}\r\n");
-        let expected = String::from_iter((0..4000).map(pair)) + last;
-        let mut replies = vec![0; expected.len()];
-        timeout(20_000 * MS, client.read_exact(&mut replies)).await.unwrap().unwrap();
-        assert!(replies == expected.as_bytes());
+async fn quiet_writes_that_wait_get_no_reply_and_the_results_of_others_come_in_order() {
+    let rig = Rig::new(None);
+    let _stalled = Share::new(&rig.shared.background).admit(0, 0, Time::ZERO);
+    let mut client = rig.connect().await.0;
+    let pair = |number| format!("{}ms {TAKEN_KEY} 1 q ME O{number}\r\nv\r\n", quiet_set(0, 1));
+    let (mut input, mut output) = client.split();
+    let (requests, mut replies) =
+        (String::from_iter((0..4000).map(pair)) + "mn\r\n", String::new());
+    tokio::try_join!(output.write_all(requests.as_bytes()), input.read_to_string(&mut replies))
+        .unwrap();
+    assert!(
+        replies == String::from_iter((0..4000).map(|it| format!("NS O{it}\r\n"))),
+        "{replies:.99}"
+    );
+}
+
+#[tokio::test]
+async fn no_reply_passes_for_the_success_of_a_quiet_write_that_waits() {
+    let stored = "STORED\r\n";
+    let (meta, classic) = (quiet_set(1, 1).replace(" q", ""), set(1, 0).replace(" noreply", ""));
+    for (waiting, awaited, expected) in [
+        (quiet_set(0, 1), &meta, "SERVER_ERROR timeout\r\nHD\r\n".to_owned()),
+        (quiet_set(0, 1), &classic, format!("SERVER_ERROR timeout\r\n{stored}")),
+        // No client takes a later reply for the outcome of this one.
+        (set(0, 0), &classic, stored.repeat(2)),
+    ] {
+        let (mut client, mut replies) = (Rig::new(None).connect().await.0, String::new());
+        send(&mut client, waiting + &awaited.repeat(2) + "quit\r\n").await;
+        client.read_to_string(&mut replies).await.unwrap();
+        assert_eq!(replies, expected);
     }
+}
+
+#[tokio::test]
+async fn a_quiet_write_whose_result_comes_too_late_to_be_told_ends_its_connection() {
+    let (mut client, mut replies) = (Rig::new(None).connect().await.0, String::new());
+    send(&mut client, format!("ms {SLOW_KEY} 1 q ME\r\nv\r\n")).await;
+    client.read_to_string(&mut replies).await.unwrap();
+    assert_eq!(replies, "");
 }
 
 #[tokio::test]
@@ -412,16 +433,6 @@ async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
     assert_eq!((rig.store.started.lock().len(), rig.shared.cut_short.load(Relaxed)), (28, 0));
 }
 
-#[test]
-fn withheld_replies_leave_a_small_pool_room_for_requests() {
-    let account = Account::new(Pool::new(1 << 20));
-    let mut socket = socket::Socket::new(socket::in_memory(tokio::io::empty()), &account);
-    for (bytes, fits) in [(4 << 10, true), (256 << 10, false)] {
-        socket.output = vec![0; bytes];
-        assert_eq!(socket.can_keep_output(), fits);
-    }
-}
-
 /// The window is shut for 2 s after a hang-up, and the last write comes this long after it opens.
 async fn assert_takes_write_after_shut_window(delay: Duration) {
     let rig = Rig::new(None);
@@ -449,30 +460,6 @@ async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
 #[ignore = "known bug: a-dead-path-outlasts-a-hang-up"]
 async fn a_write_is_taken_after_a_hang_up_however_long_its_path_was_down() {
     assert_takes_write_after_shut_window(15_000 * MS).await;
-}
-
-#[tokio::test]
-async fn no_reply_leaves_while_a_little_of_a_long_quiet_pipeline_lies_unread() {
-    let rig = Rig::new(None);
-    let mut client = rig.connect().await.0;
-    let load = quiet_set(0, 1).repeat(300);
-    send(&mut client, format!("ms {TAKEN_KEY} 1 q ME\r\nv\r\n{load}")).await;
-    if timeout(1500 * MS, client.peek(&mut [0])).await.is_ok() {
-        assert_eq!(rig.store.started.lock().len(), 301);
-    }
-}
-
-#[tokio::test]
-async fn withheld_replies_do_not_make_the_next_pipeline_a_long_one() {
-    let Rig { shared, store } = Rig::new(None);
-    let account = Account::new(Arc::clone(&shared.pool));
-    let (mut pipeline, now) = (pipeline::Pipeline::new(store, &shared, &account), oncue::now());
-    for _ in 0..2 {
-        pipeline.note_read(20 << 10, now);
-        assert!(!pipeline.is_long());
-        pipeline.note_drained(true, now);
-    }
-    assert!(pipeline.is_long_with_withheld());
 }
 
 #[tokio::test]

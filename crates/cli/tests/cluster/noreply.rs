@@ -260,14 +260,13 @@ fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
 }
 
 #[test]
-fn quiet_meta_writes_time_out_in_an_outage_and_land_after_it() {
+fn quiet_meta_writes_pass_no_fence_in_an_outage_and_land_after_it() {
     let outage = Outage::begin(&[]);
-    let mut client = outage.connect();
     for _ in 0..3 {
-        assert_eq!(client.until_no_op("ma n q\r\n"), ["SERVER_ERROR timeout"]);
+        assert_eq!(outage.connect().first_line("ma n q\r\nmn\r\n"), "");
     }
-    outage.end();
-    assert_eq!(insist(&mut client, "mg n v\r\n"), ["VA 1", "3"]);
+    outage.end_and_drain();
+    assert_eq!(insist(&mut outage.connect(), "mg n v\r\n"), ["VA 1", "3"]);
 }
 
 #[test]
@@ -378,6 +377,21 @@ fn a_pause_fails_no_flush_for_a_value_that_is_known_to_be_older() {
     delayed_flush_at_the_end_of_a_pause(Outage::set_counter_elsewhere, &requests);
 }
 
+#[test]
+fn a_flush_that_comes_alone_at_the_end_of_a_pause_erases_what_was_saved_in_the_pause() {
+    let outage = Outage::ended(&[]);
+    let _client = outage.pause_gateway(|| {
+        let client = outage.connect();
+        thread::sleep(TIMEOUT);
+        outage.set_counter_elsewhere();
+        thread::sleep(TIMEOUT);
+        client.send("flush_all noreply\r\n");
+        client
+    });
+    outage.wait_for_flushes(1);
+    assert_eq!(outage.counter(), "NOT_FOUND");
+}
+
 fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
     let outage = Outage::ended(&[]);
     let mut client = TcpStream::connect(outage.address).unwrap();
@@ -431,18 +445,15 @@ fn flush_at_a_paused_gateway(more: &str) {
 }
 
 #[test]
-#[ignore = "known bug: a-value-escapes-a-waiting-delayed-flush"]
 fn a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay() {
-    let outage = Outage::begin(&[]);
-    outage.end();
-    let client = outage.connect();
-    signal(outage.gateway.pid(), Signal::SIGSTOP);
-    wait_until("it stops", || is_frozen(outage.gateway.pid()));
-    client.send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\n");
-    drop(client);
-    thread::sleep(Duration::from_secs(2));
-    signal(outage.gateway.pid(), Signal::SIGCONT);
+    let outage = Outage::ended(&[]);
+    outage.pause_gateway(|| {
+        outage.connect().send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\n");
+        thread::sleep(Duration::from_secs(2));
+    });
+    outage.wait_for_flushes(1);
     outage.end_and_drain();
+    thread::sleep(Duration::from_millis(1100));
     assert_eq!(outage.counter(), "NOT_FOUND");
 }
 

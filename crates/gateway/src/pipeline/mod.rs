@@ -69,9 +69,6 @@ pub(crate) struct Pipeline<'a, Session> {
     /// Since the connection was last idle.
     requests_read: usize,
     bytes_read: usize,
-    /// The same of the pipelines before it, for as long as their replies are withheld.
-    withheld_requests: usize,
-    withheld_bytes: usize,
     /// With what is still in the socket, the pipeline is over [`SHORT_PIPELINE_BYTES_MAX`].
     is_large: bool,
     /// The size that it is known to have, with what is in the socket.
@@ -115,8 +112,6 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             value_bytes_mean,
             requests_read,
             bytes_read,
-            withheld_requests: 0,
-            withheld_bytes: 0,
             is_large: false,
             known_bytes: 0,
             stall: None,

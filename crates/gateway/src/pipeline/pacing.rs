@@ -77,13 +77,6 @@ impl<Session: Store> Pipeline<'_, Session> {
             || self.is_large
     }
 
-    /// The same, if those before it whose replies are withheld count as part of it.
-    pub(crate) fn is_long_with_withheld(&self) -> bool {
-        self.withheld_requests + self.requests_read > SHORT_PIPELINE_REQUESTS_MAX
-            || self.withheld_bytes + self.bytes_read > SHORT_PIPELINE_BYTES_MAX
-            || self.is_large
-    }
-
     /// The request that is about to be added has more behind it. A load must be known by its first
     /// write, so `unread` says how much. That takes a system call, and is asked ever more rarely.
     pub(crate) fn note_more(&mut self, unread: impl FnOnce() -> usize) {
@@ -182,15 +175,10 @@ impl<Session: Store> Pipeline<'_, Session> {
     }
 
     /// The socket is empty, so whatever comes next has waited behind nothing.
-    pub(crate) fn note_drained(&mut self, withholds_replies: bool, now: Time) {
+    pub(crate) fn note_drained(&mut self, now: Time) {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
         (self.is_turned_away, self.is_catching_up) = (false, false);
         if self.is_empty() {
-            self.withheld_requests += self.requests_read;
-            self.withheld_bytes += self.bytes_read;
-            if !withholds_replies {
-                (self.withheld_requests, self.withheld_bytes) = (0, 0);
-            }
             (self.requests_read, self.bytes_read) = (0, 0);
             (self.is_large, self.known_bytes, self.stall) = (false, 0, None);
             self.queue.shrink();

@@ -1,19 +1,21 @@
 //! A connection's requests in the order asked, each gathering the answers to its steps.
 //!
-//! A `noreply` write has no reply, but holds up the later ones for a moment, so that a client which
-//! has those has usually had it saved. If it takes longer it leaves the queue, and goes on.
+//! A `noreply` or quiet write holds up the later replies for a moment, so that a client which has
+//! those has usually had it saved. If it takes longer it leaves the queue in silence, and goes on.
 //! A *fence*, which is a reply that clients take for a confirmation, still waits for it.
 //!
 //! Where no reply would be both true and understood, the queue is *cut*: it gives no more, and the
 //! end of the connection tells the client.
 
+mod departed;
+
 use std::cell::LazyCell;
 use std::collections::VecDeque;
-use std::collections::btree_map::{BTreeMap, Entry};
 
 use oncue::Time;
 use smallvec::SmallVec;
 
+use self::departed::Departed;
 use crate::Shared;
 use crate::memory::Charge;
 use crate::parser::{Frame, Operation, Rejection};
@@ -30,9 +32,8 @@ pub(crate) struct Queue {
     cut_at: Option<usize>,
     /// That one is a fence which has timed out.
     pub(crate) is_cut_at_fence: bool,
-    /// The writes that have left with no word to the client and have not ended, by request.
-    departed: BTreeMap<usize, Departed>,
-    /// A binary client has been told that those before this request are in doubt.
+    departed: Departed,
+    /// The client has been told that the quiet writes before this request are in doubt.
     doubted_before: usize,
     /// A quiet read that has failed, and whose error waits for the end of its batch.
     failed_read: Option<Box<Slot>>,
@@ -48,11 +49,6 @@ pub(crate) struct Load {
     pub(crate) reads: usize,
     pub(crate) writes: usize,
     pub(crate) write_bytes: usize,
-}
-
-struct Departed {
-    open_steps: usize,
-    is_binary: bool,
 }
 
 struct Slot {
@@ -135,13 +131,7 @@ impl Queue {
     }
 
     fn record_departed(&mut self, request: usize, result: &Result<Answer, Failure>) {
-        let Entry::Occupied(mut entry) = self.departed.entry(request) else { return };
-        let was_owed_reply = entry.get().is_binary && !binary::is_success(result);
-        entry.get_mut().open_steps -= 1;
-        if entry.get().open_steps == 0 {
-            entry.remove();
-        }
-        if was_owed_reply {
+        if self.departed.end_step(request) && !binary::is_success(result) {
             self.cut_after_lost_outcome(request);
         }
     }
@@ -151,7 +141,9 @@ impl Queue {
     pub(crate) fn cut_after_lost_outcome(&mut self, request: usize) {
         let mut later = (self.first_request..).zip(&mut self.slots).filter(|it| it.0 > request);
         let last = match later.find(|(_, slot)| !slot.is_in_background()) {
-            Some((awaited, slot)) if slot.implies_success() && slot.load.writes > 0 => {
+            Some((awaited, slot))
+                if slot.frame.is_some() && slot.implies_success() && slot.load.writes > 0 =>
+            {
                 slot.failure = Some(Failure::Timeout);
                 awaited
             }
@@ -199,7 +191,6 @@ impl Queue {
     }
 
     /// Has the newest request, a write that may go on for long, hold up no reply after this time.
-    /// A quiet meta write then replies with a timeout.
     pub(crate) fn await_last_until(&mut self, time: Time) {
         self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
     }
@@ -253,13 +244,13 @@ impl Queue {
             let is_skipped = self.go_on_with_failed_batch(output, shared);
             let slot = &self.slots[0];
             let is_held = !is_skipped && slot.fails_open_batch();
-            let confirmed_from = match slot.is_fence() {
-                true => Some(0),
-                false => slot.implies_success().then_some(self.doubted_before),
+            let would_confirm = match slot.is_fence() {
+                true => !self.departed.is_empty(),
+                false => {
+                    self.departed.has_quiet_from(self.doubted_before) && slot.implies_success()
+                }
             };
-            if confirmed_from.is_some_and(|first| self.departed.range(first..).next().is_some())
-                && !self.has_said_all()
-            {
+            if would_confirm && !self.has_said_all() {
                 if *now < slot.deadline {
                     break;
                 } else if slot.is_fence() {
@@ -277,12 +268,9 @@ impl Queue {
             }
             has_put = true;
             let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);
-            let (open_steps, is_binary) = (slot.open_steps, slot.frame.is_some());
-            let departs = open_steps > 0 && (slot.noreply || is_binary);
+            let departs = slot.open_steps > 0;
             if departs {
-                self.departed.insert(self.first_request, Departed { open_steps, is_binary });
-            } else if open_steps > 0 {
-                slot.failure = Some(Failure::Timeout);
+                self.departed.add(self.first_request, slot.open_steps, slot.noreply);
             }
             if is_cut
                 || is_skipped
@@ -320,9 +308,15 @@ impl Slot {
         matches!(self.form, Form::NoOp | Form::Version)
     }
 
-    /// In the binary protocol, a reply says that the quiet writes before it have succeeded.
+    /// Whether its reply would say that the quiet writes before it have succeeded. A client may end
+    /// a batch of those with any request that is sure to be answered.
     fn implies_success(&self) -> bool {
-        self.frame.as_ref().is_some_and(|frame| !frame.is_quiet)
+        match (&self.frame, &self.form) {
+            (Some(frame), _) => !frame.is_quiet,
+            (None, Form::Meta(echo)) => !echo.is_quiet,
+            (None, Form::Values { .. } | Form::Written) => !self.noreply,
+            (None, _) => false,
+        }
     }
 
     /// Its frame, if it is a binary read whose client knows its reply only by the key.
