@@ -33,8 +33,11 @@ fn lone_gets(address: SocketAddr) -> Shares {
     while let sent_at = Instant::now()
         && sent_at < end
     {
-        failed += u32::from(client.first_line(&format!("get absent:{count}\r\n")) != "END\r\n");
+        let line = client.first_line(&format!("get absent:{count}\r\n"));
         late += u32::from(sent_at.elapsed() > Duration::from_millis(50));
+        if line != "END\r\n" {
+            (client, failed) = (Memcached::connect(address), failed + 1);
+        }
         count += 1;
         thread::sleep(Duration::from_millis(2));
     }

@@ -19,13 +19,17 @@ impl Client {
         Self(BufReader::with_capacity(1 << 16, stream))
     }
 
-    /// The reply's last line, and how long it took.
+    /// The reply's last line, and how long it took. A `get` that fails may close the connection.
     fn ask(&mut self, request: &str) -> (String, Duration) {
         let (started, mut line) = (Instant::now(), String::new());
         self.0.get_ref().write_all(request.as_bytes()).unwrap();
         while line.is_empty() || line.starts_with(['V', 'x']) {
             line.clear();
-            assert!(self.0.read_line(&mut line).unwrap() > 0, "the gateway hung up");
+            if self.0.read_line(&mut line).unwrap() == 0 {
+                let took = started.elapsed();
+                *self = Self::connect(&self.0.get_ref().peer_addr().unwrap().to_string());
+                return ("closed".into(), took);
+            }
         }
         (line.trim().into(), started.elapsed())
     }

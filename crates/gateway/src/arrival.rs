@@ -11,6 +11,8 @@ use std::time::Duration;
 use oncue::Time;
 use tokio::net::UnixDatagram;
 
+use crate::clock;
+
 const BEAT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A longer gap between two beats is a pause.
@@ -35,10 +37,10 @@ impl Pulse {
 
     pub(crate) async fn keep_beating(self: Arc<Self>) {
         loop {
-            let mut now = oncue::now();
+            let mut now = clock::now();
             if now - Time::from_nanos(self.beat_at_ns.load(SeqCst)) > GAP_MAX {
                 hear_of_all_input().await;
-                now = oncue::now();
+                now = clock::now();
             }
             self.beat(now);
             tokio::time::sleep(BEAT_INTERVAL).await;

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use oncue::Time;
 use oncue_sync::plain::Mutex;
 
+use crate::clock;
+
 /// The last two connections that started such a write, latest first, and when they did.
 type Latest = [(u64, Time); 2];
 
@@ -38,7 +40,7 @@ impl Author {
     /// Comes before the write starts.
     pub(crate) fn note_store(&self, shard: usize) {
         let mut latest = self.all.shards[shard].lock();
-        *latest = [(self.number, oncue::now()), self.other_in(&latest)];
+        *latest = [(self.number, clock::now()), self.other_in(&latest)];
     }
 
     /// Tells `start` when another connection last stored in the shard. None does until it returns.

@@ -12,6 +12,7 @@ use oncue::Time;
 use oncue_cache::{Reply, shard_of};
 use oncue_sync::plain::Mutex;
 
+use crate::clock;
 use crate::memory::{Account, Charge, Pool};
 use crate::stats::{Counter, Stats};
 use crate::step::Failure;
@@ -151,10 +152,10 @@ impl Permit {
         let all = &self.share.all;
         match &result {
             Err(failure) if failure.is_superseded() => {
-                all.shards[self.shard].lock().moved_at = oncue::now();
+                all.shards[self.shard].lock().moved_at = clock::now();
                 return result;
             }
-            Ok(_) => all.shards[self.shard].lock().moved_at = oncue::now(),
+            Ok(_) => all.shards[self.shard].lock().moved_at = clock::now(),
             Err(failure) => all.stats.count_failure(failure),
         }
         let result = result.and_then(|reply| match reply {

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use futures_util::task::AtomicWaker;
 
+use crate::clock;
+
 const NOT_RUNG: u64 = u64::MAX;
 
 /// Stands in for a task's waker, and notes when that is first used.
@@ -26,7 +28,7 @@ impl Bell {
     pub(crate) fn answer(&self, task: &Waker) -> Duration {
         self.task.register(task);
         let rung_at_ns = self.rung_at_ns.swap(NOT_RUNG, Relaxed);
-        Duration::from_nanos(oncue::now().as_nanos().saturating_sub(rung_at_ns))
+        Duration::from_nanos(clock::now().as_nanos().saturating_sub(rung_at_ns))
     }
 }
 
@@ -36,7 +38,7 @@ impl Wake for Bell {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.rung_at_ns.fetch_min(oncue::now().as_nanos(), Relaxed);
+        self.rung_at_ns.fetch_min(clock::now().as_nanos(), Relaxed);
         self.task.wake();
     }
 }

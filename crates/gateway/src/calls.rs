@@ -16,6 +16,7 @@ use oncue_cache::{Change, Entry, OVERTAKEN, PROMPT_TIME, Portion, Reply, Retry, 
 
 use crate::authors::Author;
 use crate::background::Share;
+use crate::clock;
 use crate::look::Visit;
 use crate::memory::{Account, Charge};
 use crate::order::Seat;
@@ -140,7 +141,7 @@ impl<Session: Store> Calls<Session> {
             let result = result_of_write(call.await);
             result.iter().for_each(|&reply| stats.count_written(kind, reply));
             if let Some(ticket) = ticket {
-                ticket.give_back(result.is_ok(), oncue::now());
+                ticket.give_back(result.is_ok(), clock::now());
             }
             let result = match (result, &step.permit) {
                 (result, Some(permit)) => permit.settle(result),

@@ -12,7 +12,6 @@ use oncue::Time;
 use oncue_cache::{RETRY_TIME, Timing};
 use tokio::task::unconstrained;
 
-use crate::Shared;
 use crate::alarm::Alarm;
 use crate::arrival::Arrivals;
 use crate::memory::Account;
@@ -24,6 +23,7 @@ use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 use crate::tcp;
+use crate::{Shared, clock};
 
 /// How far a read may reach past the value that is being received. What it brings is not known
 /// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
@@ -47,9 +47,17 @@ const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Who wanted a connection to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum EndedBy {
+enum EndedBy {
     Client,
     Gateway,
+}
+
+/// How its socket is then closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Closing {
+    Plain,
+    /// Only this tells a client that never reads.
+    Reset,
 }
 
 /// How near a connection is to its end. A client may leave at any stage.
@@ -82,6 +90,8 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     is_unfenced: bool,
     /// Its present pipeline has a request that wants a reply, so its client is taken to be reading.
     is_awaited: bool,
+    /// Its last request was a text `get` or `gets`, and has been taken.
+    ends_with_get: bool,
     stage: Stage,
     peer_checked_at: Time,
 }
@@ -94,7 +104,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         session: Session,
         shared: &Shared,
         progress: Progress,
-    ) -> io::Result<EndedBy> {
+    ) -> io::Result<Closing> {
         let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
@@ -117,8 +127,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             may_never_read: true,
             is_unfenced: false,
             is_awaited: false,
+            ends_with_get: false,
             stage: Stage::Open,
-            peer_checked_at: oncue::now(),
+            peer_checked_at: clock::now(),
         };
         let waker = Waker::from(Arc::clone(&bell));
         poll_fn(|task| {
@@ -130,18 +141,19 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         .await
     }
 
-    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
-        self.give_up_on_absent_client(oncue::now());
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<Closing>> {
+        self.give_up_on_absent_client(clock::now());
         if self.poll_work(context).is_ready() {
-            let is_ours = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
-                || self.pipeline.has_dropped_write();
-            return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
+            let is_unannounced = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
+                && !self.pipeline.is_closed_at_get();
+            let resets = is_unannounced || self.pipeline.has_dropped_write();
+            return Poll::Ready(Ok(if resets { Closing::Reset } else { Closing::Plain }));
         }
         self.pipeline.poll_held_up(context);
         if let Stage::Parting(parting) = &mut self.stage {
-            parting.watch_path(|| self.socket.is_end_acknowledged(), oncue::now());
+            parting.watch_path(|| self.socket.is_end_acknowledged(), clock::now());
             if !self.arrivals.was_drained() {
-                parting.note_held_back(oncue::now());
+                parting.note_held_back(clock::now());
             }
         }
         let is_sending = !self.socket.output.is_empty();
@@ -152,7 +164,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 || self.pipeline.waits_for_window());
         if waits_for_memory {
             // It is not the client that is still, and its socket may hold more writes.
-            self.progress.note(oncue::now());
+            self.progress.note(clock::now());
             self.socket.excuse_wait();
         }
         let is_parting = matches!(self.stage, Stage::HangingUp(_) | Stage::Parting(_));
@@ -200,9 +212,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.pipeline.poll_calls(context);
             // A client that does not read stops here, and so stops being read.
             ready!(self.socket.poll_send(context));
-            let bytes_max = self.socket.output_bytes_max();
-            let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
-            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len());
+            let has_replied = self.put_replies();
             let has_read = self.read_requests(context);
             if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
                 self.hang_up_soon(context);
@@ -219,9 +229,25 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
+    /// Returns whether there were any. libmemcached takes a `get`'s error for a miss, and cannot be
+    /// told from other clients, except that it sends nothing more until it has the reply.
+    fn put_replies(&mut self) -> bool {
+        let bytes_max = self.socket.output_bytes_max();
+        let mut output = std::mem::take(&mut self.socket.output);
+        let has_replied = self.pipeline.put_replies(&mut output, bytes_max, || {
+            self.shared.closes_at_failed_reads()
+                && self.ends_with_get
+                && (self.parser.is_skipping_line()
+                    || self.parser.begun(&[]) == Begun::Nothing && !self.socket.has_more_input())
+        });
+        self.shared.stats.add(Counter::BytesWritten, output.len());
+        self.socket.output = output;
+        has_replied
+    }
+
     /// Dalli throws away a last reply that it reads together with the end, and then asks again.
     fn hang_up_soon(&mut self, context: &mut Context) {
-        let now = oncue::now();
+        let now = clock::now();
         if let Stage::Open = self.stage {
             let wait = if self.pipeline.owes_close() { Duration::ZERO } else { LAST_WORD_TIME };
             self.stage = Stage::HangingUp(now + wait);
@@ -254,7 +280,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     }
 
     fn hang_up(&mut self, context: &mut Context) {
-        self.socket.hang_up(context, self.may_never_read || self.may_have_closed());
+        let may_never_read = self.may_never_read || self.may_have_closed();
+        self.socket.hang_up(context, may_never_read && !self.pipeline.is_closed_at_get());
     }
 
     /// Whether a hang-up finds the client within quiet writes, after which it need not read.
@@ -269,7 +296,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
-        let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
+        let (now, mut has_read, mut bytes_read) = (clock::now(), false, 0);
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
         let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
         self.arrivals.look(self.pipeline.woken_at(now), now, unread);
@@ -316,8 +343,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 break;
             } else if self.owes_nothing() {
                 self.shared.stats.add(Counter::OutOfMemory, 1);
+                let is_get = self.parser.has_begun_get(&self.socket.input);
                 let request = self.parser.abandon(&self.socket.input);
                 self.add(request, now);
+                self.ends_with_get = is_get && !self.pipeline.is_cut();
             } else {
                 break;
             }
@@ -459,7 +488,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
         } else if !self.parser.has_met_date() {
             // The gateway may have been paused since it last looked at the clock.
-            self.pipeline.count_times_from(Timing::of_durations(oncue::now()));
+            self.pipeline.count_times_from(Timing::of_durations(clock::now()));
         }
     }
 
@@ -479,6 +508,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
+        let is_get = matches!(request.command, Command::Get { touch: None, .. });
+        self.ends_with_get = is_get && is_classic && !self.pipeline.is_cut();
         if !self.is_unfenced {
             self.is_awaited = true;
         } else if self.owes_nothing() && !self.pipeline.is_cut() {
@@ -486,7 +517,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.
-        if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {
+        if !(self.socket.is_deaf() && is_get) {
             self.pipeline.add(request, now);
         }
     }
@@ -516,7 +547,7 @@ impl<Client: Stream, Session: Store> Drop for Connection<'_, Client, Session> {
 /// The monotonic time and the Unix time of one moment, although the process may be paused at any.
 fn read_clocks() -> (Time, Duration) {
     loop {
-        let (before, unix_time, after) = (oncue::now(), unix_time(), oncue::now());
+        let (before, unix_time, after) = (clock::now(), unix_time(), clock::now());
         if after - before < Duration::from_millis(1) {
             return (after, unix_time);
         }

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::seats::Seats;
 use crate::stats::Counter;
-use crate::{Shared, serve_tcp, tcp};
+use crate::{Shared, clock, serve_tcp, tcp};
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
@@ -76,7 +76,7 @@ impl<'a> Door<'a> {
     }
 
     async fn admit(&mut self, stream: TcpStream) {
-        let is_full = !self.seats.make_room(oncue::now()).await;
+        let is_full = !self.seats.make_room(clock::now()).await;
         if !std::mem::replace(&mut self.was_full, is_full) && is_full {
             let limit = self.shared.connections_max;
             tracing::warn!("turning away connections beyond {limit}; raise --connections-max");
@@ -89,7 +89,7 @@ impl<'a> Door<'a> {
             return;
         }
         let (session, shared) = (self.session.clone(), Arc::clone(self.shared));
-        self.seats.take(oncue::now(), |progress| async move {
+        self.seats.take(clock::now(), |progress| async move {
             if let Err(error) = serve_tcp(stream, session, &shared, progress).await {
                 let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
                 shared.stats.add(Counter::CutOffConnections, is_cut_off.into());

@@ -10,6 +10,7 @@ mod authors;
 mod background;
 mod bell;
 mod calls;
+mod clock;
 mod connection;
 mod door;
 mod look;
@@ -52,7 +53,7 @@ use tokio_rustls::TlsAcceptor;
 use arrival::Pulse;
 use authors::Authors;
 use background::Background;
-use connection::{Connection, EndedBy};
+use connection::{Closing, Connection};
 use door::Door;
 use memory::Pool;
 pub use monitor::Monitor;
@@ -100,6 +101,19 @@ pub struct Options {
     pub tls: Option<Tls>,
     /// `flush_all` is an error.
     pub refuses_flush_all: bool,
+    /// How a client learns that its text `get` or `gets` of a durable cache has failed.
+    pub failed_reads: FailedReads,
+}
+
+/// What ends a text `get` or `gets` that fails with nothing pipelined behind it. In a volatile
+/// cache, where any key may be missing, that is always the error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FailedReads {
+    /// The end of the connection. libmemcached, which pylibmc and PHP use, notices nothing else.
+    #[default]
+    Close,
+    /// A `SERVER_ERROR`, which that library takes for a miss. The connection stays open.
+    Reply,
 }
 
 /// What a gateway could not finish once it was asked to stop.
@@ -127,6 +141,7 @@ struct Shared {
     threads: usize,
     tls: Option<TlsAcceptor>,
     refuses_flush_all: bool,
+    failed_reads: FailedReads,
     is_volatile: bool,
     stopping_since: OnceLock<Time>,
     /// How many connections were closed with input that may have been unread.
@@ -152,6 +167,7 @@ impl Shared {
             threads: tokio::runtime::Handle::current().metrics().num_workers(),
             tls: None,
             refuses_flush_all: false,
+            failed_reads: FailedReads::default(),
             stopping_since: OnceLock::new(),
             cut_short: 0.into(),
         }
@@ -160,6 +176,10 @@ impl Shared {
     /// The most that one `get` may name.
     fn keys_max(&self) -> usize {
         (self.timeout.as_micros() / KEY_TIME_US) as usize
+    }
+
+    fn closes_at_failed_reads(&self) -> bool {
+        self.failed_reads == FailedReads::Close && !self.is_volatile
     }
 
     fn note_cut_short(&self) {
@@ -186,10 +206,15 @@ impl Gateway {
     pub fn new(
         session: Session,
         limits: Limits,
-        Options { tls, refuses_flush_all }: Options,
+        Options { tls, refuses_flush_all, failed_reads }: Options,
     ) -> Self {
         let tls = tls.map(|tls| tls.acceptor(&[]));
-        let shared = Shared { tls, refuses_flush_all, ..Shared::new(limits, session.sibling()) };
+        let shared = Shared {
+            tls,
+            refuses_flush_all,
+            failed_reads,
+            ..Shared::new(limits, session.sibling())
+        };
         let shared = Arc::new(shared);
         Self { monitor: Monitor::new(&shared), shared, session }
     }
@@ -252,7 +277,7 @@ async fn run(
     door.close(listener).await;
 
     tokio::time::sleep(STOP_STEP).await;
-    shared.stopping_since.get_or_init(oncue::now);
+    shared.stopping_since.get_or_init(clock::now);
     let _ = tokio::time::timeout(RETRY_TIME, seats.see_out()).await;
     let connections = seats.close_all().await + shared.cut_short.load(Relaxed) - cut_short_before;
     if let writes @ 1.. = shared.background.writes() {
@@ -272,20 +297,20 @@ async fn serve_tcp(
 ) -> io::Result<()> {
     let mut socket = tcp::Accepted::new(stream)?;
     // A pause between these two only makes it seem older.
-    let opened_at = oncue::now() - tcp::age_when_new(&socket.0);
-    let ended_by = match &shared.tls {
+    let opened_at = clock::now() - tcp::age_when_new(&socket.0);
+    let closing = match &shared.tls {
         None => Connection::serve(&mut socket.0, opened_at, store, shared, progress).await?,
         Some(acceptor) => {
             let stream = tls::accept(acceptor, &mut socket.0).await;
             shared.stats.add(Counter::FailedHandshakes, stream.is_err().into());
             let mut stream = stream?;
-            let ended_by =
+            let closing =
                 Connection::serve(&mut *stream, opened_at, store, shared, progress).await?;
             tls::say_goodbye(&mut stream).await;
-            ended_by
+            closing
         }
     };
-    if ended_by == EndedBy::Client {
+    if closing == Closing::Plain {
         socket.cancel_reset();
     }
     Ok(())
@@ -299,7 +324,7 @@ pub async fn serve_one(
     limits: Limits,
 ) -> io::Result<()> {
     let shared = Shared::new(limits, store.clone());
-    Connection::serve(socket::in_memory(stream), oncue::now(), store, &shared, Progress::default())
+    Connection::serve(socket::in_memory(stream), clock::now(), store, &shared, Progress::default())
         .await
         .map(drop)
 }

@@ -17,6 +17,7 @@ use oncue::{Outcome, Time};
 use oncue_cache::{Change, Claim, Edit, Entry, Reply, Retry, Ttl, Write};
 
 use crate::background::Share;
+use crate::clock;
 use crate::memory::Charge;
 use crate::step::{Answer, Failure, Hit, result_of, result_of_write};
 use crate::store::{Call, Store};
@@ -116,7 +117,7 @@ impl<Session: Store> Visit<Session> {
         let write = Write::new(&self.key[..], change);
         let retry = if may_win { Retry::OrRelease } else { Retry::Briefly };
         let mut call = self.session.write_retrying(self.deadline, self.shard, write, retry);
-        let outcome = match tokio::time::timeout(self.deadline - oncue::now(), &mut call).await {
+        let outcome = match tokio::time::timeout(self.deadline - clock::now(), &mut call).await {
             // Its last look may have been just before the deadline.
             Err(_) => poll_once(&mut call).await,
             Ok(outcome) => Some(outcome),
@@ -135,7 +136,7 @@ impl<Session: Store> Visit<Session> {
     fn release_if_won(&self, mut call: Call<Outcome<Reply>>, mut change: Change) {
         // A copy, since the key may lie in a long line.
         let (session, shard, key) = (self.session.clone(), self.shard, self.key.to_vec());
-        let permit = self.background.admit(shard, 2 * key.len(), oncue::now());
+        let permit = self.background.admit(shard, 2 * key.len(), clock::now());
         tokio::spawn(async move {
             // If even this fails, the claim stays until the value expires or is replaced.
             while let Some(next) =

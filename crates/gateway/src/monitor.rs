@@ -10,10 +10,10 @@ use oncue::{Outcome, Refusal};
 use oncue_operate::metrics::Page;
 use oncue_sync::plain::Mutex;
 
-use crate::Shared;
 use crate::silence::key_in_each;
 use crate::stats::levels;
 use crate::store::Store;
+use crate::{Shared, clock};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -97,7 +97,7 @@ impl Monitor {
 
     async fn probe(&self, session: &impl Store, key: Bytes, delay: Duration) -> Result<(), String> {
         tokio::time::sleep(delay).await;
-        let mut read = session.read_by(oncue::now() + self.shared.timeout, vec![key]);
+        let mut read = session.read_by(clock::now() + self.shared.timeout, vec![key]);
         match read.next().await.expect("each key has an outcome").outcome {
             Outcome::Response(Ok(_))
             | Outcome::Busy(Refusal::Overloaded | Refusal::CallerOverloaded) => Ok(()),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_lite::StreamExt;
 
+use crate::clock;
 use crate::silence::key_in_each;
 use crate::store::Store;
 
@@ -19,7 +20,7 @@ pub(crate) async fn keep_reading(session: impl Store, interval: Duration, timeou
     loop {
         tokio::time::sleep(interval).await;
         for key in &keys {
-            session.read_by(oncue::now() + timeout, vec![key.clone()]).next().await;
+            session.read_by(clock::now() + timeout, vec![key.clone()]).next().await;
         }
     }
 }

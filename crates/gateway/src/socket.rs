@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::clock;
 use crate::memory::{Account, Charge};
 use crate::tcp;
 
@@ -36,6 +37,11 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
 
     /// How much input it may have taken from that, and not given out yet.
     const HELD_BYTES_MAX: usize = 0;
+
+    /// Whether it has any such input now.
+    fn holds_input(&mut self) -> bool {
+        false
+    }
 
     /// Reads, and fails only once it has given out all that came before the failure.
     fn poll_input(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -141,10 +147,15 @@ impl<Client: Stream> Socket<Client> {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
     }
 
+    /// Whether anything has come that is not yet a whole request.
+    pub(crate) fn has_more_input(&mut self) -> bool {
+        !self.input.is_empty() || self.stream.holds_input() || self.unread_bytes() > 0
+    }
+
     /// When the last input came, at the latest.
     pub(crate) fn last_arrival(&self) -> Time {
         let age = self.tcp().map_or(Duration::ZERO, tcp::input_age);
-        oncue::now() - age
+        clock::now() - age
     }
 
     pub(crate) fn segments_received(&self) -> Option<u32> {
@@ -241,7 +252,7 @@ impl<Client: Stream> Socket<Client> {
     }
 
     fn note_blocked(&mut self) -> Poll<()> {
-        self.blocked_since.get_or_insert_with(oncue::now);
+        self.blocked_since.get_or_insert_with(clock::now);
         self.output_charge.set(self.output.capacity());
         Poll::Pending
     }

@@ -174,7 +174,7 @@ mod tests {
     use tokio::sync::Notify;
 
     use super::*;
-    use crate::{Call, Limits, Portions, Progress, Shared, Store, serve_tcp};
+    use crate::{Call, Limits, Portions, Progress, Shared, Store, clock, serve_tcp};
 
     /// Tells of each write, and never answers it.
     #[derive(Clone, Default)]
@@ -225,14 +225,14 @@ mod tests {
     #[tokio::test]
     async fn the_kernel_dates_a_new_socket_and_counts_its_segments() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (before, tick) = (oncue::now(), Duration::from_millis(TICK_MS_MAX.into()));
+        let (before, tick) = (clock::now(), Duration::from_millis(TICK_MS_MAX.into()));
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         tokio::time::sleep(20 * tick).await;
         client.write_all(b"a").await.unwrap();
         let mut stream = listener.accept().await.unwrap().0;
         stream.read_u8().await.unwrap();
         let age = age_when_new(&stream);
-        assert!(age >= 10 * tick && age <= 2 * (oncue::now() - before), "{age:?}");
+        assert!(age >= 10 * tick && age <= 2 * (clock::now() - before), "{age:?}");
         assert_eq!(segments_received(&stream), Some(1));
     }
 

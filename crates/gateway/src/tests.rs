@@ -1,10 +1,12 @@
 //! What becomes of `noreply` writes that have reached the gateway, and have not started.
 
+mod failed_reads;
+
 use std::io::Write as _;
 
 use bytes::Bytes;
 use oncue::Outcome;
-use oncue_cache::{Reply, Timing, Write, shard_of};
+use oncue_cache::{Portion, Reply, Timing, Write, shard_of};
 use oncue_sync::plain::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
@@ -19,7 +21,7 @@ use crate::memory::{Account, Charge};
 
 const MS: Duration = Duration::from_millis(1);
 
-/// A write to it is given up at once.
+/// A write to it is given up at once, and a read of it fails.
 const FAILING_KEY: &str = "failing";
 
 /// A write to it is not stored, which even a quiet one reports.
@@ -63,8 +65,13 @@ impl Store for Recorder {
         Self { timing: Some(timing), ..self.clone() }
     }
 
-    fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
-        Box::pin(futures_lite::stream::pending())
+    fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
+        let portion = |(index, key)| {
+            let miss = Outcome::Response(Ok(vec![None]));
+            let outcome = if key == FAILING_KEY { Outcome::Timeout } else { miss };
+            Portion { indexes: vec![index], outcome }
+        };
+        Box::pin(futures_lite::stream::iter(keys.into_iter().enumerate().map(portion)))
     }
 }
 
@@ -75,9 +82,13 @@ struct Rig {
 
 impl Rig {
     fn new(tls: Option<TlsAcceptor>) -> Self {
+        Self::with(|shared| Shared { tls, ..shared })
+    }
+
+    fn with(change: impl FnOnce(Shared) -> Shared) -> Self {
         let (store, limits) =
             (Recorder::default(), Limits { timeout: 2000 * MS, ..Limits::default() });
-        Self { shared: Arc::new(Shared { tls, ..Shared::new(limits, store.clone()) }), store }
+        Self { shared: Arc::new(change(Shared::new(limits, store.clone()))), store }
     }
 
     async fn connect(&self) -> (TcpStream, JoinHandle<io::Result<()>>) {
@@ -231,7 +242,7 @@ async fn a_value_that_lies_unread_lives_for_the_touch_that_was_sent_in_time() {
     let (filler, touch) = (set(0, 0).repeat(20), format!("touch {} 600 noreply\r\n", key(1)));
     send(&mut client, format!("{filler}{}{filler}{touch}", set(1, 1))).await;
     sleep(1500 * MS).await;
-    let freed_at = oncue::now();
+    let freed_at = clock::now();
     drop(others);
     rig.await_writes(50).await;
     // The store has not seen the touch when it takes the wait from the value's second.
@@ -251,7 +262,7 @@ async fn a_time_to_live_counts_from_when_its_write_came_to_a_socket_that_is_left
         for _ in 0..6 {
             sleep(60 * MS).await;
         }
-        sent_at.push(oncue::now());
+        sent_at.push(clock::now());
         send(&mut client, set(1, seconds)).await;
     }
     drop((client, others));
@@ -273,7 +284,7 @@ async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_sho
     let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
     let requests = set(0, 0).repeat(30) + &set(1, 4) + "quit\r\n";
     client.write_all(requests.as_bytes()).await.unwrap();
-    let (stream, store, now) = (socket::in_memory(stream), rig.store.clone(), oncue::now());
+    let (stream, store, now) = (socket::in_memory(stream), rig.store.clone(), clock::now());
     let served = Connection::serve(stream, now, store, &rig.shared, Progress::default());
     let recovery = async {
         sleep(1000 * MS).await;
@@ -313,7 +324,7 @@ async fn a_stop_sends_no_close_notify_to_a_client_that_may_have_closed_behind_qu
         let requests = quiet_set(1, 1) + if is_fenced { "mn\r\n" } else { "" };
         client.write_all(requests.as_bytes()).await.unwrap();
         rig.await_writes(1).await;
-        rig.shared.stopping_since.get_or_init(oncue::now);
+        rig.shared.stopping_since.get_or_init(clock::now);
         let end = client.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind());
         assert_eq!(end, if is_fenced { Ok(4) } else { Err(io::ErrorKind::UnexpectedEof) });
     }
@@ -410,7 +421,7 @@ async fn quiet_tls_writes_that_begin_after_a_hang_up_are_taken_or_fail() {
     let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
     client.write_all((quiet_set(1, 1) + "mn\r\n").as_bytes()).await.unwrap();
     client.read_exact(&mut [0; 4]).await.unwrap();
-    rig.shared.stopping_since.get_or_init(oncue::now);
+    rig.shared.stopping_since.get_or_init(clock::now);
     client.get_ref().0.peek(&mut [0]).await.unwrap();
     let load = quiet_set(0, 1).repeat(30) + &quiet_set(1, 1000).repeat(300);
     let is_sent = client.write_all(load.as_bytes()).await.and(client.flush().await).is_ok();
@@ -427,7 +438,7 @@ async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
     send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(20))).await;
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     sleep(4000 * MS).await;
-    rig.shared.stopping_since.get_or_init(oncue::now);
+    rig.shared.stopping_since.get_or_init(clock::now);
     drop(others);
     timeout(7000 * MS, served).await.expect("it waits twice as long again").unwrap().unwrap();
     assert_eq!((rig.store.started.lock().len(), rig.shared.cut_short.load(Relaxed)), (28, 0));
@@ -466,7 +477,7 @@ async fn a_write_is_taken_after_a_hang_up_however_long_its_path_was_down() {
 async fn a_stop_does_not_count_its_own_waits_for_room_against_a_client() {
     let rig = Rig::new(None);
     let (mut client, served, mut others) = rig.connect_without_room().await;
-    rig.shared.stopping_since.get_or_init(oncue::now);
+    rig.shared.stopping_since.get_or_init(clock::now);
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     for round in 1..=15 {
         send(&mut client, set(0, 0).repeat(20)).await;

@@ -30,17 +30,20 @@ impl Stream for &mut Secured<'_> {
         Some(self.get_ref().0)
     }
 
+    fn holds_input(&mut self) -> bool {
+        self.get_mut().1.reader().into_first_chunk().is_ok_and(|text| !text.is_empty())
+    }
+
     /// tokio-rustls reports a failure ahead of the text that it decrypted in the same read, and
     /// after that text it would wait for more. The session remembers the failure.
     fn poll_input(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut **self).poll_read(context, buffer);
-        let session = self.get_mut().1;
         if let Poll::Ready(Ok(())) = result {
             return result;
-        } else if session.reader().into_first_chunk().is_ok_and(|text| !text.is_empty()) {
+        } else if self.holds_input() {
             return Pin::new(self).poll_read(context, buffer);
         }
-        match session.process_new_packets() {
+        match self.get_mut().1.process_new_packets() {
             // OpenSSL answers a bare hang-up so. All that its client has sent has come before.
             Err(Error::AlertReceived(_)) => Poll::Ready(Ok(())),
             Err(error) => Poll::Ready(Err(io::Error::new(io::ErrorKind::InvalidData, error))),

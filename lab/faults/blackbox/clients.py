@@ -23,7 +23,11 @@ def list_key(second, number):
 
 class Connection:
     def __init__(self, gateway):
-        self.stream = connect(gateway.netns, gateway.memcached)
+        self.gateway = gateway
+        self.open()
+
+    def open(self) -> None:
+        self.stream = connect(self.gateway.netns, self.gateway.memcached)
         self.reader = self.stream.makefile("rb")
 
     def send(self, requests):
@@ -45,11 +49,18 @@ class Connection:
             return OUTCOMES.get(line, "miss" if line == b"END\r\n" else line.decode()), None
         raise ConnectionError
 
+    def ask(self, verb: str, key: str, value: bytes | None = None) -> tuple[str, bytes | None]:
+        """A lone `get` that fails ends the connection, and is "closed". The next request has a new one."""
+        self.send([(verb, key, value)])
+        if verb == "get" and not self.reader.peek(1):
+            self.open()
+            return "closed", None
+        return self.receive()
+
     def insist(self, verb, key, value=None):
         for _ in range(500):
-            self.send([(verb, key, value)])
-            outcome, seen = self.receive()
-            if outcome not in ("busy", "timeout"):
+            outcome, seen = self.ask(verb, key, value)
+            if outcome not in ("busy", "timeout", "closed"):
                 return seen
             time.sleep(0.01)
         raise TimeoutError(f"{verb} {key} fails on a whole cluster")

@@ -119,8 +119,7 @@ class Faults:
         wait_for("the gateway listens", lambda: ":1CF4 " in open(f"/proc/{beside.pid}/net/tcp").read())
         connection = Connection(beside)
         for number in range(KEYS_A_SECOND):
-            connection.send([("get", list_key(0, number), None)])
-            if (outcome := connection.receive()[0]) not in ("busy", "timeout"):
+            if (outcome := connection.ask("get", list_key(0, number))[0]) != "closed":
                 self.findings.append(("a server answered before it caught up", (node.name, disk, outcome)))
         beside.kill()
         self.cluster.filter()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
-use oncue_gateway::{Gateway, Limits, Options, Unfinished};
+use oncue_gateway::{FailedReads, Gateway, Limits, Options, Unfinished};
 
 use crate::flags::{self, CacheFlags, DaemonFlags, GatewayFlags};
 use crate::node;
@@ -31,6 +31,13 @@ pub(crate) struct Arguments {
     /// Refuses `flush_all`, as memcached's flag of this name does.
     #[arg(long)]
     disable_flush_all: bool,
+    // `reply` is off by default. It saves a new connection for each failed read, and keeps a proxy
+    // from failing the other clients that share one. It is off because pylibmc and PHP take the
+    // error for a miss. Turn it on where neither is a client, or a proxy hides the close from them
+    // anyway. See journal/failed-reads.md.
+    /// What ends a text `get` of a durable cache that fails with nothing pipelined behind it.
+    #[arg(long, value_name = "HOW", env = "ONCUE_FAILED_READS", default_value = "close")]
+    failed_reads: FailedReadsFlag,
     /// Further connections are turned away, unless one has been still for 30 s, which is closed.
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -51,12 +58,26 @@ pub(crate) struct Arguments {
     daemon: DaemonFlags,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum FailedReadsFlag {
+    /// The connection's end, which every client notices.
+    Close,
+    /// A `SERVER_ERROR`, which pylibmc and PHP take for a miss. Give this to a proxy.
+    Reply,
+}
+
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     arguments.daemon.log.start();
     let runtime = node::runtime(arguments.connection_threads.get())?;
     let signals = Signals::catch(&runtime, "noreply writes may have been dropped")?;
-    let options =
-        Options { tls: arguments.gateway.tls()?, refuses_flush_all: arguments.disable_flush_all };
+    let options = Options {
+        tls: arguments.gateway.tls()?,
+        refuses_flush_all: arguments.disable_flush_all,
+        failed_reads: match arguments.failed_reads {
+            FailedReadsFlag::Close => FailedReads::Close,
+            FailedReadsFlag::Reply => FailedReads::Reply,
+        },
+    };
     let (host, session) = arguments
         .cache
         .connect(arguments.timeout_ms, |listen| arguments.daemon.host.config(listen))?;

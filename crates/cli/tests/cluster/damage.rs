@@ -59,7 +59,7 @@ fn assert_loss_stops_the_shards(harms: [Harm; 2]) {
         cluster.http(2, "/ready").matches("s0 and s1 were empty or damaged").count() == SHARDS
     });
     let mut stranger = cluster.connect(1);
-    assert!(stranger.first_line("get precious\r\n").starts_with("SERVER_ERROR "));
+    assert!(stranger.until_no_op("get precious\r\n")[0].starts_with("SERVER_ERROR "));
 
     servers[0].kill();
     fs::remove_dir_all(&first.data_dir).unwrap();

@@ -193,13 +193,13 @@ impl Story {
 
 /// `None` if the read is refused.
 fn read(client: &mut Memcached, key: &str) -> Option<String> {
-    let line = client.first_line(&format!("get {key}\r\n"));
-    if !line.starts_with("VALUE") {
-        return (!line.starts_with("SERVER_ERROR")).then(|| "not found".into());
+    // A `get` that fails with nothing behind it would end the connection.
+    match &client.until_no_op(&format!("get {key}\r\n"))[..] {
+        [error] if error.starts_with("SERVER_ERROR") => None,
+        [end] if end == "END" => Some("not found".into()),
+        [_, value, end] if end == "END" => Some(value.clone()),
+        lines => panic!("{lines:?}"),
     }
-    let value = client.first_line("");
-    assert_eq!(client.first_line(""), "END\r\n");
-    Some(value.trim_end().into())
 }
 
 #[track_caller]

@@ -3,10 +3,10 @@
 use std::process::Command;
 
 use nix::sys::signal::Signal;
-use oncue_rig::Scratch;
-use oncue_testing::{Need, PYTHON, PYTHON_PATH, require, wait_until};
+use oncue_rig::{Launch, Scratch};
+use oncue_testing::{Need, PYTHON, PYTHON_PATH, free_address, require, wait_until};
 
-use crate::support::{Cluster, is_gone, printed, signal};
+use crate::support::{Cluster, Memcached, ONCUE, is_gone, kill, printed, signal};
 
 fn with_cluster(test: impl FnOnce(&Cluster)) {
     let folder = Scratch::new().unwrap();
@@ -100,10 +100,33 @@ fn a_dead_shard_is_an_error_and_never_a_miss() {
         kill(1);
         kill(2);
         for request in [&*get_all, "delete k0\r\n"] {
-            let line = client.first_line(request);
+            let line = client.until_no_op(request).remove(0);
             assert!(matches!(line.trim(), "SERVER_ERROR busy" | "SERVER_ERROR timeout"), "{line}");
         }
         assert!(client.first_line("version\r\n").starts_with("VERSION "));
+        assert_eq!(client.first_line(&get_all), "", "some clients take its error for a miss");
+    });
+}
+
+#[test]
+fn a_flag_or_the_environment_keeps_the_error_of_a_lone_get() {
+    with_cluster(|cluster| {
+        let gateways = [
+            ("ONCUE_FAILED_READS=reply", None, true),
+            ("ONCUE_FAILED_READS=close", Some("--failed-reads=reply"), true),
+            ("ONCUE_FAILED_READS=reply", Some("--failed-reads=close"), false),
+        ];
+        let gateways = gateways.map(|(variable, flag, has_error)| {
+            let (address, launch) = (free_address(), Launch::new("env").args([variable, ONCUE]));
+            let launch = launch.args(["gateway", "--map", &cluster.map]).args(flag);
+            let gateway = launch.args([format!("--listen={address}")]).spawn().unwrap();
+            (gateway, Memcached::connect(address), has_error)
+        });
+        cluster.nodes.servers.iter().for_each(|server| kill(server.pid));
+        for (_gateway, mut client, has_error) in gateways {
+            let line = client.first_line("get k\r\n");
+            assert!(if has_error { line.starts_with("SERVER_ERROR ") } else { line.is_empty() });
+        }
     });
 }
 

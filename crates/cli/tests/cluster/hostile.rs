@@ -183,7 +183,7 @@ fn one_connection_gets_no_more_than_half_of_the_pool() {
     let mut client = Memcached::connect(gateway.address);
     let keys = Vec::from_iter((0..12).map(|number| format!("k{number}")));
     keys.iter().for_each(|key| client.expect(&set(key, MIB), "STORED\r\n"));
-    let refusal = client.first_line(&format!("get {}\r\n", keys.join(" ")));
+    let refusal = client.until_no_op(&format!("get {}\r\n", keys.join(" "))).remove(0);
     assert!(refusal.starts_with("SERVER_ERROR out of memory"), "{refusal}");
     assert_eq!(
         client.first_line(&format!("get {}\r\n", keys[..5].join(" "))),

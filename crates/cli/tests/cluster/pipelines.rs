@@ -28,7 +28,8 @@ fn with_client_of(cluster_flags: &[&str], test: impl FnOnce(&Cluster, &mut Memca
     let cluster = Cluster::start(folder.path(), cluster_flags);
     let address = free_address();
     let launch = Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]);
-    let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
+    let launch =
+        launch.args(["--failed-reads=reply", "--timeout-ms", &TIMEOUT.as_millis().to_string()]);
     let _gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();
     let mut client = Memcached::connect(address);
     client.expect("set n 0 0 1\r\n0\r\n", "STORED\r\n");

@@ -321,6 +321,16 @@ impl Parser {
         }
     }
 
+    /// Whether the unfinished request in `input` is a text `get` or `gets`.
+    pub(crate) fn has_begun_get(&self, input: &[u8]) -> bool {
+        matches!(&self.protocol, Protocol::Text(parser) if parser.has_begun_get(input))
+    }
+
+    /// Whether the next input is the rest of a line that has been rejected.
+    pub(crate) fn is_skipping_line(&self) -> bool {
+        matches!(&self.protocol, Protocol::Text(parser) if parser.is_skipping_line())
+    }
+
     /// Rejects the unfinished request in `input`, for want of memory. The rest of it is skipped.
     pub fn abandon(&mut self, input: &[u8]) -> Request {
         match &mut self.protocol {

@@ -70,6 +70,15 @@ impl Parser {
             .then_some((key, length + END.len()))
     }
 
+    pub(super) fn has_begun_get(&self, input: &[u8]) -> bool {
+        matches!(self.expecting, Expecting::Line)
+            && (input.starts_with(b"get ") || input.starts_with(b"gets "))
+    }
+
+    pub(super) fn is_skipping_line(&self) -> bool {
+        matches!(self.expecting, Expecting::UnwantedLine)
+    }
+
     pub(super) fn abandon(&mut self, input: &[u8]) -> Request {
         let Expecting::Value(Storage { length, noreply, .. }) = self.expecting else {
             return self.skip_line(input, Rejection::NoRoomForLine);

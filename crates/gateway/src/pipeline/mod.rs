@@ -18,18 +18,18 @@ use oncue::Time;
 use oncue_cache::Timing;
 use tokio::time::Sleep;
 
-use crate::Shared;
 use crate::authors::Author;
 use crate::background::Share;
 use crate::calls::{Calls, Ended, News, ShardRead};
 use crate::memory::Account;
 use crate::order::Order;
-use crate::queue::Queue;
+use crate::queue::{ClosedAt, Queue};
 use crate::reply;
 use crate::step::{Answer, Failure, Read};
 use crate::store::Store;
 use crate::turns::{Turn, Waiting};
 use crate::window::Pacer;
+use crate::{Shared, clock};
 
 /// A pipeline this short is read whatever is in flight, so its client can count on all the replies
 /// within one timeout. A store with fast disks runs so many in turn in under half of the default.
@@ -157,7 +157,12 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Whether the end of the connection is a request's only outcome, and is due now.
     pub(crate) fn owes_close(&self) -> bool {
-        self.queue.is_cut_at_fence
+        self.queue.closed_at().is_some()
+    }
+
+    /// Whether that request is a text `get`.
+    pub(crate) fn is_closed_at_get(&self) -> bool {
+        self.queue.closed_at() == Some(ClosedAt::Get)
     }
 
     /// Whether it has read requests that are yet to start.
@@ -175,7 +180,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn review_within(&self) -> Option<Duration> {
         let may_be_held_up = !self.calls.background.is_empty() && self.queue.requests() > 0;
         (may_be_held_up || matches!(self.stall, Some((_, true)))).then(|| {
-            let left = self.queue.oldest_deadline().map(|deadline| deadline - oncue::now());
+            let left = self.queue.oldest_deadline().map(|deadline| deadline - clock::now());
             let interval = self.shared.timeout / REVIEWS_PER_TIMEOUT;
             left.filter(|left| !left.is_zero()).map_or(interval, |left| left.min(interval))
         })
@@ -224,7 +229,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
     pub(crate) fn poll_calls(&mut self, context: &mut Context) {
         self.poll_turn(context);
         if self.order.has_waiting() && !self.calls.background.is_empty() {
-            let (shards, now) = (self.order.shards_with_waiting(), oncue::now());
+            let (shards, now) = (self.order.shards_with_waiting(), clock::now());
             shards.into_iter().for_each(|shard| self.start_waiting(shard, now));
         }
         loop {
@@ -236,7 +241,7 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
             if ended.is_empty() && read.is_empty() {
                 return;
             }
-            let now = oncue::now();
+            let now = clock::now();
             read.iter().for_each(|it| self.note_failure(it.failure.as_ref(), it.deadline, now));
             ended.into_iter().for_each(|ended| self.finish(ended, now));
             read.into_iter().for_each(|ShardRead { shard, .. }| self.start_waiting(shard, now));
@@ -271,8 +276,17 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     /// Adds the replies that are ready to `output`, until that holds `bytes_max`. Returns whether
     /// there were any, though they may all have been silent ones.
-    pub(crate) fn put_replies(&mut self, output: &mut Vec<u8>, bytes_max: usize) -> bool {
-        self.queue.put_replies(output, bytes_max, self.shared)
+    ///
+    /// If the last request that was added has failed, `is_get_to_close_at` is asked whether the
+    /// end of the connection is to take the place of its error.
+    pub(crate) fn put_replies(
+        &mut self,
+        output: &mut Vec<u8>,
+        bytes_max: usize,
+        mut is_get_to_close_at: impl FnMut() -> bool,
+    ) -> bool {
+        let is_last = self.waiting.is_empty();
+        self.queue.put_replies(output, bytes_max, self.shared, || is_last && is_get_to_close_at())
     }
 }
 

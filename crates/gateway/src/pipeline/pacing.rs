@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::{Pipeline, SHORT_PIPELINE_BYTES_MAX, SHORT_PIPELINE_REQUESTS_MAX};
 use crate::background::STALL_TIME;
+use crate::clock;
 use crate::order::Order;
 use crate::parser::{Begun, Command};
 use crate::store::Store;
@@ -140,7 +141,7 @@ impl<Session: Store> Pipeline<'_, Session> {
     /// While a request that has used half of its time holds up the reading, has the gateway find
     /// out which shards are silent.
     pub(crate) fn poll_held_up(&mut self, context: &mut Context) {
-        let (now, timeout) = (oncue::now(), self.shared.timeout);
+        let (now, timeout) = (clock::now(), self.shared.timeout);
         let is_held_up = || self.pacer.is_waiting() || !self.has_room(now);
         let oldest = self.queue.oldest_deadline().filter(|&it| it > now && is_held_up());
         let Some(deadline) = oldest else { return };

@@ -8,6 +8,7 @@ use oncue::Time;
 use oncue_cache::{Timing, shard_of};
 
 use super::{Pipeline, REVIEWS_PER_TIMEOUT, SHORT_PIPELINE_BYTES_MAX, SHORT_PIPELINE_REQUESTS_MAX};
+use crate::clock;
 use crate::memory::Charge;
 use crate::parser::{Command, Rejection, Request};
 use crate::queue::Load;
@@ -85,13 +86,13 @@ impl<Session: Store> Pipeline<'_, Session> {
             self.waiting.pass(&self.shared.turns)
         {
             drop(charge);
-            return self.start(request, (deadline, timing), oncue::now());
+            return self.start(request, (deadline, timing), clock::now());
         }
         let was_unread = !self.waiting.has_room();
         let Poll::Ready((requests, turn)) = self.waiting.poll(context) else { return };
         (self.is_turned_away, self.turn) = (turn.is_none(), turn);
         self.is_catching_up = was_unread;
-        let now = oncue::now();
+        let now = clock::now();
         if self.turn.is_some() {
             self.shared.turns.note_started(requests.iter().map(|held| held.steps).sum());
         }

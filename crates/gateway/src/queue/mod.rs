@@ -16,12 +16,12 @@ use oncue::Time;
 use smallvec::SmallVec;
 
 use self::departed::Departed;
-use crate::Shared;
 use crate::memory::Charge;
 use crate::parser::{Frame, Operation, Rejection};
 use crate::reply::{self, Form, binary};
 use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
+use crate::{Shared, clock};
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -30,8 +30,8 @@ pub(crate) struct Queue {
     first_request: usize,
     /// This request and all later ones get no reply.
     cut_at: Option<usize>,
-    /// That one is a fence which has timed out.
-    pub(crate) is_cut_at_fence: bool,
+    /// What that one is, if the end of the connection is its outcome.
+    closed_at: Option<ClosedAt>,
     departed: Departed,
     /// The client has been told that the quiet writes before this request are in doubt.
     doubted_before: usize,
@@ -39,6 +39,15 @@ pub(crate) struct Queue {
     failed_read: Option<Box<Slot>>,
     /// Of all the slots together.
     pub(crate) load: Load,
+}
+
+/// A request whose client waits for a reply, and is to find the end of the connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ClosedAt {
+    /// A fence that has timed out.
+    Fence,
+    /// A text `get` that has failed.
+    Get,
 }
 
 /// How much work some requests are.
@@ -190,6 +199,36 @@ impl Queue {
         }
     }
 
+    /// Whether the oldest request is the only one, and is about to reply with a `SERVER_ERROR`.
+    fn is_last_failure(&self) -> bool {
+        let slot = &self.slots[0];
+        let is_too_much = matches!(
+            slot.form,
+            Form::Rejected(
+                Rejection::NoRoomForKeys | Rejection::NoRoomForLine | Rejection::TooManyKeys(_)
+            )
+        );
+        (slot.failure.is_some() || is_too_much) && self.slots.len() == 1 && !self.has_said_all()
+    }
+
+    /// Gives the end of the connection in place of the oldest request's error.
+    fn close_at_get(&mut self, shared: &Shared) {
+        match &self.slots[0] {
+            Slot { failure: Some(failure), .. } => shared.stats.count_failure(failure),
+            &Slot { form: Form::Rejected(why @ Rejection::TooManyKeys(_)), .. } => {
+                let line = reply::rejection(why);
+                tracing::warn!("closing a connection, since its get ended as {line}");
+            }
+            _ => {}
+        }
+        self.cut_from(self.first_request);
+        self.closed_at = Some(ClosedAt::Get);
+    }
+
+    pub(crate) fn closed_at(&self) -> Option<ClosedAt> {
+        self.closed_at
+    }
+
     /// Has the newest request, a write that may go on for long, hold up no reply after this time.
     pub(crate) fn await_last_until(&mut self, time: Time) {
         self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
@@ -235,8 +274,9 @@ impl Queue {
         output: &mut Vec<u8>,
         bytes_max: usize,
         shared: &Shared,
+        mut is_get_to_close_at: impl FnMut() -> bool,
     ) -> bool {
-        let (mut has_put, now) = (false, LazyCell::new(oncue::now));
+        let (mut has_put, now) = (false, LazyCell::new(clock::now));
         while output.len() < bytes_max
             && let Some(slot) = self.slots.front()
             && (slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now)
@@ -256,7 +296,7 @@ impl Queue {
                 } else if slot.is_fence() {
                     shared.stats.count_failure(&Failure::Timeout);
                     self.cut_from(self.first_request);
-                    self.is_cut_at_fence = true;
+                    self.closed_at = Some(ClosedAt::Fence);
                 } else {
                     // It may have run, and after a close its client would send it again.
                     self.slots[0].failure = Some(Failure::Timeout);
@@ -265,6 +305,9 @@ impl Queue {
             }
             if !is_skipped && !is_held {
                 self.cut_if_error_misleads(shared);
+            }
+            if self.is_last_failure() && is_get_to_close_at() {
+                self.close_at_get(shared);
             }
             has_put = true;
             let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);

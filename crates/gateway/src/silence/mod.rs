@@ -14,6 +14,7 @@ use oncue::{Outcome, Time};
 use oncue_cache::{Change, Claim, Edit, Write, shard_of};
 use oncue_sync::plain::Mutex;
 
+use crate::clock;
 use crate::store::{Call, Store};
 
 /// However many shards there are, those that answer get no more than one probe in this time
@@ -113,7 +114,7 @@ impl Silence {
         let this = Arc::clone(self);
         tokio::spawn(async move {
             let has_answered = (this.probe)(now + this.timeout, shard).await;
-            let (ended_at, mut record) = (oncue::now(), this.shards[shard].lock());
+            let (ended_at, mut record) = (clock::now(), this.shards[shard].lock());
             (record.is_being_probed, record.probe_ended_at) = (false, ended_at);
             if !this.is_slow_failure(!has_answered, ended_at - now) {
                 record.asked_at = None;
@@ -133,7 +134,7 @@ async fn ask(
     let nothing = Change::edit(None, Edit::Visit { touch: None, claim: Claim::Never });
     match session.write_by(deadline, shard, Write::new(&key[..], nothing)).await {
         Outcome::Response(_) => true,
-        _ if deadline - oncue::now() < timeout / 2 => false,
+        _ if deadline - clock::now() < timeout / 2 => false,
         _ => {
             let read = session.read_by(deadline, vec![key]).next().await;
             read.is_some_and(|portion| matches!(portion.outcome, Outcome::Response(_)))

@@ -5,7 +5,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex}
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::{Limits, Portions, serve_one};
+use crate::{Limits, Portions, clock, serve_one};
 
 /// A store of which no shard answers.
 #[derive(Clone)]
@@ -15,7 +15,7 @@ struct Dead {
 }
 
 async fn time_out<T>(deadline: Time) -> Outcome<T> {
-    sleep(deadline - oncue::now()).await;
+    sleep(deadline - clock::now()).await;
     Outcome::Timeout
 }
 

@@ -20,6 +20,7 @@ use oncue::Time;
 use oncue_cache::Timing;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::clock;
 use crate::memory::Charge;
 use crate::parser::Request;
 
@@ -94,9 +95,9 @@ impl Turns {
             tokio::task::yield_now().await;
             turn
         };
-        let patience = (deadline - oncue::now()).saturating_sub(self.reserve);
+        let patience = (deadline - clock::now()).saturating_sub(self.reserve);
         let turn = tokio::time::timeout(patience, turn).await.ok().flatten();
-        let now = oncue::now();
+        let now = clock::now();
         if turn.is_some() && deadline - now > self.reserve {
             return turn;
         }

@@ -1,19 +1,19 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures_lite::stream;
-use futures_util::future::join_all;
+use futures_util::future::{FutureExt, join_all};
 use oncue::Outcome;
 use oncue_cache::{Portion, Reply, Write};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex};
+use tokio::time::Instant;
 
 use super::*;
 use crate::connection::Connection;
 use crate::seats::Progress;
 use crate::socket::in_memory;
-use crate::{Call, Limits, Portions, Shared, Store};
+use crate::{Call, FailedReads, Limits, Portions, Shared, Store};
 
 const WORK: Duration = Duration::from_millis(20);
 const BUSY: &str = "SERVER_ERROR busy";
@@ -39,7 +39,8 @@ impl Store for Costly {
     fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
         self.calls.fetch_add(1, Relaxed);
         match &keys[0][..] {
-            b"slow" => std::thread::sleep(WORK),
+            // The clock moves at the first poll.
+            b"slow" => _ = tokio::time::advance(WORK).now_or_never(),
             b"dead" => return Box::pin(stream::pending()),
             _ => {}
         }
@@ -52,7 +53,8 @@ type Client = BufReader<DuplexStream>;
 
 /// Clients of one gateway, whose connections are all waiting for input.
 async fn connect(store: &Costly, timeout: Duration, count: usize) -> Vec<Client> {
-    let shared = Arc::new(Shared::new(Limits { timeout, ..Limits::default() }, store.clone()));
+    let shared = Shared::new(Limits { timeout, ..Limits::default() }, store.clone());
+    let shared = Arc::new(Shared { failed_reads: FailedReads::Reply, ..shared });
     connect_to(&shared, store, count).await
 }
 
@@ -61,7 +63,7 @@ async fn connect_to(shared: &Arc<Shared>, store: &Costly, count: usize) -> Vec<C
     for _ in 0..count {
         let ((client, stream), store, shared) = (duplex(1 << 20), store.clone(), shared.clone());
         tokio::spawn(async move {
-            Connection::serve(in_memory(stream), oncue::now(), store, &shared, Progress::default())
+            Connection::serve(in_memory(stream), clock::now(), store, &shared, Progress::default())
                 .await
         });
         let mut client = BufReader::new(client);
@@ -87,7 +89,7 @@ async fn ask_all(mut clients: Vec<Client>, request: &'static str) -> Vec<String>
     tokio::spawn(tokio::task::unconstrained(all)).await.unwrap()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn what_the_threads_cannot_start_in_time_is_refused_and_costs_no_call() {
     let (store, timeout) = (Costly::default(), Duration::from_secs(4));
     let crowd = connect(&store, timeout, 600).await;
@@ -99,7 +101,22 @@ async fn what_the_threads_cannot_start_in_time_is_refused_and_costs_no_call() {
     assert_eq!(store.calls.load(Relaxed), count("END"));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
+async fn by_default_a_lone_get_that_is_refused_has_the_end_of_its_connection() {
+    let (store, timeout) = (Costly::default(), Duration::from_secs(4));
+    let shared = Arc::new(Shared::new(Limits { timeout, ..Limits::default() }, store.clone()));
+    let get = |mut client: Client| async move {
+        client.write_all(b"get slow\r\n").await.unwrap();
+        client.lines().next_line().await.unwrap()
+    };
+    let crowd = join_all(connect_to(&shared, &store, 600).await.into_iter().map(get));
+    let replies = tokio::spawn(tokio::task::unconstrained(crowd)).await.unwrap();
+    let served = Vec::from_iter(replies.into_iter().flatten());
+    assert!(served.len() < 600 && served == vec!["END"; store.calls.load(Relaxed)], "{served:?}");
+    assert_eq!(shared.stats.failures() as usize, 600 - served.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_crowd_that_can_be_served_in_time_is_served_whole() {
     let crowd = connect(&Costly::default(), Duration::from_secs(20), 100).await;
     assert!(ask_all(crowd, "get slow\r\n").await.iter().all(|reply| reply == "END"));
@@ -113,8 +130,8 @@ async fn in_a_lasting_flood_most_turns_go_to_requests_that_have_most_of_their_ti
     for _ in 0..2_000 {
         let turns = Arc::clone(&turns);
         requests.spawn(async move {
-            let read_at = tokio::time::Instant::now();
-            let _turn = turns.wait(oncue::now() + timeout).await?;
+            let read_at = Instant::now();
+            let _turn = turns.wait(clock::now() + timeout).await?;
             let waited = read_at.elapsed();
             tokio::time::sleep(timeout / 100).await;
             Some(waited)
@@ -126,7 +143,7 @@ async fn in_a_lasting_flood_most_turns_go_to_requests_that_have_most_of_their_ti
     assert!(waits.len() >= 1_000 && prompt >= waits.len() * 8 / 10, "{prompt} of {}", waits.len());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_request_to_a_dead_shard_keeps_no_turn() {
     let mut crowd = connect(&Costly::default(), Duration::from_secs(20), 100).await;
     let mut last = crowd.pop().unwrap();
@@ -137,7 +154,7 @@ async fn a_request_to_a_dead_shard_keeps_no_turn() {
 }
 
 /// A wait for each 128 bytes of this would be minutes.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_long_pipeline_waits_once_at_a_full_gateway_and_is_served_when_that_has_passed() {
     let timeout = Duration::from_secs(4);
     let mut crowd = connect(&Costly::default(), timeout, 401).await;
@@ -157,7 +174,7 @@ async fn a_long_pipeline_waits_once_at_a_full_gateway_and_is_served_when_that_ha
     assert!(ask(&mut last, &requests).await.iter().all(|reply| reply == "EN"));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_lone_request_passes_a_crowd_of_large_ones() {
     let store = Costly::default();
     let mut crowd = connect(&store, Duration::from_secs(60), 301).await;
@@ -172,7 +189,7 @@ async fn a_lone_request_passes_a_crowd_of_large_ones() {
 }
 
 /// All that is read together has one timeout, however long it takes to do in turn.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn what_follows_a_long_line_stays_in_the_socket_though_the_threads_are_behind() {
     for keys in [2000, 2500, 3000] {
         let store = Costly::default();
@@ -190,7 +207,7 @@ async fn what_follows_a_long_line_stays_in_the_socket_though_the_threads_are_beh
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_line_of_a_short_pipeline_waits_for_its_thread_only_once() {
     let (store, (mut client, stream)) = (Costly::default(), duplex(1 << 20));
     client.write_all(format!("get{}\r\n", " profile:1".repeat(3000)).as_bytes()).await.unwrap();
@@ -199,7 +216,7 @@ async fn the_line_of_a_short_pipeline_waits_for_its_thread_only_once() {
     assert_eq!(store.calls.load(Relaxed), 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_short_pipeline_waits_for_its_turn_in_the_socket_and_has_one_timeout_all_the_same() {
     let store = Costly::default();
     let limits = Limits { timeout: Duration::from_secs(600), ..Limits::default() };

@@ -20,6 +20,7 @@ use tokio::sync::{MutexGuard, Notify};
 
 use self::limit::Limit;
 use crate::background::STALL_TIME;
+use crate::clock;
 
 /// Beside its value, a write costs the store about as much as this many bytes more would.
 const WRITE_COST_BYTES: usize = 1024;
@@ -82,7 +83,7 @@ impl Window {
 
     async fn wait(&self, is_careful: bool) -> MutexGuard<'_, ()> {
         let first_place = self.line.lock().await;
-        while !self.state.lock().has_room(is_careful, oncue::now()) {
+        while !self.state.lock().has_room(is_careful, clock::now()) {
             let _ = tokio::time::timeout(STALL_TIME / 4, self.freed.notified()).await;
         }
         first_place

@@ -83,7 +83,7 @@ fn a_flush_of_over_half_of_a_timeout_is_given_one_write_at_a_time() {
 
 #[tokio::test]
 async fn connections_take_turns_and_one_that_is_held_up_otherwise_leaves_the_line() {
-    let (window, now) = (Window::new(TIMEOUT), oncue::now() + Duration::from_secs(60));
+    let (window, now) = (Window::new(TIMEOUT), clock::now() + Duration::from_secs(60));
     let [mut first, mut deaf, mut last] = [(); 3].map(|()| Pacer::new(&window));
     let poll = |pacer: &mut Pacer| {
         let has_room = pacer.poll_room(&mut Context::from_waker(Waker::noop()), true, now);
@@ -133,7 +133,7 @@ impl Store for Disk {
         Box::pin(async move {
             sleep(MS).await;
             while shard == 0 && disk.0.load(Relaxed) {
-                if retry == Retry::Briefly && deadline < oncue::now() {
+                if retry == Retry::Briefly && deadline < clock::now() {
                     return Outcome::Busy(Refusal::Deadline);
                 }
                 sleep(5 * MS).await;
@@ -182,13 +182,13 @@ fn gateway(timeout: Duration) -> (Arc<Shared>, Disk) {
 async fn loaders_share_one_window_however_many_they_are() {
     for ending in ["", " noreply"] {
         let (shared, disk) = gateway(Duration::from_secs(60));
-        let held = shared.window.take(1 << 30, oncue::now() + Duration::from_secs(60));
+        let held = shared.window.take(1 << 30, clock::now() + Duration::from_secs(60));
         let loads = join_all((0..20).map(|_| ask(&shared, &disk, sets(100, 4000, ending))));
         let release = async {
             sleep(200 * MS).await;
             // Each has read the write by which it was known as a load.
             assert!(disk.most_bytes_under_way() <= 20 * 4000);
-            held.give_back(true, oncue::now());
+            held.give_back(true, clock::now());
         };
         let (replies, ()) = tokio::join!(loads, release);
         assert_eq!(replies.concat(), vec!["STORED"; if ending.is_empty() { 2000 } else { 0 }]);
@@ -201,7 +201,7 @@ async fn loaders_share_one_window_however_many_they_are() {
 #[tokio::test]
 async fn a_short_pipeline_and_a_lone_large_value_do_not_wait_for_the_window() {
     let (shared, disk) = gateway(Duration::from_secs(60));
-    let _held = shared.window.take(1 << 30, oncue::now() + Duration::from_secs(600));
+    let _held = shared.window.take(1 << 30, clock::now() + Duration::from_secs(600));
     for (count, bytes) in [(32, 990), (1, 1_000_000)] {
         let replies =
             tokio::time::timeout(20_000 * MS, ask(&shared, &disk, sets(count, bytes, "")));
@@ -250,7 +250,7 @@ async fn a_stall_fails_only_the_writes_of_a_bulk_load_that_are_under_way() {
 async fn others_writes_to_a_dead_shard_hold_up_no_connection_that_uses_a_live_one() {
     let (shared, disk) = gateway(Duration::from_secs(60));
     let others = crate::background::Share::new(&shared.background);
-    let _waiting = Vec::from_iter((0..100).map(|_| others.admit(0, 1_000_000, oncue::now())));
+    let _waiting = Vec::from_iter((0..100).map(|_| others.admit(0, 1_000_000, clock::now())));
     let key_in =
         |shard| (0..).map(|it| format!("k{it}")).find(|it| shard_of(it.as_bytes(), 2) == shard);
     let [dead, live] = [0, 1].map(|shard| key_in(shard).unwrap());

@@ -12,6 +12,7 @@ use oncue::{AttachConfig, Attachable, Attachment, Binding, Config, Cores, Host, 
 use oncue_cache::{Cache, Server, ServerConfig, ShardMap};
 use oncue_faults::{errand, tenant};
 use oncue_fleet::{MapSource, steward};
+use oncue_gateway::{FailedReads, Gateway, Limits, Options};
 
 #[derive(Parser)]
 struct Arguments {
@@ -117,7 +118,7 @@ fn main() -> Result<()> {
             let mut cache = Cache::new(&map, &map.caches[0].name)?;
             let follower = cache.clone();
             source.follow(move |map| follower.follow(map))?;
-            let mut limits = oncue_gateway::Limits::default();
+            let mut limits = Limits::default();
             if let Some(timeout) = timeout_ms.map(Duration::from_millis) {
                 limits.timeout = timeout;
                 cache = cache.with_timeouts(timeout, timeout);
@@ -125,7 +126,13 @@ fn main() -> Result<()> {
             let host = Host::bind(config((listen.ip(), 0).into()))?.start()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(tokio::net::TcpListener::bind(listen))?;
-            runtime.block_on(oncue_gateway::serve(listener, cache.session(host.client()), limits))
+            // Its clients hold one connection to its promises across every fault.
+            let options = Options { failed_reads: FailedReads::Reply, ..Options::default() };
+            runtime.block_on(async {
+                let gateway = Gateway::new(cache.session(host.client()), limits, options);
+                let _ = gateway.serve_until(listener, std::future::pending()).await;
+            });
+            unreachable!("nothing stops it")
         }
     }
 }

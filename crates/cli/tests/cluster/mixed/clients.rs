@@ -26,7 +26,7 @@ pub(super) enum Way {
 }
 
 impl Way {
-    fn open(&self) -> Door {
+    pub(super) fn open(&self) -> Door {
         match self {
             Self::Native(cache, client) => {
                 let cache = cache.clone().with_timeouts(NATIVE_TIMEOUT, NATIVE_TIMEOUT);
@@ -86,6 +86,9 @@ pub(super) fn work(way: &Way, journal: &Journal, mut random: SmallRng, stop: &St
             Sort::Quiet => door.write_quietly(&calls),
             Sort::Native | Sort::Answered => door.exchange(&calls),
         };
+        if let (Way::Gateway(_), Some(last)) = (way, endings.last()) {
+            journal.judge_last(last, matches!(door, Door::Closed));
+        }
         calls.iter().zip(endings).for_each(|(call, ended)| journal.add(client, sort, call, ended));
         // A slow machine gets a lighter load.
         std::thread::sleep(started.elapsed().clamp(REST_MIN, 10 * REST_MIN));

@@ -72,6 +72,7 @@ struct Pages {
     findings: Findings,
     saved: [usize; 3],
     refused_as_full: usize,
+    closed_reads: usize,
 }
 
 impl Journal {
@@ -86,6 +87,21 @@ impl Journal {
     /// By [`Sort`].
     pub(super) fn saved(&self) -> [usize; 3] {
         self.pages.lock().saved
+    }
+
+    /// How many reads have had the end of their connection for an outcome.
+    pub(super) fn closed_reads(&self) -> usize {
+        self.pages.lock().closed_reads
+    }
+
+    /// Takes the last call of a gateway's pipeline. Some clients would take a read's error for a
+    /// miss, which only a volatile cache may give.
+    pub(super) fn judge_last(&self, ended: &Ended, is_closed: bool) {
+        let (Said::Read(items), mut pages) = (&ended.said, self.pages.lock()) else { return };
+        pages.closed_reads += usize::from(is_closed);
+        if !matches!(items[0], Outcome::Response(_)) && !is_closed && !self.kind.is_volatile {
+            pages.findings.report(Promise::RightAnswer, format_args!("a last read has an error"));
+        }
     }
 
     pub(super) fn add(&self, client: u32, sort: Sort, call: &Call, ended: Ended) {
@@ -132,7 +148,7 @@ impl Journal {
 
     /// Every key must have had a linearizable read since the last write ended.
     pub(super) fn verdict(&self) -> Findings {
-        let Pages { records, erasures, lists, mut findings, saved, refused_as_full } =
+        let Pages { records, erasures, lists, mut findings, saved, refused_as_full, .. } =
             std::mem::take(&mut *self.pages.lock());
         let Kind { name, is_volatile, is_full, .. } = self.kind;
         println!("{name}: {} records, {saved:?} saved, {refused_as_full} full", records.len());

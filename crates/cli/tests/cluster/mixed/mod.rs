@@ -9,6 +9,7 @@
 
 mod clients;
 mod faults;
+mod flood;
 mod journal;
 mod operator;
 
