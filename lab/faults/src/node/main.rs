@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Parser;
 use oncue::{AttachConfig, Attachable, Attachment, Binding, Config, Cores, Host, Secret};
-use oncue_cache::{Cache, Server, ServerConfig, ShardMap};
+use oncue_cache::{Cache, Server, ServerConfig, Session, ShardMap};
 use oncue_faults::{errand, tenant};
 use oncue_fleet::{MapSource, steward};
 use oncue_gateway::{FailedReads, Gateway, Limits, Options};
@@ -126,13 +126,7 @@ fn main() -> Result<()> {
             let host = Host::bind(config((listen.ip(), 0).into()))?.start()?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(tokio::net::TcpListener::bind(listen))?;
-            // Its clients hold one connection to its promises across every fault.
-            let options = Options { failed_reads: FailedReads::Reply, ..Options::default() };
-            runtime.block_on(async {
-                let gateway = Gateway::new(cache.session(host.client()), limits, options);
-                let _ = gateway.serve_until(listener, std::future::pending()).await;
-            });
-            unreachable!("nothing stops it")
+            runtime.block_on(serve_gateway(listener, cache.session(host.client()), limits))
         }
     }
 }
@@ -141,4 +135,12 @@ fn run(_host: Host) -> ! {
     loop {
         std::thread::park();
     }
+}
+
+/// Its clients hold one connection to its promises across every fault, so no failed read ends that.
+async fn serve_gateway(listener: tokio::net::TcpListener, session: Session, limits: Limits) -> ! {
+    let options = Options { failed_reads: FailedReads::Reply, ..Options::default() };
+    let _ =
+        Gateway::new(session, limits, options).serve_until(listener, std::future::pending()).await;
+    unreachable!("nothing stops it")
 }
