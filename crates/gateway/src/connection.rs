@@ -12,7 +12,6 @@ use oncue::Time;
 use oncue_cache::{RETRY_TIME, Timing};
 use tokio::task::unconstrained;
 
-use crate::Shared;
 use crate::alarm::Alarm;
 use crate::arrival::Arrivals;
 use crate::memory::Account;
@@ -24,7 +23,7 @@ use crate::socket::{Socket, Stream};
 use crate::stats::{Counter, unix_time};
 use crate::store::Store;
 use crate::tcp;
-use crate::withholding::Withholding;
+use crate::{Shared, clock};
 
 /// How far a read may reach past the value that is being received. What it brings is not known
 /// beforehand, and all of it has to be done in one timeout. At worst this is ten writes that each
@@ -48,9 +47,17 @@ const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Who wanted a connection to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum EndedBy {
+enum EndedBy {
     Client,
     Gateway,
+}
+
+/// How its socket is then closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Closing {
+    Plain,
+    /// Only this tells a client that never reads.
+    Reset,
 }
 
 /// How near a connection is to its end. A client may leave at any stage.
@@ -81,7 +88,10 @@ pub(crate) struct Connection<'a, Client: Stream, Session: Store> {
     may_never_read: bool,
     /// Its last request was a write that wants no reply.
     is_unfenced: bool,
-    withholding: Withholding,
+    /// Its present pipeline has a request that wants a reply, so its client is taken to be reading.
+    is_awaited: bool,
+    /// Its last request was a text `get` or `gets`, and has been taken.
+    ends_with_get: bool,
     stage: Stage,
     peer_checked_at: Time,
 }
@@ -94,7 +104,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         session: Session,
         shared: &Shared,
         progress: Progress,
-    ) -> io::Result<EndedBy> {
+    ) -> io::Result<Closing> {
         let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
@@ -116,9 +126,10 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             arrivals: Arrivals::new(&shared.pulse, opened_at),
             may_never_read: true,
             is_unfenced: false,
-            withholding: Withholding::default(),
+            is_awaited: false,
+            ends_with_get: false,
             stage: Stage::Open,
-            peer_checked_at: oncue::now(),
+            peer_checked_at: clock::now(),
         };
         let waker = Waker::from(Arc::clone(&bell));
         poll_fn(|task| {
@@ -130,21 +141,22 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         .await
     }
 
-    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
-        self.give_up_on_absent_client(oncue::now());
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<Closing>> {
+        self.give_up_on_absent_client(clock::now());
         if self.poll_work(context).is_ready() {
-            let is_ours = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
-                || self.pipeline.has_dropped_write();
-            return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
+            let is_unannounced = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
+                && !self.pipeline.is_closed_at_get();
+            let resets = is_unannounced || self.pipeline.has_dropped_write();
+            return Poll::Ready(Ok(if resets { Closing::Reset } else { Closing::Plain }));
         }
         self.pipeline.poll_held_up(context);
         if let Stage::Parting(parting) = &mut self.stage {
-            parting.watch_path(|| self.socket.is_end_acknowledged(), oncue::now());
+            parting.watch_path(|| self.socket.is_end_acknowledged(), clock::now());
             if !self.arrivals.was_drained() {
-                parting.note_held_back(oncue::now());
+                parting.note_held_back(clock::now());
             }
         }
-        let is_sending = !self.socket.output.is_empty() && !self.withholding.has_replies();
+        let is_sending = !self.socket.output.is_empty();
         let waits_for_memory = !is_sending
             && (self.is_leaving()
                 || self.starved_since.is_some()
@@ -152,7 +164,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 || self.pipeline.waits_for_window());
         if waits_for_memory {
             // It is not the client that is still, and its socket may hold more writes.
-            self.progress.note(oncue::now());
+            self.progress.note(clock::now());
             self.socket.excuse_wait();
         }
         let is_parting = matches!(self.stage, Stage::HangingUp(_) | Stage::Parting(_));
@@ -198,14 +210,9 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn poll_work(&mut self, context: &mut Context) -> Poll<()> {
         loop {
             self.pipeline.poll_calls(context);
-            if !self.withholds_output(context) {
-                // A client that does not read stops here, and so stops being read.
-                ready!(self.socket.poll_send(context));
-            }
-            let withheld = self.socket.output.len();
-            let bytes_max = withheld + self.socket.output_bytes_max();
-            let has_replied = self.pipeline.put_replies(&mut self.socket.output, bytes_max);
-            self.shared.stats.add(Counter::BytesWritten, self.socket.output.len() - withheld);
+            // A client that does not read stops here, and so stops being read.
+            ready!(self.socket.poll_send(context));
+            let has_replied = self.put_replies();
             let has_read = self.read_requests(context);
             if !self.is_leaving() && self.pipeline.has_said_all() && self.socket.output.is_empty() {
                 self.hang_up_soon(context);
@@ -222,31 +229,25 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
     }
 
-    fn withholds_output(&mut self, context: &mut Context) -> bool {
-        if self.withholding.is_awaited() || self.socket.output.is_empty() {
-            return false;
-        }
-        let now = oncue::now();
-        let lacks_room = self.is_backed_up || self.starved_since.is_some();
-        // The last few bytes of a load can keep TCP's window shut on the rest.
-        let may_be_shut = lacks_room || self.pipeline.waits_for_window() || self.is_streaming();
-        if self.socket.unread_bytes() > if may_be_shut { 0 } else { SHORT_PIPELINE_BYTES_MAX } {
-            self.withholding.expect_input(now);
-        }
-        let can_keep = !self.is_leaving() && self.socket.can_keep_output();
-        let Some(wait) = self.withholding.wait(can_keep, now) else { return false };
-        self.alarm.ring_within(wait, context);
-        true
-    }
-
-    /// Whether more input prolongs the withholding. It must not put off a hang-up.
-    fn is_streaming(&self) -> bool {
-        self.pipeline.is_long_with_withheld() && !self.pipeline.is_cut()
+    /// Returns whether there were any. libmemcached takes a `get`'s error for a miss, and cannot be
+    /// told from other clients, except that it sends nothing more until it has the reply.
+    fn put_replies(&mut self) -> bool {
+        let bytes_max = self.socket.output_bytes_max();
+        let mut output = std::mem::take(&mut self.socket.output);
+        let has_replied = self.pipeline.put_replies(&mut output, bytes_max, || {
+            self.shared.closes_at_failed_reads()
+                && self.ends_with_get
+                && (self.parser.is_skipping_line()
+                    || self.parser.begun(&[]) == Begun::Nothing && !self.socket.has_more_input())
+        });
+        self.shared.stats.add(Counter::BytesWritten, output.len());
+        self.socket.output = output;
+        has_replied
     }
 
     /// Dalli throws away a last reply that it reads together with the end, and then asks again.
     fn hang_up_soon(&mut self, context: &mut Context) {
-        let now = oncue::now();
+        let now = clock::now();
         if let Stage::Open = self.stage {
             let wait = if self.pipeline.owes_close() { Duration::ZERO } else { LAST_WORD_TIME };
             self.stage = Stage::HangingUp(now + wait);
@@ -279,12 +280,13 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     }
 
     fn hang_up(&mut self, context: &mut Context) {
-        self.socket.hang_up(context, self.may_never_read || self.may_have_closed());
+        let may_never_read = self.may_never_read || self.may_have_closed();
+        self.socket.hang_up(context, may_never_read && !self.pipeline.is_closed_at_get());
     }
 
     /// Whether a hang-up finds the client within quiet writes, after which it need not read.
     fn may_have_closed(&self) -> bool {
-        (self.shared.is_stopping() || !self.withholding.is_awaited())
+        (self.shared.is_stopping() || !self.is_awaited)
             && (self.is_unfenced || self.parser.noreply_value().is_some())
     }
 
@@ -294,7 +296,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
 
     /// Reads for as long as there is input and room for it. Returns whether anything came.
     fn read_requests(&mut self, context: &mut Context) -> bool {
-        let (now, mut has_read, mut bytes_read) = (oncue::now(), false, 0);
+        let (now, mut has_read, mut bytes_read) = (clock::now(), false, 0);
         let (clocks, mut is_drained) = (LazyCell::new(read_clocks), false);
         let unread = || self.socket.unread_bytes() + Client::HELD_BYTES_MAX;
         self.arrivals.look(self.pipeline.woken_at(now), now, unread);
@@ -328,7 +330,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                     Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
                     Poll::Pending => {
                         has_read |= self.pipeline.end_batch();
-                        self.pipeline.note_drained(self.withholding.has_replies(), now);
+                        self.pipeline.note_drained(now);
                         self.wind_down(now);
                         // Tokio may be yet to hear of a new socket's input, or of a pause's.
                         is_drained = bytes_read > 0
@@ -341,10 +343,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                 break;
             } else if self.owes_nothing() {
                 self.shared.stats.add(Counter::OutOfMemory, 1);
+                let is_get = self.parser.has_begun_get(&self.socket.input);
                 let request = self.parser.abandon(&self.socket.input);
                 self.add(request, now);
+                self.ends_with_get = is_get && !self.pipeline.is_cut();
             } else {
-                has_read |= self.withholding.end();
                 break;
             }
             has_read = true;
@@ -364,9 +367,6 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
     fn note_read(&mut self, bytes: usize, now: Time) {
         self.pipeline.note_read(bytes, now);
         self.arrivals.note_read(bytes);
-        if self.is_streaming() {
-            self.withholding.expect_input(now);
-        }
         if let Stage::Parting(parting) = &mut self.stage {
             parting.note_input(now);
         }
@@ -472,14 +472,23 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             let Some(request) = request else { return };
             if let Command::FlushAll(delay) = request.command
                 && request.is_unheeded()
-                && (delay.is_zero() || !self.parser.has_met_date())
             {
-                // Its client has gone on while it lay in the socket, and others may have stored.
-                let from = self.socket.last_arrival();
-                let doubt = self.arrivals.doubt(from, self.socket.segments_received());
-                self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
+                self.time_flush(delay);
             }
             self.take_whole(request, now);
+        }
+    }
+
+    /// Says when a flush that nobody waits for is due.
+    fn time_flush(&mut self, delay: Duration) {
+        if delay.is_zero() {
+            // Its client has gone on while it lay in the socket, and others may have stored.
+            let from = self.socket.last_arrival();
+            let doubt = self.arrivals.doubt(from, self.socket.segments_received());
+            self.pipeline.count_times_from(Timing { doubt, ..Timing::of_durations(from) });
+        } else if !self.parser.has_met_date() {
+            // The gateway may have been paused since it last looked at the clock.
+            self.pipeline.count_times_from(Timing::of_durations(clock::now()));
         }
     }
 
@@ -499,14 +508,16 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && !matches!(request.command, Command::MetaGet { .. } | Command::MetaWrite { .. });
         self.may_never_read = request.noreply || self.may_never_read && is_classic;
         self.is_unfenced = request.is_unheeded();
+        let is_get = matches!(request.command, Command::Get { touch: None, .. });
+        self.ends_with_get = is_get && is_classic && !self.pipeline.is_cut();
         if !self.is_unfenced {
-            self.withholding.end();
+            self.is_awaited = true;
         } else if self.owes_nothing() && !self.pipeline.is_cut() {
-            self.withholding.begin(self.shared.timeout, now);
+            self.is_awaited = false;
         }
         self.progress.note(now);
         // A client that has gone is still owed its writes, but no values.
-        if !(self.socket.is_deaf() && matches!(request.command, Command::Get { touch: None, .. })) {
+        if !(self.socket.is_deaf() && is_get) {
             self.pipeline.add(request, now);
         }
     }
@@ -536,7 +547,7 @@ impl<Client: Stream, Session: Store> Drop for Connection<'_, Client, Session> {
 /// The monotonic time and the Unix time of one moment, although the process may be paused at any.
 fn read_clocks() -> (Time, Duration) {
     loop {
-        let (before, unix_time, after) = (oncue::now(), unix_time(), oncue::now());
+        let (before, unix_time, after) = (clock::now(), unix_time(), clock::now());
         if after - before < Duration::from_millis(1) {
             return (after, unix_time);
         }

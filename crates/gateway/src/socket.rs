@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::clock;
 use crate::memory::{Account, Charge};
 use crate::tcp;
 
@@ -22,9 +23,6 @@ const OUTPUT_BYTES_MAX: usize = 64 << 10;
 
 /// Both, while the pool is low. That leaves most of the allowance for the requests themselves.
 const SCARCE_BYTES_MAX: usize = 2 << 10;
-
-/// How much output may be [withheld](crate::withholding): the timeouts of over 40,000 writes.
-const WITHHELD_BYTES_MAX: usize = 1 << 20;
 
 /// How long a client may sit on borrowed memory while the pool is low.
 const HOARDING_MAX: Duration = Duration::from_secs(2);
@@ -39,6 +37,11 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
 
     /// How much input it may have taken from that, and not given out yet.
     const HELD_BYTES_MAX: usize = 0;
+
+    /// Whether it has any such input now.
+    fn holds_input(&mut self) -> bool {
+        false
+    }
 
     /// Reads, and fails only once it has given out all that came before the failure.
     fn poll_input(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -144,10 +147,15 @@ impl<Client: Stream> Socket<Client> {
         self.stream.tcp().map_or(0, tcp::unread_bytes)
     }
 
+    /// Whether anything has come that is not yet a whole request.
+    pub(crate) fn has_more_input(&mut self) -> bool {
+        !self.input.is_empty() || self.stream.holds_input() || self.unread_bytes() > 0
+    }
+
     /// When the last input came, at the latest.
     pub(crate) fn last_arrival(&self) -> Time {
         let age = self.tcp().map_or(Duration::ZERO, tcp::input_age);
-        oncue::now() - age
+        clock::now() - age
     }
 
     pub(crate) fn segments_received(&self) -> Option<u32> {
@@ -209,15 +217,6 @@ impl<Client: Stream> Socket<Client> {
         if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { OUTPUT_BYTES_MAX }
     }
 
-    /// Charges for the output. Says whether there is room to keep it, and none of it has left.
-    pub(crate) fn can_keep_output(&mut self) -> bool {
-        let size = self.account.slack_bytes().clamp(SCARCE_BYTES_MAX, WITHHELD_BYTES_MAX);
-        (1..size).contains(&self.output.len())
-            && self.blocked_since.is_none()
-            && !self.is_deaf
-            && self.output_charge.set(self.output.capacity())
-    }
-
     /// Is ready once all the output has left, or never can.
     pub(crate) fn poll_send(&mut self, context: &mut Context) -> Poll<()> {
         while self.sent_bytes < self.output.len() && !self.is_deaf {
@@ -253,7 +252,7 @@ impl<Client: Stream> Socket<Client> {
     }
 
     fn note_blocked(&mut self) -> Poll<()> {
-        self.blocked_since.get_or_insert_with(oncue::now);
+        self.blocked_since.get_or_insert_with(clock::now);
         self.output_charge.set(self.output.capacity());
         Poll::Pending
     }
