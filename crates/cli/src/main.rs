@@ -15,8 +15,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use commands::{
-    backup, cache, call, cluster, config, doctor, gateway, grpc_gateway, host, keys, secret, serve,
-    shard, top, up, verify,
+    backup, cache, call, cluster, config, doctor, gateway, grpc_gateway, host, keys, names, secret,
+    serve, shard, top, up, verify,
 };
 
 /// It asks for huge pages, and frees another thread's memory without a lock. A page's calls are
@@ -53,6 +53,9 @@ enum Command {
     Call(call::Arguments),
     /// Lists the services that a host runs.
     Services(call::Target),
+    /// Shows a named service's hosts, and sets its shard count.
+    #[command(subcommand)]
+    Names(names::Command),
     /// Checks a server's configuration file, or makes a shard map.
     #[command(subcommand)]
     Config(config::Command),
@@ -103,6 +106,7 @@ fn run(CommandLine { command, as_next_release }: CommandLine) -> anyhow::Result<
         Command::Host(arguments) => host::run(arguments),
         Command::Call(arguments) => call::call(arguments),
         Command::Services(target) => call::services(target),
+        Command::Names(command) => names::run(command),
         Command::Config(command) => config::run(command),
         Command::Secret(command) => secret::run(command),
         Command::Gateway(arguments) => gateway::run(arguments),

@@ -6,12 +6,34 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
-use oncue::{Client, Part, Pool, Shard};
+use oncue::{Client, Part, Pool, Reroute, Shard};
 
+use crate::Error;
+use crate::shards::{hash, shard_at};
 use crate::table::{Listing, Table};
-use crate::{Error, shard_of};
 
 const WAIT_STEP: Duration = Duration::from_millis(10);
+/// A host can hear of a change, and decline a call, this much sooner than a busy caller hears.
+const NEWS_TIME: Duration = Duration::from_millis(250);
+
+/// Whether a service's shard count is about to change.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[cfg_attr(not(feature = "etcd"), expect(dead_code, reason = "a file gives no notice"))]
+pub(crate) enum Outlook {
+    #[default]
+    Steady,
+    /// Hosts of another count are listed, as they are before any change.
+    MayChange,
+    /// Hosts are declining callers, and the next count is not in use yet.
+    Changing,
+}
+
+#[derive(Default)]
+struct View {
+    /// Each shard's replicas, if it has any, and what its calls say that they are for.
+    pools: Vec<Option<(Pool, Part)>>,
+    outlook: Outlook,
+}
 
 /// The hosts of one service, kept up to date. It comes from [`Names::find`](crate::Names::find).
 ///
@@ -22,26 +44,48 @@ pub struct Hosts(Arc<Inner>);
 
 struct Inner {
     service: String,
-    /// Each shard's replicas, if it has any, and what its calls say that they are for.
-    pools: ArcSwap<Vec<Option<(Pool, Part)>>>,
+    view: ArcSwap<View>,
     /// What to tell a caller that finds no host.
     advice: ArcSwap<String>,
 }
 
 impl Hosts {
-    /// The replicas of the shard that holds `key`, by [`shard_of`].
+    /// The replicas of the shard that holds `key`, by [`shard_of`](crate::shard_of).
+    ///
+    /// A call that meets a change of the shard count waits for it, within its deadline, and goes to
+    /// the key's new shard. So use the result only for calls about this key.
     pub fn for_key(&self, key: impl AsRef<[u8]>) -> Result<Shard, Error> {
-        let shards = self.0.pools.load();
-        self.draw(&shards, shard_of(key, shards.len()))
+        self.for_hash(&self.0.view.load(), hash(key.as_ref()))
+    }
+
+    fn for_hash(&self, view: &View, hash: u64) -> Result<Shard, Error> {
+        let part_in = move |view: &View| {
+            view.pools.get(shard_at(hash, view.pools.len()))?.as_ref().map(|it| it.1)
+        };
+        let shard = self.draw(&view.pools, shard_at(hash, view.pools.len()))?;
+        if view.outlook == Outlook::Steady {
+            return Ok(shard);
+        }
+        let (hosts, asked) = (self.clone(), part_in(view));
+        Ok(shard.rerouted_by(move |waited| {
+            let view = hosts.0.view.load();
+            if part_in(&view) != asked {
+                hosts.for_hash(&view, hash).map_or(Reroute::End, Reroute::To)
+            } else if view.outlook == Outlook::Changing || waited < NEWS_TIME {
+                Reroute::Wait
+            } else {
+                Reroute::End
+            }
+        }))
     }
 
     /// The replicas of the shard with this number, for a caller that asks every shard. Read `count`
     /// from [`Hosts::shard_count`] once for them all. It fails if that has changed since, because
     /// the same number then stands for other keys.
     pub fn shard(&self, number: usize, count: usize) -> Result<Shard, Error> {
-        let (shards, service) = (self.0.pools.load(), &self.0.service);
-        match shards.len() {
-            now if now == count || now == 0 => self.draw(&shards, number),
+        let (view, service) = (self.0.view.load(), &self.0.service);
+        match view.pools.len() {
+            now if now == count || now == 0 => self.draw(&view.pools, number),
             now => Err(Error::Invalid(format!(
                 "{service} has {now} shards now, and not {count}; ask each of them anew"
             ))),
@@ -50,21 +94,21 @@ impl Hosts {
 
     /// Replicas of a stateless service. Calls spread over all of them, however many there are.
     pub fn any(&self) -> Result<Shard, Error> {
-        let (shards, service) = (self.0.pools.load(), &self.0.service);
-        match shards.len() {
-            0 | 1 => self.draw(&shards, 0),
+        let (view, service) = (self.0.view.load(), &self.0.service);
+        match view.pools.len() {
+            0 | 1 => self.draw(&view.pools, 0),
             count => Err(Error::Invalid(format!("{service} has {count} shards; call it by key"))),
         }
     }
 
     /// How many shards the service has, or 0 while no host of it has been heard of.
     pub fn shard_count(&self) -> usize {
-        self.0.pools.load().len()
+        self.0.view.load().pools.len()
     }
 
     /// The hosts that calls may go to now, in order.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        let shards = self.0.pools.load();
+        let shards = &self.0.view.load().pools;
         let mut addresses = Vec::from_iter(shards.iter().flatten().flat_map(|it| it.0.addresses()));
         addresses.sort_unstable();
         addresses.dedup();
@@ -75,9 +119,8 @@ impl Hosts {
     pub fn wait_until_whole(&self, limit: Duration) -> Result<(), Error> {
         let started = Instant::now();
         loop {
-            let shards = self.0.pools.load_full();
-            let whole =
-                (0..shards.len().max(1)).try_for_each(|it| self.draw(&shards, it).map(drop));
+            let shards = &self.0.view.load_full().pools;
+            let whole = (0..shards.len().max(1)).try_for_each(|it| self.draw(shards, it).map(drop));
             if whole.is_ok() || started.elapsed() >= limit {
                 return whole;
             }
@@ -114,8 +157,8 @@ pub(crate) struct Feed {
     hosts: Weak<Inner>,
     client: Client,
     table: Table,
-    /// How many changes in the number of shards its calls say that they have heard of.
-    changes: u32,
+    /// That of the shard count's setting, which its calls carry.
+    rank: u32,
     usual_advice: String,
     /// Whether hosts are listed by others, so that a stateless one need not announce itself.
     is_listed: bool,
@@ -130,15 +173,15 @@ impl Feed {
         advice: String,
         is_listed: bool,
     ) -> (Self, Hosts) {
-        let (pools, shown) = (ArcSwap::default(), ArcSwap::from_pointee(advice.clone()));
-        let inner = Arc::new(Inner { service: service.into(), pools, advice: shown });
+        let (view, shown) = (ArcSwap::default(), ArcSwap::from_pointee(advice.clone()));
+        let inner = Arc::new(Inner { service: service.into(), view, advice: shown });
         let (hosts, client, table) = (Arc::downgrade(&inner), client.clone(), Table::default());
         (
             Self {
                 hosts,
                 client,
                 table,
-                changes: 0,
+                rank: 0,
                 usual_advice: advice,
                 is_listed,
                 is_troubled: false,
@@ -152,31 +195,31 @@ impl Feed {
     }
 
     /// Takes all that the source says now. It fails if that has hosts, and none can be called.
-    /// `agreed` is the number of shards that all callers are to use, if the source names one, and
-    /// how often that has changed.
+    /// `agreed` is the shard count that all callers are to use, with its rank, if the source has one.
     pub(crate) fn update(
         &mut self,
         mut listing: Listing,
         agreed: Option<(usize, u32)>,
+        outlook: Outlook,
     ) -> Result<(), String> {
         // A DNS name often has addresses of both IP versions, and a host speaks only one.
         let mut refusal = None;
         listing
             .retain(|&host, _| self.client.shard(&[host]).map_err(|it| refusal = Some(it)).is_ok());
-        let (count, changes) = agreed.unzip();
-        let (next, changes) = (self.table.after(&listing, count), changes.unwrap_or(0));
-        let is_new = next != self.table || changes != self.changes;
-        if let Some(hosts) = self.hosts.upgrade().filter(|_| is_new) {
+        let (count, rank) = agreed.unzip();
+        let (next, rank) = (self.table.after(&listing, count), rank.unwrap_or(0));
+        let Some(hosts) = self.hosts.upgrade() else { return Ok(()) };
+        if next != self.table || rank != self.rank || outlook != hosts.view.load().outlook {
             // The old pools live until the new are made, so what is known of each host is kept.
             let pools = next.0.iter().zip(0..).map(|(replicas, number)| {
                 let part = Part::new(&hosts.service, next.0.len() as u32, number);
                 let is_plain = self.is_listed && next.0.len() == 1;
                 let part = if is_plain { part.or_unannounced() } else { part };
-                Some((self.client.pool(replicas).ok()?, part.after_changes(changes)))
+                Some((self.client.pool(replicas).ok()?, part.after_changes(rank)))
             });
-            hosts.pools.store(Arc::new(pools.collect()));
+            hosts.view.store(Arc::new(View { pools: pools.collect(), outlook }));
             tracing::debug!("using {:?}", Hosts(hosts));
-            (self.table, self.changes) = (next, changes);
+            (self.table, self.rank) = (next, rank);
         }
         refusal.filter(|_| listing.is_empty()).map_or(Ok(()), |error| Err(error.to_string()))
     }

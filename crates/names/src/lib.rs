@@ -22,7 +22,8 @@
 //! # Ok(()) }
 //! ```
 //!
-//! etcd needs the `etcd` feature. `docs/names.md` has the rest.
+//! etcd needs the `etcd` feature. There a service of several shards has no callers until an
+//! operator has run `oncue names set-shard-count`. `docs/names.md` has the rest.
 
 #[cfg_attr(feature = "etcd", path = "etcd/mod.rs")]
 #[cfg_attr(not(feature = "etcd"), path = "etcd/absent.rs")]
@@ -34,6 +35,8 @@ mod resolver;
 mod shards;
 mod table;
 
+#[cfg(feature = "etcd")]
+pub use etcd::{GENERATION_MAX, ListedHost, Setting, Status};
 pub use hosts::Hosts;
 pub use names::{Announcement, Names};
 pub use shards::{SHARDS_MAX, Shards, shard_of};
@@ -48,6 +51,9 @@ pub enum Error {
     /// No host is known for this call yet. One may be later.
     #[error("{0}")]
     NoHost(String),
+    /// etcd or a host did not answer in time. It is safe to try again.
+    #[error("{0}")]
+    Unfinished(String),
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {

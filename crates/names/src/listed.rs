@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use oncue_etcd::EtcdEntry;
 use serde::Deserialize;
 
-use crate::hosts::Feed;
+use crate::hosts::{Feed, Outlook};
 use crate::resolver::Resolver;
 use crate::table::Listing;
 use crate::{Error, Shards};
@@ -106,7 +106,7 @@ impl Follower {
         let read = self.read();
         let names = self.shards.iter().flatten().collect();
         let resolved = self.resolver.look(names, Instant::now() + dns_wait);
-        let updated = self.feed.update(self.listing(), None);
+        let updated = self.feed.update(self.listing(), None, Outlook::Steady);
         self.feed.report(read.and(resolved).and(updated));
     }
 

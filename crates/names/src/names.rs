@@ -51,9 +51,6 @@ impl Names {
     ///
     /// It blocks for one look at the source. A service that has no host yet is no error, and nor is
     /// a source that is down: the result says so when it is asked for a shard.
-    ///
-    /// If etcd has only just heard of a sharded service, it blocks for up to 5 s more, in case etcd
-    /// has lost hosts that divide the keys differently.
     pub fn find(&self, service: &str, client: &Client) -> Result<Hosts, Error> {
         check_name(service)?;
         let advice = match &self.0 {
@@ -96,9 +93,44 @@ impl Names {
     }
 }
 
+#[cfg(feature = "etcd")]
+impl Names {
+    /// Reads a service's shard count and hosts from etcd.
+    pub fn status(&self, service: &str) -> Result<crate::Status, Error> {
+        self.registry(service)?.status(service)
+    }
+
+    /// Has all of a service's callers use `count` shards, as `oncue names set-shard-count` does.
+    /// Every one of those shards must have a listed host.
+    ///
+    /// `generation` orders a service's counts, so each change needs a higher one than any before.
+    /// Keep it with the deployment's files, since an etcd that has lost its keys cannot supply it.
+    ///
+    /// It blocks until callers are told to switch, or it has waited for `limit`. `on_wait` is told
+    /// again and again what it is waiting for. It is safe to repeat, however it has ended.
+    pub fn set_shard_count(
+        &self,
+        service: &str,
+        (count, generation): (usize, u32),
+        limit: std::time::Duration,
+        on_wait: impl FnMut(&str),
+    ) -> Result<(), Error> {
+        self.registry(service)?.set_shard_count(service, (count, generation), limit, on_wait)
+    }
+
+    fn registry(&self, service: &str) -> Result<&Registry, Error> {
+        check_name(service)?;
+        match &self.0 {
+            Source::Etcd(registry) => Ok(registry),
+            Source::Listed(_) => Err(Error::Invalid(
+                "these names are not in etcd; a file's own entry gives a service's shards".into(),
+            )),
+        }
+    }
+}
+
 /// A host's word that it serves some shards. Drop it before the host drains, to withdraw that.
-/// Dropping waits for etcd until that has been silent for a second, and for callers to be moved if
-/// another number of shards is waiting, which can take 20 s more just after etcd has lost its keys.
+/// Dropping makes one try to tell etcd, and waits for that for about 10 s at most.
 /// The host goes on answering for those shards until it stops, or announces others. A new host at
 /// its address declines them until it has announced them.
 #[must_use = "dropping an announcement withdraws it"]

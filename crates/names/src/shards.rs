@@ -12,7 +12,15 @@ pub const SHARDS_MAX: usize = 1 << 16;
 /// The shard, out of `shard_count`, that holds `key`. It is the same on every machine and in every
 /// release, and the same as the store's.
 pub fn shard_of(key: impl AsRef<[u8]>, shard_count: usize) -> usize {
-    ((u128::from(xxhash_rust::xxh3::xxh3_64(key.as_ref())) * shard_count as u128) >> 64) as usize
+    shard_at(hash(key.as_ref()), shard_count)
+}
+
+pub(crate) fn hash(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
+pub(crate) fn shard_at(hash: u64, shard_count: usize) -> usize {
+    ((u128::from(hash) * shard_count as u128) >> 64) as usize
 }
 
 /// The shards of a service that one host serves.
@@ -31,6 +39,16 @@ impl Shards {
     /// The service has `count` shards, numbered from 0, and the host has those in `served`.
     pub fn of(count: usize, served: impl IntoIterator<Item = usize>) -> Self {
         Self { count, served: served.into_iter().collect() }
+    }
+
+    /// How many shards the service has.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Those that the host has, in order.
+    pub fn served(&self) -> impl Iterator<Item = usize> {
+        self.served.iter().copied()
     }
 
     /// Whether `key` belongs to one of them.

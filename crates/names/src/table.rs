@@ -1,6 +1,6 @@
 //! From what the hosts say of themselves to the replicas of each shard.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use crate::Shards;
@@ -17,7 +17,9 @@ impl Table {
     /// answer and nothing else can. Those that are now said to serve other shards do not stay.
     pub(crate) fn after(&self, listing: &Listing, agreed: Option<usize>) -> Self {
         let agreed = agreed.filter(|_| !(self.0.is_empty() && listing.is_empty()));
-        let count = agreed.or_else(|| best_count(listing, self.0.len())).unwrap_or(self.0.len());
+        // A file or DNS gives all its hosts one count.
+        let listed = listing.values().next().map(|shards| shards.count);
+        let count = agreed.or(listed).unwrap_or(self.0.len());
         let mut next = Self::of(listing, count);
         if next.0.len() == self.0.len() {
             let is_unlisted = |host: &&_| listing.get(host).is_none_or(|it| it.served.is_empty());
@@ -28,35 +30,13 @@ impl Table {
         next
     }
 
-    fn of(listing: &Listing, count: usize) -> Self {
+    pub(crate) fn of(listing: &Listing, count: usize) -> Self {
         let mut table = vec![Vec::new(); count];
         for (&host, shards) in listing.iter().filter(|(_, shards)| shards.count == count) {
             shards.served.iter().for_each(|&shard| table[shard].push(host));
         }
         Self(table)
     }
-
-    /// The part of the keys that has a replica, in parts of 2³².
-    fn share_served(&self) -> u64 {
-        let served = self.0.iter().filter(|replicas| !replicas.is_empty()).count() as u64;
-        (served << 32) / self.0.len() as u64
-    }
-}
-
-/// The number of shards to use. Hosts that divide the keys differently are never mixed, and the
-/// `current` division stays until another has fewer gaps. `None` if no host is listed.
-pub(crate) fn best_count(listing: &Listing, current: usize) -> Option<usize> {
-    let counts: BTreeSet<_> = listing.values().map(|shards| shards.count).collect();
-    let rank = |&count: &usize| (Table::of(listing, count).share_served(), count == current);
-    counts.into_iter().max_by_key(rank)
-}
-
-/// The numbers of shards at which every shard has a host.
-#[cfg(feature = "etcd")]
-pub(crate) fn whole_counts(listing: &Listing) -> BTreeSet<usize> {
-    let mut counts: BTreeSet<_> = listing.values().map(|shards| shards.count).collect();
-    counts.retain(|&count| !Table::of(listing, count).0.iter().any(Vec::is_empty));
-    counts
 }
 
 #[cfg(test)]
@@ -80,15 +60,5 @@ mod tests {
         assert_eq!(after(table, &[]), [vec![1, 2], vec![2]]);
         assert_eq!(after(table, &[(1, 2, &[0])]), [[1], [2]]);
         assert_eq!(after(table, &[(2, 2, &[0])]), [vec![2], vec![]]);
-    }
-
-    #[test]
-    fn callers_take_up_another_number_of_shards_only_when_it_has_fewer_gaps() {
-        let table = &mut Table::default();
-        assert_eq!(after(table, &[(1, 1, &[0])]), [[1]]);
-        assert_eq!(after(table, &[(1, 1, &[0]), (2, 2, &[0])]), [[1]]);
-        assert_eq!(after(table, &[(1, 1, &[0]), (2, 2, &[0]), (3, 2, &[1])]), [[1]]);
-        assert_eq!(after(table, &[(1, 1, &[]), (2, 2, &[0]), (3, 2, &[1])]), [[2], [3]]);
-        assert_eq!(after(table, &[(2, 2, &[0]), (3, 2, &[1]), (4, 1, &[0])]), [[2], [3]]);
     }
 }

@@ -41,8 +41,8 @@ pub use attachment::Attachment;
 #[doc(hidden)]
 pub use client::Messenger;
 pub use client::{
-    Answering, Client, Decode, Drafter, Endpoint, FanOut, Handle, Page, Pending, Pool, Resolver,
-    Reviewer, Shard, Step, Timed,
+    Answering, Client, Decode, Drafter, Endpoint, FanOut, Handle, Page, Pending, Pool, Reroute,
+    Resolver, Reviewer, Shard, Step, Timed,
 };
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};

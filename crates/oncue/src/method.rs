@@ -67,6 +67,12 @@ impl<Request, Response> Method<Request, Response> {
         }
         self.id
     }
+
+    /// The same method, for a request that is already encoded.
+    pub(crate) fn as_raw(&self) -> RawMethod {
+        let Self { service, name, id, is_write, .. } = *self;
+        Method { service, name, id, is_write, request: Codec::RAW, response: Codec::RAW }
+    }
 }
 
 impl<Request, Response> Method<Request, Response>

@@ -13,6 +13,7 @@ pub(crate) mod host;
 pub(crate) mod keys;
 #[cfg(feature = "lab")]
 pub(crate) mod lab;
+pub(crate) mod names;
 pub(crate) mod secret;
 pub(crate) mod serve;
 pub(crate) mod shard;

@@ -21,6 +21,7 @@ mod logs;
 mod memory;
 mod meta;
 mod mixed;
+mod names;
 mod noreply;
 mod outage;
 mod pipelines;

@@ -1,30 +1,20 @@
-//! Keeping a host's key in etcd.
+//! Keeping a host's key in etcd, and the host's part in keeping its service's [`Record`].
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
 
 use oncue::Serving;
-use oncue_etcd::Etcd;
 use oncue_etcd::api::{Client, Compare, Event, KeyValue, Keys, Status, Step, Txn};
 
-use super::division::{self, Division, Occasion};
-use super::follow::shards;
 use super::keeper::{Keeper, own_leases};
-use super::record;
+use super::keys::{HostValue, Stored, record_key, survey};
+use super::record::Record;
 use super::watcher::{Listener, Subscription};
 use super::{LEASE_TIME, Lease, Registry};
 use crate::{Error, Shards};
-
-/// A host that has left a gap looks so often whether callers have been moved, before it drains.
-/// That takes half a second, and longer at a slow etcd, as a roll call does.
-const ROLL_CALL_LOOKS: u32 = 40;
-/// The process's lease is not renewed meanwhile.
-const ROLL_CALL_TIME_MAX: Duration = Duration::from_secs(5);
-const ROLL_CALL_STEP: Duration = Duration::from_millis(12);
 
 impl Registry {
     pub(crate) fn announce(
@@ -34,47 +24,50 @@ impl Registry {
         shards: Shards,
         serving: Weak<Serving>,
     ) -> Result<Lease, Error> {
-        let (folder, is_in_doubt) = (self.folder(service), Arc::default());
-        let keys = [format!("{folder}/{address}"), format!("{folder}/{}", record::KEY)];
-        let is_on_call = Arc::default();
+        let (folder, doubt) = (self.folder(service), Arc::default());
+        let keys = [format!("{folder}/{address}"), record_key(&folder)];
         let lease = self.keeper.add(Entry {
             key: keys[0].clone(),
             folder,
             shards,
             serving,
-            is_in_doubt: Arc::clone(&is_in_doubt),
-            is_on_call: Arc::clone(&is_on_call),
-            answered: Cell::default(),
+            doubt: Arc::clone(&doubt),
             checked_on: Cell::default(),
             has_written: Cell::default(),
-            division: RefCell::default(),
+            known: Cell::default(),
         });
-        for (key, on_call) in keys.into_iter().zip([None, Some((is_on_call, self.keeper.clone()))])
-        {
-            let alarm = Alarm { is_in_doubt: Arc::downgrade(&is_in_doubt), on_call };
+        for (key, keeper) in keys.into_iter().zip([None, Some(self.keeper.clone())]) {
+            let alarm = Alarm { doubt: Arc::downgrade(&doubt), keeper };
             self.watcher.add(Subscription::new(Keys::one(key), alarm))?;
         }
         Ok(lease)
     }
 }
 
-/// Has an entry checked at the next renewal. Callers have heard of a new division by then, so no
-/// host declines one that is only a moment behind.
+/// What has happened since an entry's last check began.
+#[derive(Default)]
+struct Doubt {
+    has_changed: AtomicBool,
+    has_hastened_keeper: AtomicBool,
+}
+
+/// Has an entry checked at the next renewal.
 struct Alarm {
-    is_in_doubt: Weak<AtomicBool>,
-    /// A host that is waiting to be used is checked at once, since this may be a roll call.
-    on_call: Option<(Arc<AtomicBool>, Keeper)>,
+    doubt: Weak<Doubt>,
+    /// To bring that renewal forward, since calls may be waiting for this host to acknowledge.
+    keeper: Option<Keeper>,
 }
 
 impl Listener for Alarm {
     fn is_wanted(&self) -> bool {
-        self.is_in_doubt.strong_count() > 0
+        self.doubt.strong_count() > 0
     }
 
     fn replace(&mut self, _: &[KeyValue]) {
-        self.is_in_doubt.upgrade().inspect(|is_in_doubt| is_in_doubt.store(true, SeqCst));
-        if let Some((is_on_call, keeper)) = &self.on_call
-            && is_on_call.swap(false, SeqCst)
+        let Some(doubt) = self.doubt.upgrade() else { return };
+        doubt.has_changed.store(true, SeqCst);
+        if let Some(keeper) = &self.keeper
+            && !doubt.has_hastened_keeper.swap(true, SeqCst)
         {
             keeper.hasten();
         }
@@ -88,145 +81,117 @@ impl Listener for Alarm {
 /// One announcement.
 pub(super) struct Entry {
     pub(super) key: String,
-    folder: String,
+    pub(super) folder: String,
     shards: Shards,
     /// It ends with the announcement, which this may outlast for as long as etcd is silent.
     serving: Weak<Serving>,
-    /// Its key, or that of the division, has changed since the last check began.
-    is_in_doubt: Arc<AtomicBool>,
-    /// Its division is not in use, and it has not hastened the keeper since its last check.
-    is_on_call: Arc<AtomicBool>,
-    /// The open roll call, if it has answered that.
-    answered: Cell<Option<i64>>,
+    doubt: Arc<Doubt>,
     /// The process's lease at the last check, if that succeeded.
     checked_on: Cell<Option<i64>>,
     /// Until then, another's key at this address is that of a host which had it earlier.
     has_written: Cell<bool>,
-    division: RefCell<Division>,
+    /// All that it has heard. Until it first hears, it answers any caller of its own count, so that
+    /// a host can restart while etcd is down.
+    known: Cell<Record>,
 }
 
 impl Entry {
     pub(super) fn doubt(&self) {
-        self.is_in_doubt.store(true, SeqCst);
+        self.doubt.has_hastened_keeper.store(false, SeqCst);
+        self.doubt.has_changed.store(true, SeqCst);
     }
 
-    /// etcd has just renewed the lease.
-    pub(super) fn note_contact(&self) {
-        self.division.borrow_mut().note_contact(Instant::now());
+    pub(super) fn known(&self) -> Record {
+        self.known.get()
     }
 
     pub(super) fn needs_check(&self, lease: i64) -> bool {
-        self.is_in_doubt.load(SeqCst)
+        self.doubt.has_changed.load(SeqCst)
             || self.checked_on.get() != Some(lease)
-            || self.division.borrow().needs_look(Instant::now())
+            || self.known().next.is_some()
     }
 
-    /// Replaces a key that has been deleted or overwritten, and learns which division is in use.
+    /// Has the host decline the callers that `record` has put out of date.
+    pub(super) fn hear(&self, record: Record) {
+        self.known.set(self.known().merge(record));
+        let rank_min = self.known().rank_min(self.shards.count);
+        self.serving.upgrade().inspect(|serving| serving.require_changes(rank_min));
+    }
+
+    /// Learns the record, and writes this host's key if that is gone, wrong or out of date. `kin`
+    /// are all the process's announcements of this service. One that this has replaced may still
+    /// be answering, so the acknowledgement must hold for that too.
     pub(super) async fn check(
         &self,
         client: &Client,
         lease: i64,
-        is_new: bool,
+        kin: &[&Self],
     ) -> Result<(), Status> {
-        self.note_if_on_call();
-        self.is_in_doubt.store(false, SeqCst);
+        self.doubt.has_hastened_keeper.store(false, SeqCst);
+        self.doubt.has_changed.store(false, SeqCst);
         self.checked_on.set(None);
-        let found = client.get(Keys::one(&self.key)).await?;
-        if self.has_written.get() && found.pairs.iter().any(|it| self.is_sound(it, lease)) {
-            self.settle(client, Occasion::Routine).await?;
-        } else {
-            // The first look keeps callers with the division that was here before this host.
-            self.settle(client, Occasion::Returning).await?;
-            let write = Step::put(&self.key, encode(&self.shards), Some(lease));
-            client.txn(Txn::new([], [write])).await?;
-            let replaced = found.pairs.iter().find_map(shards).map(|it| it.count);
-            let replaced = replaced.filter(|&count| count != self.shards.count);
-            let occasion = if is_new { Occasion::Change { replaced } } else { Occasion::Returning };
-            self.settle(client, occasion).await?;
-            self.has_written.set(true);
-        }
-        self.answer_roll_call(client, lease).await?;
+        while !self.try_check(client, lease, kin).await? {}
         self.checked_on.set(Some(lease));
-        if let Some(serving) = self.serving.upgrade() {
-            // A caller that cannot reach etcd may still use a division that the others have left.
-            serving.require_changes(self.division.borrow().changes_needed(self.shards.count));
-        }
         Ok(())
     }
 
-    fn note_if_on_call(&self) {
-        self.is_on_call.store(self.division.borrow().is_other_than(self.shards.count), SeqCst);
-    }
-
-    /// The host whose answer makes its division whole moves the callers there.
-    async fn answer_roll_call(&self, client: &Client, lease: i64) -> Result<(), Status> {
-        let roll_call = self.division.borrow().to_answer(self.shards.count);
-        if roll_call.is_some() && roll_call != self.answered.get() {
-            let write = Step::put(&self.key, encode(&self.shards), Some(lease));
-            client.txn(Txn::new(Compare::lease_in(&self.key, own_leases(lease)), [write])).await?;
-            self.settle(client, Occasion::Routine).await?;
+    /// Returns false if the record has changed meanwhile.
+    async fn try_check(&self, client: &Client, lease: i64, kin: &[&Self]) -> Result<bool, Status> {
+        let own = client.get(Keys::one(&self.key)).await?.pairs.pop();
+        let stored = self.exchange_record(client, kin).await?;
+        let acknowledged = Some(self.known().latest());
+        let value = HostValue { shards: self.shards.clone(), acknowledged };
+        let is_sound = |pair: KeyValue| match (HostValue::of(&pair), pair.lease) {
+            (None, _) | (_, 0) => false,
+            (Some(found), its) if its == lease => found == value && stored.is_answered_by(&pair),
+            // A later announcement of this address is left alone, or the two would take turns.
+            (Some(found), its) => {
+                !own_leases(lease).contains(&its) && !found.shards.served.is_empty()
+            }
+        };
+        if !(self.has_written.get() && own.is_some_and(is_sound)) {
+            // Listed without the record, a host of one shard would pass for a new service.
+            let write = Step::put(&self.key, value.encode(), Some(lease));
+            let is_written = stored.if_unchanged(client, &self.folder, write).await?;
+            self.has_written.set(self.has_written.get() || is_written);
+            return Ok(is_written);
         }
-        self.answered.set(roll_call);
-        Ok(())
+        if self.known().next.is_some() {
+            // The command may have been interrupted, and no caller is answered until this is done.
+            let (stored, status) = survey(client, &self.folder).await?;
+            if let Some(record) = status.switched() {
+                stored.replace(client, &self.folder, record).await?;
+            }
+        }
+        Ok(true)
     }
 
-    /// A later announcement of this address is left alone, or the two would take turns.
-    fn is_sound(&self, pair: &KeyValue, lease: i64) -> bool {
-        shards(pair).is_some_and(|shards| match pair.lease {
-            0 => false,
-            its_lease if its_lease == lease => shards == self.shards,
-            other => !own_leases(lease).contains(&other) && !shards.served.is_empty(),
-        })
-    }
-
-    /// Whether it might leave a gap that the waiting hosts cannot fill yet.
-    pub(super) async fn must_stay(
-        &self,
-        client: &Client,
-        has_stayed: bool,
-    ) -> Result<bool, Status> {
-        let known = self.division.borrow().agreed;
-        division::is_change_held(client, (&self.folder, self.shards.count), known, has_stayed).await
+    /// Leaves etcd and the process each knowing all that the other does.
+    async fn exchange_record(&self, client: &Client, kin: &[&Self]) -> Result<Stored, Status> {
+        loop {
+            let stored =
+                Stored::among(&client.get(Keys::one(record_key(&self.folder))).await?.pairs);
+            let known = kin.iter().map(|it| it.known()).fold(stored.record(), Record::merge);
+            kin.iter().for_each(|it| it.hear(known));
+            if known == stored.record() {
+                return Ok(stored);
+            }
+            stored.replace(client, &self.folder, known).await?;
+        }
     }
 
     /// A key that vanishes may only have lost its lease, so callers are slow to believe that. A
     /// host that leaves says instead that it serves nothing, and lets that run out. It says nothing
     /// over a later announcement of its address, which is on another process's lease.
     pub(super) async fn withdraw(&self, client: &Client, held: i64) -> Result<(), Status> {
-        let nothing = encode(&Shards::of(self.shards.count, []));
-        let write =
-            Step::put(&self.key, nothing, Some(client.grant_lease(None, LEASE_TIME).await?));
+        let nothing = HostValue { shards: Shards::of(self.shards.count, []), acknowledged: None };
+        let lease = client.grant_lease(None, LEASE_TIME).await?;
+        let write = Step::put(&self.key, nothing.encode(), Some(lease));
         let write_if_on = |leases| Txn::new(Compare::lease_in(&self.key, leases), [write.clone()]);
         // A key that is gone counts as having no lease.
         let otherwise = vec![Step::txn(write_if_on(0..1))];
         client.txn(Txn { otherwise, ..write_if_on(own_leases(held)) }).await?;
-        self.settle(client, Occasion::Leaving).await
+        // This may be the last host that knows what an emptied etcd has lost.
+        self.exchange_record(client, &[self]).await.map(drop)
     }
-
-    /// Returns when the roll call that a withdrawal found or made has ended, or has had its time.
-    pub(super) fn await_roll_call(&self, etcd: &Etcd, on_answer: impl Fn()) {
-        let (key, since) = (format!("{}/{}", self.folder, record::KEY), Instant::now());
-        let mut roll_call = self.division.borrow().roll_call;
-        for _ in 0..ROLL_CALL_LOOKS {
-            if roll_call.is_none() || since.elapsed() > ROLL_CALL_TIME_MAX {
-                break;
-            }
-            on_answer();
-            std::thread::sleep(ROLL_CALL_STEP);
-            let found = etcd.call(async |client| client.get(Keys::one(&key)).await);
-            roll_call = found.ok().and_then(|it| it.pairs.iter().find_map(record::roll_call));
-        }
-    }
-
-    async fn settle(&self, client: &Client, occasion: Occasion) -> Result<(), Status> {
-        let mut division = self.division.borrow().clone();
-        let result = division.settle(client, (&self.folder, self.shards.count), occasion).await;
-        self.division.replace(division);
-        self.note_if_on_call();
-        result
-    }
-}
-
-fn encode(shards: &Shards) -> String {
-    toml::to_string(shards).expect("shards are plain numbers")
 }

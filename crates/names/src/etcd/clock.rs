@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use super::RENEWAL_WAIT_MAX;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Clock {
     /// When etcd last answered, in real time.
     heard_at: Option<Instant>,
     /// What this clock showed then.
-    pub(super) time: Option<Instant>,
+    time: Option<Instant>,
 }
 
 impl Clock {

@@ -1,44 +1,27 @@
 //! Keeping up with a service's keys.
 
-use std::net::SocketAddr;
-use std::sync::mpsc::{self, SyncSender};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use oncue_etcd::api::{Event, KeyValue, Keys};
 
 use super::Registry;
 use super::clock::Clock;
 use super::heard::Heard;
-use super::record::{self, Agreed, KEY, NEW_KEY, RETURN_TIME, is_named};
-use super::told::Told;
+use super::keys::{HostValue, Stored, host, is_record};
+use super::record::{Record, Setting};
 use super::watcher::{Listener, Subscription};
-use crate::hosts::Feed;
-use crate::{Error, Shards};
-
-/// In case etcd fails while the key that new callers wait for is there.
-const WAIT_MAX: Duration = RETURN_TIME.saturating_mul(2);
+use crate::Error;
+use crate::hosts::{Feed, Outlook};
+use crate::table::Listing;
 
 impl Registry {
     /// Lists the keys before it returns, and then watches them for as long as `feed` is wanted.
     pub(crate) fn follow(&self, service: &str, feed: Feed) -> Result<(), Error> {
-        let (clock, heard, told) = Default::default();
-        let (waiter, wait) = mpsc::sync_channel(0);
-        let follower = Follower {
-            feed,
-            clock,
-            heard,
-            told,
-            found: None,
-            published: None,
-            is_new: false,
-            first_listed_at: None,
-            waiter: Some(waiter),
-        };
+        let (clock, heard, found, known) = Default::default();
+        let follower = Follower { feed, clock, heard, found, known, published: None };
         let mut subscription = Subscription::new(Keys::under(&self.folder(service)), follower);
         subscription.list(&self.watcher.etcd);
-        self.watcher.add(subscription)?;
-        let _ = wait.recv_timeout(WAIT_MAX);
-        Ok(())
+        self.watcher.add(subscription)
     }
 }
 
@@ -46,38 +29,57 @@ struct Follower {
     feed: Feed,
     clock: Clock,
     heard: Heard,
-    told: Told,
-    /// The division that etcd has now.
-    found: Option<Agreed>,
+    /// What etcd has now.
+    found: Record,
+    /// The highest setting that has been in use.
+    known: Setting,
     /// What the feed made of the keys, unless they have changed since.
     published: Option<Result<(), String>>,
-    /// Whether etcd has the [`NEW_KEY`].
-    is_new: bool,
-    first_listed_at: Option<Instant>,
-    /// [`Registry::follow`] returns when this is dropped.
-    waiter: Option<SyncSender<()>>,
 }
 
 impl Follower {
-    /// Whether etcd may just have lost a division that other callers use, and this has not seen.
-    fn must_wait(&self) -> bool {
-        self.is_new
-            && self.told.agreed.is_none()
-            && self.found.is_some_and(|it| it.changes == 0)
-            && self.first_listed_at.is_some_and(|at| at.elapsed() < WAIT_MAX)
-    }
-
     fn take(&mut self, Event { is_deletion, pair }: &Event) -> Option<()> {
-        if is_named(pair, KEY) {
-            self.found = record::agreed(pair);
-        } else if is_named(pair, NEW_KEY) {
-            self.is_new = !is_deletion;
+        if is_record(pair) {
+            self.find(Record::decode(&pair.value));
         } else if *is_deletion {
             self.heard.lapse(self.clock.tick(Instant::now()), host(pair)?);
         } else {
-            self.heard.announce(host(pair)?, shards(pair)?);
+            self.heard.announce(host(pair)?, HostValue::of(pair)?.shards);
         }
         Some(())
+    }
+
+    fn find(&mut self, record: Record) {
+        (self.found, self.known) = (record, self.known.max(record.in_use));
+    }
+
+    fn publish(&mut self, listing: Listing) -> Result<(), String> {
+        let (count, rank) = (self.known.count(), self.known.rank());
+        let serving = || listing.values().filter(|it| !it.served.is_empty()).map(|it| it.count);
+        let other = serving().find(|&it| it != count);
+        let outlook = match (self.found.next, other) {
+            (Some(next), _) if next > self.known => Outlook::Changing,
+            (_, Some(_)) => Outlook::MayChange,
+            _ => Outlook::Steady,
+        };
+        let is_waiting = self.known == Setting::default() && serving().all(|it| it != count);
+        if let Some(other) = other.filter(|_| is_waiting) {
+            return Err(format!(
+                "its hosts have {other} shards, but etcd has no shard count for it; run `oncue \
+                 names set-shard-count`"
+            ));
+        }
+        self.feed.update(listing, Some((count, rank)), outlook)?;
+        let generations = [self.found.in_use, self.known].map(Setting::generation);
+        match generations {
+            [found, known] if (1..known).contains(&found) && self.found.in_use.count() != count => {
+                Err(format!(
+                    "etcd has gone back from generation {known} of its shard count to {found}; if \
+                     that lasts, run `oncue names set-shard-count` with a higher one"
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -87,11 +89,9 @@ impl Listener for Follower {
     }
 
     fn replace(&mut self, pairs: &[KeyValue]) {
-        let hosts = pairs.iter().filter_map(|it| Some((host(it)?, shards(it)?)));
+        let hosts = pairs.iter().filter_map(|it| Some((host(it)?, HostValue::of(it)?.shards)));
         self.heard.replace(self.clock.tick(Instant::now()), hosts.collect());
-        self.found = pairs.iter().find_map(record::agreed);
-        self.is_new = pairs.iter().any(|it| is_named(it, NEW_KEY));
-        self.first_listed_at.get_or_insert_with(Instant::now);
+        self.find(Stored::among(pairs).record());
         self.published = None;
     }
 
@@ -101,34 +101,17 @@ impl Listener for Follower {
     }
 
     fn conclude(&mut self, result: Result<(), &oncue_etcd::Error>) {
-        if result.is_ok() && self.must_wait() {
-            return;
-        }
-        self.waiter = None;
         if let Err(error) = result {
             self.clock.stop();
             return self.feed.report(Err(format!("cannot use etcd: {error}")));
         }
         let now = self.clock.tick(Instant::now());
         // What etcd no longer has is given up only as time passes.
-        if self.heard.has_any_lapsed() || self.told.agreed != self.found {
-            self.published = None;
-        }
-        let result = self.published.get_or_insert_with(|| {
+        let result = self.published.take().filter(|_| !self.heard.has_any_lapsed());
+        let result = result.unwrap_or_else(|| {
             let listing = self.heard.listing(now);
-            self.told.hear(now, (&listing, self.found));
-            let agreed = self.told.agreed.map(|it| (it.count, it.changes));
-            self.feed.update(listing, agreed)
+            self.publish(listing)
         });
-        self.feed.report(result.clone());
+        self.feed.report(self.published.insert(result).clone());
     }
-}
-
-pub(super) fn host(pair: &KeyValue) -> Option<SocketAddr> {
-    str::from_utf8(&pair.key).ok()?.rsplit('/').next()?.parse().ok()
-}
-
-/// A value that no host wrote is passed over, so that one bad key cannot hide the others.
-pub(super) fn shards(pair: &KeyValue) -> Option<Shards> {
-    toml::from_slice(&pair.value).ok().filter(|shards: &Shards| shards.check().is_ok())
 }

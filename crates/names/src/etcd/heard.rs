@@ -12,7 +12,7 @@ use super::LEASE_TIME;
 use crate::Shards;
 use crate::table::Listing;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Heard {
     hosts: Listing,
     /// For each of those whose key is gone, since when it could have been announced again.

@@ -16,17 +16,11 @@ use super::watcher::Watcher;
 use super::{LEASE_TIME, renewal_wait, retry_wait};
 use crate::Error;
 
-/// A host that is stopping waits until etcd has been silent for this long, which outlasts an
-/// election or a restart. If it leaves without a word, callers wait out its lease, and then its
-/// time to return. This counts from etcd's last answer, so a process waits once in an outage.
+/// A withdrawal waits its turn while the thread is busy with a slow etcd, but not once etcd has
+/// been silent for this long. So a process with many announcements waits once in an outage.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Later in an outage a withdrawal still gets this long, since etcd may be back.
 const WITHDRAW_TIME: Duration = Duration::from_secs(1);
-/// One that must stay asks again so often, which also shows that etcd is not silent.
-const STAY_STEP: Duration = Duration::from_millis(250);
-/// What it waits for is on a lease, which begins anew if etcd restarts, elects or is emptied. This
-/// allows for two, and an outage between them.
-const STAY_TIME_MAX: Duration = LEASE_TIME.saturating_mul(3);
 
 /// A process's leases have IDs from one block of this size, so that it knows its earlier ones.
 const LEASE_BLOCK: i64 = 1 << 20;
@@ -45,7 +39,7 @@ enum Order {
 
 /// The thread closes an order's channel once it has carried that out. An entry has only two orders,
 /// and the first is waited for, and it asks for one renewal between two checks. That bounds the
-/// queue. It sends on the channel once, if the host must stay.
+/// queue.
 #[derive(Clone)]
 pub(super) struct Keeper {
     orders: Sender<(Order, SyncSender<()>)>,
@@ -85,17 +79,13 @@ impl Keeper {
     }
 
     /// Waits until it is carried out, or `patience` is over and etcd has been silent for
-    /// [`SILENCE_MAX`]. A host that stays waits through any silence. With no patience, it returns.
+    /// [`SILENCE_MAX`]. With no patience, it returns.
     fn order(&self, order: Order, patience: Duration) {
         let (done, wait) = mpsc::sync_channel(1);
         if self.orders.send((order, done)).is_ok() {
             let mut left = patience;
-            while !left.is_zero() {
-                left = match wait.recv_timeout(left) {
-                    Ok(()) => STAY_TIME_MAX,
-                    Err(RecvTimeoutError::Timeout) => silence_left(&self.heard_at),
-                    Err(RecvTimeoutError::Disconnected) => return,
-                };
+            while !left.is_zero() && wait.recv_timeout(left) == Err(RecvTimeoutError::Timeout) {
+                left = silence_left(&self.heard_at);
             }
         }
     }
@@ -106,21 +96,11 @@ fn silence_left(heard_at: &Mutex<Option<Instant>>) -> Duration {
     heard_at.lock().map_or(Duration::ZERO, |at| SILENCE_MAX.saturating_sub(at.elapsed()))
 }
 
-/// An order to withdraw an entry, which is announced as before until that is carried out.
-struct Stopping {
-    id: u64,
-    since: Instant,
-    /// etcd has said that the waiting hosts cannot take over yet.
-    is_held: bool,
-    done: SyncSender<()>,
-}
-
 /// The keeper's thread.
 #[derive(Default)]
 struct Holder {
     /// Oldest first, by their ids. Of those that have one key, only the last counts.
     entries: Vec<(u64, Box<Entry>)>,
-    stopping: Vec<Stopping>,
     /// Withdrawals that etcd has yet to hear of, by their keys. The lease would keep them listed.
     leaving: BTreeMap<String, Box<Entry>>,
     /// It is noted before it is used, since a write that times out may still be applied.
@@ -139,59 +119,25 @@ impl Holder {
         loop {
             let is_idle = self.entries.is_empty();
             let wait = if is_idle { Duration::MAX } else { renew_at - Instant::now() };
-            let wait = if self.stopping.is_empty() { wait } else { wait.min(STAY_STEP) };
             match orders.recv_timeout(wait) {
                 Ok((Order::Add(id, entry), _done)) => {
                     self.leaving.remove(&entry.key);
                     self.entries.push((id, entry));
-                    renew_at = self.renew(etcd, Some(id));
+                    renew_at = self.renew(etcd);
                 }
-                Ok((Order::Withdraw(id), done)) => {
-                    self.stopping.push(Stopping { id, since: Instant::now(), is_held: false, done })
-                }
-                Err(RecvTimeoutError::Timeout) if Instant::now() < renew_at => {}
+                Ok((Order::Withdraw(id), _done)) => self.withdraw(etcd, id),
                 Ok((Order::Renew, _)) if is_idle => {}
                 Ok((Order::Renew, _)) | Err(RecvTimeoutError::Timeout) => {
-                    renew_at = self.renew(etcd, None)
+                    renew_at = self.renew(etcd)
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            for mut order in std::mem::take(&mut self.stopping) {
-                if self.must_stay(etcd, &mut order) {
-                    self.stopping.push(order);
-                } else {
-                    self.withdraw(etcd, order.id);
-                }
-            }
         }
     }
 
-    fn must_stay(&self, etcd: &Etcd, order: &mut Stopping) -> bool {
-        let Stopping { id, since, is_held, .. } = *order;
-        let Some((_, entry)) = self.entries.iter().find(|it| it.0 == id) else { return false };
-        let is_replaced = self.entries.iter().any(|it| it.0 != id && it.1.key == entry.key);
-        if is_replaced || since.elapsed() > if is_held { STAY_TIME_MAX } else { SILENCE_MAX } {
-            return false;
-        }
-        match etcd.call(async |client| entry.must_stay(client, is_held).await) {
-            Ok(must_stay) => {
-                self.note_answer();
-                if must_stay && !is_held {
-                    order.is_held = true;
-                    let _ = order.done.try_send(());
-                }
-                must_stay
-            }
-            Err(_) if is_held => true,
-            Err(error) => {
-                error.kind() != ErrorKind::Refused && !silence_left(&self.heard_at).is_zero()
-            }
-        }
-    }
-
-    /// Returns when to renew again. `new` is the id of an entry that has just come.
-    fn renew(&mut self, etcd: &Etcd, new: Option<u64>) -> Instant {
-        let result = match self.renew_and_check(etcd, new) {
+    /// Returns when to renew again.
+    fn renew(&mut self, etcd: &Etcd) -> Instant {
+        let result = match self.renew_and_check(etcd) {
             Err(error) if error.kind() != ErrorKind::Refused => Err(error),
             result => result.and(self.finish_withdrawals(etcd)),
         };
@@ -209,17 +155,17 @@ impl Holder {
         Instant::now() + wait.unwrap_or_else(renewal_wait)
     }
 
-    fn renew_and_check(&self, etcd: &Etcd, new: Option<u64>) -> Result<(), oncue_etcd::Error> {
+    fn renew_and_check(&self, etcd: &Etcd) -> Result<(), oncue_etcd::Error> {
         let lease = etcd.call(async |client| self.live_lease(client).await)?;
         self.note_answer();
-        self.entries.iter().for_each(|(_, entry)| entry.note_contact());
         let (mut keys, mut result) = (BTreeSet::new(), Ok(()));
         let latest = self.entries.iter().rev().filter(|(_, entry)| keys.insert(&entry.key));
-        for (id, entry) in latest.filter(|(_, entry)| entry.needs_check(lease)) {
+        for (_, entry) in latest.filter(|(_, entry)| entry.needs_check(lease)) {
+            let kin = Vec::from_iter(self.kin_of(entry));
             // Many checks at a slow etcd would outlast one renewal.
             let checked = etcd.call(async |client| {
                 let lease = self.live_lease(client).await?;
-                entry.check(client, lease, new == Some(*id)).await
+                entry.check(client, lease, &kin).await
             });
             match checked {
                 // etcd may refuse only this service's keys.
@@ -229,6 +175,11 @@ impl Holder {
             self.note_answer();
         }
         result
+    }
+
+    /// The announcements of the same service.
+    fn kin_of<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a Entry> {
+        self.entries.iter().map(|it| &*it.1).filter(|it| it.folder == entry.folder)
     }
 
     /// Renews the lease, and replaces one that has run out or is spent.
@@ -248,6 +199,10 @@ impl Holder {
 
     fn withdraw(&mut self, etcd: &Etcd, id: u64) {
         let Some((_, entry)) = self.entries.extract_if(.., |it| it.0 == id).next() else { return };
+        // One that was made while etcd was silent has yet to hear what this one knows.
+        if !entry.known().is_unset() {
+            self.kin_of(&entry).for_each(|it| it.hear(entry.known()));
+        }
         if let Some((_, other)) = self.entries.iter().rfind(|it| it.1.key == entry.key) {
             other.doubt();
         } else {
@@ -269,7 +224,6 @@ impl Holder {
                     // A key that etcd refuses to change ends with its lease.
                     _ => self.is_lease_spent.set(true),
                 }
-                first.await_roll_call(etcd, || self.note_answer());
             }
             self.leaving.pop_first();
         }

@@ -1,15 +1,16 @@
 //! Names in etcd. Each host of a service has the key `MAP_KEY/services/SERVICE/ADDRESS`, on a
-//! lease, and its value is the host's [`Shards`](crate::Shards) in TOML. Beside those
-//! is the key of the [`division`] that is in use.
+//! lease, and its value is the host's [`Shards`](crate::Shards) in TOML. Beside those is the key
+//! `shards`, whose [`record`] has the service's shard count.
 
 mod announce;
+mod change;
 mod clock;
-mod division;
 mod follow;
 mod heard;
 mod keeper;
+mod keys;
+mod operate;
 mod record;
-mod told;
 mod watcher;
 
 use std::sync::Arc;
@@ -17,8 +18,10 @@ use std::time::Duration;
 
 use oncue_etcd::{Backoff, ErrorKind, Etcd, EtcdEntry};
 
+pub use self::change::{ListedHost, Status};
 use self::keeper::Keeper;
 pub(crate) use self::keeper::Lease;
+pub use self::record::{GENERATION_MAX, Setting};
 use self::watcher::Watcher;
 use crate::Error;
 

@@ -9,6 +9,7 @@ mod page;
 mod pending;
 mod pool;
 mod rank;
+mod reroute;
 mod shard;
 
 use std::net::{IpAddr, SocketAddr};
@@ -26,6 +27,8 @@ pub use self::page::{Decode, Drafter, FanOut, Handle, Page, Resolver, Reviewer, 
 pub use self::pending::Pending;
 use self::pending::Slot;
 pub use self::pool::Pool;
+pub use self::reroute::Reroute;
+use self::reroute::Spare;
 use self::shard::Identity;
 pub use self::shard::Shard;
 use crate::{Buffer, Error, ErrorCode, Method, Outcome, RawMethod, Sink, Time, Trace, trailer};
@@ -298,8 +301,13 @@ impl Client {
         cancel_id: Option<u64>,
     ) -> Ticket {
         let now = crate::now();
-        let mut call = self.describe(shard, method, payload, self.deadline_from(now));
-        call.priority = self.priority_or(|| rank::draw(now));
+        let (deadline, priority) = (self.deadline_from(now), self.priority_or(|| rank::draw(now)));
+        let sink = match Spare::of(self, (shard, method), &payload, (deadline, Some(priority))) {
+            Some(spare) => spare.before(sink),
+            None => sink,
+        };
+        let mut call = self.describe(shard, method, payload, deadline);
+        call.priority = priority;
         let sink = crate::spans::watch(self.trace.as_deref(), (&mut call, token), sink);
         if call.deadline <= now {
             self.identity.link.count_unsent([call.method], Ending::Timeout);

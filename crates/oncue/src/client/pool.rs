@@ -28,7 +28,7 @@ pub struct Pool {
 impl Pool {
     pub(super) fn new(origin: Arc<Origin>, mut ring: Box<[Arc<Route>]>, link: &Link) -> Self {
         ring.shuffle(&mut rand::rng());
-        let all = || Shard(Replicas::new(Arc::clone(&origin), ring.iter().cloned()).into(), None);
+        let all = || Shard::of(Replicas::new(Arc::clone(&origin), ring.iter().cloned()));
         let whole = (ring.len() <= REPLICAS_MAX).then(all);
         Self { origin, ring, whole, host: link.host_addresses() }
     }
@@ -49,7 +49,7 @@ impl Pool {
         let answering = others().filter(|route| !route.is_silent());
         let silent = others().filter(|route| route.is_silent());
         let routes = after[..1].iter().chain(answering).chain(silent).take(REPLICAS_MAX);
-        Shard(Replicas::new(Arc::clone(&self.origin), routes.cloned()).into(), None)
+        Shard::of(Replicas::new(Arc::clone(&self.origin), routes.cloned()))
     }
 
     /// Its hosts, in no order.

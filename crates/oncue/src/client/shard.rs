@@ -4,21 +4,27 @@ use std::collections::HashMap;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use oncue_proto::{Origin, REPLICAS_MAX, Replicas, Route};
 use parking_lot::Mutex;
 
 use super::Pool;
 use super::link::Link;
+use super::reroute::{Reroute, Router};
 use crate::{Error, Part};
 
 /// The hosts that can answer for one shard. A call picks among them by their load and health.
 ///
 /// It belongs to the client that made it, and to that client's clones.
 #[derive(Clone)]
-pub struct Shard(pub(super) Arc<Replicas>, pub(super) Option<Part>);
+pub struct Shard(pub(super) Arc<Replicas>, pub(super) Option<Part>, pub(super) Option<Router>);
 
 impl Shard {
+    pub(super) fn of(replicas: Replicas) -> Self {
+        Self(Arc::new(replicas), None, None)
+    }
+
     /// Its hosts.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.0.addresses()
@@ -28,14 +34,24 @@ impl Shard {
     /// still moves to the others if it is silent. An index out of range prefers none.
     #[must_use]
     pub fn preferring(&self, index: usize) -> Self {
-        Self(Arc::new(self.0.preferring(index)), self.1)
+        Self(Arc::new(self.0.preferring(index)), self.1, self.2.clone())
     }
 
     /// The same hosts, but calls say that they are for `part`. A host that does not serve it runs
     /// nothing, and the call goes on to another.
     #[must_use]
     pub fn asking_for(self, part: Part) -> Self {
-        Self(self.0, Some(part))
+        Self(self.0, Some(part), self.2)
+    }
+
+    /// The same hosts, but if they decline a call, `router` says what becomes of it. `oncue-names`
+    /// uses this while a service's shard count changes. Each call then costs a copy of its request.
+    ///
+    /// `router` is told how long the call has waited. It runs on a polling core, so it must not
+    /// block or panic. A call that is dropped while it waits may still be sent on.
+    #[must_use]
+    pub fn rerouted_by(self, router: impl Fn(Duration) -> Reroute + Send + Sync + 'static) -> Self {
+        Self(self.0, self.1, Some(Arc::new(router)))
     }
 
     /// Whether all its hosts have left this client unanswered for tens of milliseconds. It is only
@@ -88,7 +104,7 @@ impl Identity {
             )));
         }
         let routes = self.routes_to(addresses)?;
-        Ok(Shard(Arc::new(Replicas::new(Arc::clone(&self.origin), routes)), None))
+        Ok(Shard::of(Replicas::new(Arc::clone(&self.origin), routes)))
     }
 
     pub(super) fn pool(&self, addresses: &[SocketAddr]) -> Result<Pool, Error> {

@@ -10,6 +10,7 @@ use nix::unistd::Pid;
 use oncue::{Config, Host, Secret};
 use oncue_cache::{ServerEntry, ShardMap};
 use oncue_fleet::{MapSource, Terms};
+use oncue_names::Names;
 use oncue_operate::Policy;
 use oncue_rig::{Launch, Process, Scratch};
 
@@ -57,6 +58,9 @@ impl Cluster {
         for _ in 0..SHARD_COUNT {
             cluster.add_leaf()?;
         }
+        if has_etcd {
+            cluster.set_shard_count()?;
+        }
         cluster.found_store()?;
         cluster.stores.iter_mut().try_for_each(Member::wait_until_ready)?;
         Ok(cluster)
@@ -98,6 +102,18 @@ impl Cluster {
             self.stores.push(Member { ip: address.ip(), process });
         }
         Ok(())
+    }
+
+    /// Does what `oncue names set-shard-count` does. A file of names gives the count itself.
+    fn set_shard_count(&self) -> Result<()> {
+        let names = Names::open(self.folder.path().join(NAMES_FILE))?;
+        let (service, limit) = ("lanternway.Posts", START_TIME);
+        // A leaf that met a slow etcd is ready before it is listed.
+        let started = Instant::now();
+        while !names.status(service)?.gaps(SHARD_COUNT).is_empty() && started.elapsed() < limit {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(names.set_shard_count(service, (SHARD_COUNT, 1), limit, |_| ())?)
     }
 
     /// Does what `oncue cluster found` does.

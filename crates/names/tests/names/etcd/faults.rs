@@ -13,12 +13,12 @@ use super::{Etcd, own_address};
 use crate::caller;
 
 impl Etcd {
-    fn save_snapshot(&self, login: &str) {
+    pub(super) fn save_snapshot(&self, login: &str) {
         let at = self.folder.path().display();
         assert!(self.control(&format!("snapshot save {at}/snapshot --user={login}")));
     }
 
-    fn restore_snapshot(&mut self) {
+    pub(super) fn restore_snapshot(&mut self) {
         self.process.kill();
         fs::remove_dir_all(self.folder.path().join("etcd")).unwrap();
         let at = self.folder.path().display();
@@ -45,9 +45,7 @@ fn a_restored_etcd_gets_back_later_announcements_and_later_withdrawals() {
     wait_until("etcd has just the keys that are announced", || {
         sleep(Duration::from_millis(500));
         let keys = String::from_utf8(etcd.etcdctl("get --prefix --keys-only /").stdout).unwrap();
-        keys.split_whitespace()
-            .filter_map(|key| key.rsplit([':', '/']).next())
-            .eq(["1", "3", "4", "shards"])
+        keys.split_whitespace().filter_map(|key| key.rsplit([':', '/']).next()).eq(["1", "3", "4"])
     });
 }
 

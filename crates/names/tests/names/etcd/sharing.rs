@@ -109,7 +109,7 @@ fn a_withdrawal_that_etcd_missed_is_made_later_though_the_lease_lives_on() {
 
 #[test]
 fn an_announcement_comes_back_when_a_later_one_of_its_process_is_dropped() {
-    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let Some(etcd) = Etcd::start_with_two_shards("a") else { return };
     let ((_caller, client), names) = (caller(), etcd.names());
     let announce = |shard| names.announce("a", address(1), Shards::of(2, [shard])).unwrap();
     let ([_earlier, later], hosts) = ([0, 1].map(announce), names.find("a", &client).unwrap());

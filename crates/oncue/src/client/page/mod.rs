@@ -18,7 +18,7 @@ pub use self::handle::{Decode, Handle, Timed};
 pub(super) use self::record::Record;
 use self::unsent::Unsent;
 pub use self::waiting::FanOut;
-use super::{Client, Shard};
+use super::{Client, Shard, Spare};
 use crate::spans::PageSpan;
 use crate::{Buffer, Method, Outcome, Refusal, Sink, Time, trailer};
 
@@ -110,8 +110,10 @@ impl Page {
         request: Request,
     ) -> Handle<Response> {
         let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
-        let call = self.client.describe(shard, &method, (method.request.encode)(request), deadline);
-        self.unsent.push_call(call, Round::token(handle.number(), None));
+        let (request, terms) = ((method.request.encode)(request), (deadline, self.client.priority));
+        let spare = Spare::of(&self.client, (shard, &method), &request, terms);
+        let token = self.token(handle.number(), spare);
+        self.unsent.push_call(self.client.describe(shard, &method, request, deadline), token);
         handle
     }
 
@@ -127,12 +129,15 @@ impl Page {
         make: impl FnOnce() -> Request + Send + Sync + 'static,
     ) -> Handle<Response> {
         let (handle, deadline) = (self.next_handle(method.response.decode), self.deadline());
-        let (token, encode) = (Round::token(handle.number(), None), method.request.encode);
+        let terms = (deadline, self.client.priority);
+        let spare = Spare::of(&self.client, (shard, &method), &Buffer::new(), terms);
+        let (token, encode) = (self.token(handle.number(), spare.clone()), method.request.encode);
         self.unsent.push_call(self.client.describe(shard, &method, Buffer::new(), deadline), token);
         let make = move |call: &mut Call| {
             let trailer = call.is_traced.then(|| trailer::split(&mut call.payload));
             let (trace, part) = trailer.flatten().unwrap_or_default();
             call.payload = encode(make());
+            spare.inspect(|spare| spare.keep(&call.payload));
             call.is_traced = trailer::append(&mut call.payload, trace.as_ref(), part);
         };
         self.unsent.unmade.insert(token, Box::new(make));
@@ -152,9 +157,12 @@ impl Page {
         }
         let handle = self.next_handle(method.response.decode);
         let deadline = client.deadline_from(crate::now());
-        let mut call = client.describe(shard, &method, (method.request.encode)(request), deadline);
+        let (request, terms) = ((method.request.encode)(request), (deadline, self.client.priority));
+        let token =
+            self.token(handle.number(), Spare::of(client, (shard, &method), &request, terms));
+        let mut call = client.describe(shard, &method, request, deadline);
         call.priority = self.client.priority.unwrap_or(call.priority);
-        self.unsent.push_call(call, Round::token(handle.number(), None));
+        self.unsent.push_call(call, token);
         Ok(handle)
     }
 
@@ -261,6 +269,11 @@ impl Page {
             Stage::Open { sent_at } => Timed::new(Outcome::Timeout, sent_at, crate::now()),
             Stage::Taken => panic!("a call's outcome was taken twice; keep the first"),
         }
+    }
+
+    #[inline]
+    fn token(&mut self, number: usize, spare: Option<Arc<Spare>>) -> u64 {
+        Round::token(number, spare.map(|it| self.unsent.place_of_reviewer(&it.reviewer())))
     }
 
     fn next_handle<T>(&self, decode: Decode<T>) -> Handle<T> {
