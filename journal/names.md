@@ -37,6 +37,8 @@ machine's search domains and `/etc/hosts`, and retries over TCP when 100 address
 
 ## The rules of a division
 
+These were the rules of `0d5881fc`. They left seven known issues, and went when [an operator was given the choice](shard-count.md).
+
 Four sets of fixes to the choice of the number of shards each left a twin of their bug, since each guarded one path. These rules replace those guards.
 
 1. Absent hosts are waited for by [one clock, which runs only while etcd is heard](bugs/a-withdrawal-counts-an-outage.md).
@@ -108,4 +110,4 @@ Open `Names` once in a process. It has one connection, one lease and one watch, 
 When etcd is up but fails to answer, it tries again after waits that double to 8 s. After a broken connection it goes on from the last change that it heard.
 It also lists its services again, in case etcd was restored, within a second for every 50 hosts that it follows.
 
-The hosts keep their choice of the number of shards in `KEY/services/SERVICE/shards`. With DNS, a process asks the resolver about once a second.
+The shard count is in `KEY/services/SERVICE/shards`. With DNS, a process asks the resolver about once a second.

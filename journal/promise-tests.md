@@ -258,7 +258,7 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
 | promise | tests |
 |---|---|
 | Adding, draining and killing replicas fails no read, and needs no restart. | `replicas_in_etcd_are_added_drained_and_killed_*`, `a_file_adds_and_removes_replicas_*`, `calls_reach_all_of_two_hundred_replicas_*`, `a_read_gets_past_five_dead_replicas`, `a_call_reaches_the_one_replica_of_eight_*`, `a_read_that_the_others_decline_*`, `a_killed_replica_whose_address_another_service_takes_*` |
-| A host runs no call for a name or a shard that is not its own, and callers agree on the number of shards. | `a_host_at_a_reused_address_*`, `a_stateless_host_answers_only_to_its_own_name`, `a_host_declines_the_shards_*`, `an_address_that_dns_now_gives_*`, `a_caller_that_starts_while_the_number_of_shards_changes_*`, `callers_take_up_a_smaller_number_*`, `the_hosts_of_a_division_that_callers_have_left_*`, `a_host_that_restarts_in_a_division_*`, `callers_go_back_to_a_division_*`, `a_host_behind_a_nat_*`, `a_process_that_is_attached_to_two_hosts_*` |
+| A host runs no call for a name or a shard that is not its own, and callers agree on the number of shards. | `a_host_at_a_reused_address_*`, `a_stateless_host_answers_only_to_its_own_name`, `a_host_declines_the_shards_*`, `an_address_that_dns_now_gives_*`, `a_caller_that_starts_while_the_number_of_shards_changes_*`, `callers_take_up_a_smaller_number_*`, `the_hosts_of_a_count_that_callers_have_left_*`, `a_host_that_restarts_with_a_count_*`, `callers_go_back_to_a_count_*`, `no_two_callers_are_answered_under_different_shard_counts`, `a_host_behind_a_nat_*`, `a_process_that_is_attached_to_two_hosts_*` |
 | A host stays listed for as long as its announcement is kept, and changes reach callers past a silent DNS server or member of etcd. | `a_host_that_replaces_its_announcement_*`, `a_host_announces_itself_again_*`, `a_change_of_the_file_reaches_callers_*`, `a_change_reaches_a_caller_whose_member_*` |
 | While etcd or DNS is down, calls go on with what was last known. | `reads_go_on_while_etcd_is_frozen_*`, `a_dns_name_of_many_addresses_*`, `hosts_that_lapse_are_forgotten_only_*`‡ |
 

@@ -1,5 +1,7 @@
 # A drain that meets an emptied etcd leaves before the new hosts can take over
 
+**Mended.** Now [an operator sets the shard count](../shard-count.md), and old hosts are stopped only afterwards, so none has to stay: `a_drain_at_an_emptied_etcd_holds_up_no_new_count`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
+
 **How it showed.** A new division was whole. etcd was killed, an old host was drained 0.2 s later, and etcd came back empty after 3 s. The host exited at once, and calls for its shard failed for about 20 s, in 5 runs of 5. If etcd kept its data, or the host was a spare, none failed.
 
 **Who found it.** A model that tried to break [the wait for a silent etcd](a-drain-in-an-outage-goes-unheard.md), on real processes. Calls failed as long before that change.

@@ -1,5 +1,7 @@
 # A reshard soon after etcd lost its keys left a shard with no host
 
+**Mended.** Now [an operator sets the shard count](../shard-count.md), and the key `lost` is gone: `hosts_that_start_after_a_loss_and_a_drain_get_callers_at_once`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
+
 **How it showed.** etcd came back empty, and all old hosts returned. Within 20 s, new hosts started and an old one was drained. 73 and 83 reads failed, in 2 runs of 2. It was never released.
 
 **Who found it.** A model that tried to break [the fix of drained spares](a-spare-gives-up-its-division.md), which caused it.

@@ -1,5 +1,7 @@
 # Draining a spare took all callers off a live division
 
+**Mended.** Now [an operator sets the shard count](../shard-count.md), and no withdrawal changes it: `a_spare_gives_up_no_count_whose_other_host_lapsed_before_the_new_ones_came`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
+
 **How it showed.** A new division waited. etcd came back empty, and a redundant old replica was drained a second before the other old hosts were back. Callers switched for good. 3 runs of 3.
 
 **Who found it.** A model that tested the transport, and had not written the names.

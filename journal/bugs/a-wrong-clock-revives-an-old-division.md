@@ -1,5 +1,7 @@
 # A wrong clock can bring back an old number of shards
 
+**Mended.** Now [an operator sets the shard count](../shard-count.md), with a generation in place of a date, and no clock is read: `a_date_from_a_clock_that_is_years_ahead_overrules_no_count_that_was_set`, `a_host_that_returns_too_late_to_an_emptied_etcd_takes_no_caller_back`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
+
 **How it showed.** Two hosts of 2 shards had clocks a day ahead. One died, etcd lost its keys, and a division of 4 passed its trial. The other old host then returned, and took callers to half a division for about 20 s. 2 runs of 2.
 
 **Who found it.** A model that tested the names, and had not written them.

@@ -1,5 +1,7 @@
 # An emptied etcd passes for a new one
 
+**Mended for a sharded newcomer.** Now [an operator sets the shard count](../shard-count.md), so a host that starts at an emptied etcd claims nothing: `a_new_caller_never_follows_a_sharded_newcomer_to_an_emptied_etcd`. A newcomer of one shard needs no command, so it still cannot be told from a new service. That is a stated limit, and `a_newcomer_of_one_shard_has_new_callers_only_until_a_host_that_knows_the_count_is_back` tests its bounds. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
+
 **How it showed.** Two hosts served 2 shards, and never stopped. etcd came back empty, and a host of 4 shards reached it first. Within 3 s a running caller used 4 shards, for good, and missed its saved writes. 3 runs of 3.
 
 **Who found it.** A model that tested the connectors, and had not written them.

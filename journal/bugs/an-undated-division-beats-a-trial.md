@@ -1,6 +1,6 @@
 # A whole division without a date beats a trial
 
-**This is open.**
+**Mended.** Now [an operator sets the shard count](../shard-count.md), and that outranks any key that an earlier release makes: `a_whole_newcomer_of_an_earlier_release_overrules_no_count_that_was_set`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
 
 **How it shows.** A division has been whole for under 20 s when etcd loses its keys. Hosts of `0be6ce6b` make the key `shards` anew for another whole division. The first division's hosts give way, and callers change their number of shards.
 

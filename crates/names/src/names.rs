@@ -130,7 +130,7 @@ impl Names {
 }
 
 /// A host's word that it serves some shards. Drop it before the host drains, to withdraw that.
-/// Dropping makes one try to tell etcd, and waits for that for about 10 s at most.
+/// Dropping makes one try to tell etcd, and gives up once that has been silent for 10 s.
 /// The host goes on answering for those shards until it stops, or announces others. A new host at
 /// its address declines them until it has announced them.
 #[must_use = "dropping an announcement withdraws it"]

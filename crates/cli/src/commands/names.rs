@@ -58,11 +58,12 @@ pub(crate) fn run(command: Command) -> Result<()> {
         }
         Command::SetShardCount { service, count, generation, timeout_s } => {
             let (names, limit) = (service.open()?, Duration::from_secs(timeout_s));
-            let (mut said, mut said_at) = (String::new(), Instant::now());
+            let (mut last, mut say_at) = (String::new(), None);
             names.set_shard_count(&service.name, (count, generation), limit, |reason| {
-                if said != reason && said_at.elapsed() > QUIET_TIME {
+                if last != reason {
+                    (last, say_at) = (reason.into(), Some(Instant::now() + QUIET_TIME));
+                } else if say_at.take_if(|at| *at <= Instant::now()).is_some() {
                     let _ = writeln!(std::io::stderr(), "waiting for {reason}");
-                    (said, said_at) = (reason.into(), Instant::now());
                 }
             })?;
             let status = names.status(&service.name);
