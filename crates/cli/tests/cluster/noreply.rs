@@ -1,7 +1,10 @@
 //! A gateway drops no write in silence.
 
+use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -27,8 +30,7 @@ impl Outage {
         let folder = Scratch::new().unwrap();
         let cluster = Cluster::start(folder.path(), &["--shards", "3"]);
         let address = free_address();
-        let launch =
-            Launch::new(ONCUE).args(["gateway", "--map", &cluster.map]).args(gateway_flags);
+        let launch = gateway_of_an_ordinary_user(&folder).args(gateway_flags);
         let launch = launch.args(["--timeout-ms", &TIMEOUT.as_millis().to_string()]);
         let gateway = launch.args(["--listen", &address.to_string()]).spawn().unwrap();
         let outage = Self { address, gateway, cluster, folder };
@@ -91,6 +93,29 @@ impl Outage {
     fn counter(&self) -> String {
         insist(&mut self.cluster.connect(0), "incr n 0\r\n").remove(0)
     }
+}
+
+/// Root may do things to a socket that those who run a gateway may not. So if the test is root, it
+/// gives `nobody` a copy of the cluster's map and secret, and runs the gateway with no capabilities.
+fn gateway_of_an_ordinary_user(folder: &Scratch) -> Launch {
+    const NOBODY: u32 = 65_534;
+    let gateway = |launch: Launch, home: &Path| {
+        launch.args(["gateway", "--map"]).args([home.join("map.toml")])
+    };
+    if folder.path().metadata().unwrap().uid() != 0 {
+        return gateway(Launch::new(ONCUE), folder.path());
+    }
+    let home = folder.path().join("nobody");
+    fs::set_permissions(folder.path(), Permissions::from_mode(0o755)).unwrap();
+    fs::create_dir(&home).unwrap();
+    for name in ["map.toml", "secret"] {
+        fs::copy(folder.path().join(name), home.join(name)).unwrap();
+        chown(home.join(name), Some(NOBODY), Some(NOBODY)).unwrap();
+    }
+    let drop_rights = format!(
+        "--reuid={NOBODY} --regid={NOBODY} --clear-groups --bounding-set=-all --pdeathsig=keep"
+    );
+    gateway(Launch::new("setpriv").args(drop_rights.split(' ')).args([ONCUE]), &home)
 }
 
 /// Repeats a request until the store answers it.
@@ -174,6 +199,17 @@ fn a_gateway_that_stops_saves_every_write_that_its_kernel_has_taken() {
 }
 
 #[test]
+fn a_gateway_that_stops_saves_the_writes_of_clients_that_wait_to_be_accepted() {
+    let mut outage = Outage::ended(&[]);
+    outage.pause_gateway(|| {
+        (0..4000).for_each(|_| outage.connect().send("incr n 1 noreply\r\n"));
+        signal(outage.gateway.pid(), Signal::SIGTERM);
+    });
+    let status = outage.gateway.wait();
+    assert_eq!((&*outage.counter(), status.code()), ("4000", Some(0)));
+}
+
+#[test]
 fn a_client_that_never_pauses_between_requests_is_cut_off_and_the_stop_fails() {
     let mut outage = Outage::begin(&[]);
     outage.end();
@@ -224,14 +260,13 @@ fn up_keeps_its_servers_until_its_gateways_have_saved_their_writes() {
 }
 
 #[test]
-fn quiet_meta_writes_time_out_in_an_outage_and_land_after_it() {
+fn quiet_meta_writes_pass_no_fence_in_an_outage_and_land_after_it() {
     let outage = Outage::begin(&[]);
-    let mut client = outage.connect();
     for _ in 0..3 {
-        assert_eq!(client.until_no_op("ma n q\r\n"), ["SERVER_ERROR timeout"]);
+        assert_eq!(outage.connect().first_line("ma n q\r\nmn\r\n"), "");
     }
-    outage.end();
-    assert_eq!(insist(&mut client, "mg n v\r\n"), ["VA 1", "3"]);
+    outage.end_and_drain();
+    assert_eq!(insist(&mut outage.connect(), "mg n v\r\n"), ["VA 1", "3"]);
 }
 
 #[test]
@@ -342,6 +377,21 @@ fn a_pause_fails_no_flush_for_a_value_that_is_known_to_be_older() {
     delayed_flush_at_the_end_of_a_pause(Outage::set_counter_elsewhere, &requests);
 }
 
+#[test]
+fn a_flush_that_comes_alone_at_the_end_of_a_pause_erases_what_was_saved_in_the_pause() {
+    let outage = Outage::ended(&[]);
+    let _client = outage.pause_gateway(|| {
+        let client = outage.connect();
+        thread::sleep(TIMEOUT);
+        outage.set_counter_elsewhere();
+        thread::sleep(TIMEOUT);
+        client.send("flush_all noreply\r\n");
+        client
+    });
+    outage.wait_for_flushes(1);
+    assert_eq!(outage.counter(), "NOT_FOUND");
+}
+
 fn delayed_flush_at_the_end_of_a_pause(before: fn(&Outage), segments: &[&str]) {
     let outage = Outage::ended(&[]);
     let mut client = TcpStream::connect(outage.address).unwrap();
@@ -395,18 +445,15 @@ fn flush_at_a_paused_gateway(more: &str) {
 }
 
 #[test]
-#[ignore = "known bug: a-value-escapes-a-waiting-delayed-flush"]
 fn a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay() {
-    let outage = Outage::begin(&[]);
-    outage.end();
-    let client = outage.connect();
-    signal(outage.gateway.pid(), Signal::SIGSTOP);
-    wait_until("it stops", || is_frozen(outage.gateway.pid()));
-    client.send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\n");
-    drop(client);
-    thread::sleep(Duration::from_secs(2));
-    signal(outage.gateway.pid(), Signal::SIGCONT);
+    let outage = Outage::ended(&[]);
+    outage.pause_gateway(|| {
+        outage.connect().send("flush_all 1 noreply\r\nset n 0 0 1 noreply\r\n7\r\n");
+        thread::sleep(Duration::from_secs(2));
+    });
+    outage.wait_for_flushes(1);
     outage.end_and_drain();
+    thread::sleep(Duration::from_millis(1100));
     assert_eq!(outage.counter(), "NOT_FOUND");
 }
 

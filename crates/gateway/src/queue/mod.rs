@@ -1,25 +1,27 @@
 //! A connection's requests in the order asked, each gathering the answers to its steps.
 //!
-//! A `noreply` write has no reply, but holds up the later ones for a moment, so that a client which
-//! has those has usually had it saved. If it takes longer it leaves the queue, and goes on.
+//! A `noreply` or quiet write holds up the later replies for a moment, so that a client which has
+//! those has usually had it saved. If it takes longer it leaves the queue in silence, and goes on.
 //! A *fence*, which is a reply that clients take for a confirmation, still waits for it.
 //!
 //! Where no reply would be both true and understood, the queue is *cut*: it gives no more, and the
 //! end of the connection tells the client.
 
+mod departed;
+
 use std::cell::LazyCell;
 use std::collections::VecDeque;
-use std::collections::btree_map::{BTreeMap, Entry};
 
 use oncue::Time;
 use smallvec::SmallVec;
 
-use crate::Shared;
+use self::departed::Departed;
 use crate::memory::Charge;
 use crate::parser::{Frame, Operation, Rejection};
 use crate::reply::{self, Form, binary};
 use crate::stats::{Counter, Stats};
 use crate::step::{Answer, Failure, Place};
+use crate::{Shared, clock};
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -28,16 +30,24 @@ pub(crate) struct Queue {
     first_request: usize,
     /// This request and all later ones get no reply.
     cut_at: Option<usize>,
-    /// That one is a fence which has timed out.
-    pub(crate) is_cut_at_fence: bool,
-    /// The writes that have left with no word to the client and have not ended, by request.
-    departed: BTreeMap<usize, Departed>,
-    /// A binary client has been told that those before this request are in doubt.
+    /// What that one is, if the end of the connection is its outcome.
+    closed_at: Option<ClosedAt>,
+    departed: Departed,
+    /// The client has been told that the quiet writes before this request are in doubt.
     doubted_before: usize,
     /// A quiet read that has failed, and whose error waits for the end of its batch.
     failed_read: Option<Box<Slot>>,
     /// Of all the slots together.
     pub(crate) load: Load,
+}
+
+/// A request whose client waits for a reply, and is to find the end of the connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ClosedAt {
+    /// A fence that has timed out.
+    Fence,
+    /// A text `get` that has failed.
+    Get,
 }
 
 /// How much work some requests are.
@@ -48,11 +58,6 @@ pub(crate) struct Load {
     pub(crate) reads: usize,
     pub(crate) writes: usize,
     pub(crate) write_bytes: usize,
-}
-
-struct Departed {
-    open_steps: usize,
-    is_binary: bool,
 }
 
 struct Slot {
@@ -135,13 +140,7 @@ impl Queue {
     }
 
     fn record_departed(&mut self, request: usize, result: &Result<Answer, Failure>) {
-        let Entry::Occupied(mut entry) = self.departed.entry(request) else { return };
-        let was_owed_reply = entry.get().is_binary && !binary::is_success(result);
-        entry.get_mut().open_steps -= 1;
-        if entry.get().open_steps == 0 {
-            entry.remove();
-        }
-        if was_owed_reply {
+        if self.departed.end_step(request) && !binary::is_success(result) {
             self.cut_after_lost_outcome(request);
         }
     }
@@ -151,7 +150,9 @@ impl Queue {
     pub(crate) fn cut_after_lost_outcome(&mut self, request: usize) {
         let mut later = (self.first_request..).zip(&mut self.slots).filter(|it| it.0 > request);
         let last = match later.find(|(_, slot)| !slot.is_in_background()) {
-            Some((awaited, slot)) if slot.implies_success() && slot.load.writes > 0 => {
+            Some((awaited, slot))
+                if slot.frame.is_some() && slot.implies_success() && slot.load.writes > 0 =>
+            {
                 slot.failure = Some(Failure::Timeout);
                 awaited
             }
@@ -198,8 +199,37 @@ impl Queue {
         }
     }
 
+    /// Whether the oldest request is the only one, and is about to reply with a `SERVER_ERROR`.
+    fn is_last_failure(&self) -> bool {
+        let slot = &self.slots[0];
+        let is_too_much = matches!(
+            slot.form,
+            Form::Rejected(
+                Rejection::NoRoomForKeys | Rejection::NoRoomForLine | Rejection::TooManyKeys(_)
+            )
+        );
+        (slot.failure.is_some() || is_too_much) && self.slots.len() == 1 && !self.has_said_all()
+    }
+
+    /// Gives the end of the connection in place of the oldest request's error.
+    fn close_at_get(&mut self, shared: &Shared) {
+        match &self.slots[0] {
+            Slot { failure: Some(failure), .. } => shared.stats.count_failure(failure),
+            &Slot { form: Form::Rejected(why @ Rejection::TooManyKeys(_)), .. } => {
+                let line = reply::rejection(why);
+                tracing::warn!("closing a connection, since its get ended as {line}");
+            }
+            _ => {}
+        }
+        self.cut_from(self.first_request);
+        self.closed_at = Some(ClosedAt::Get);
+    }
+
+    pub(crate) fn closed_at(&self) -> Option<ClosedAt> {
+        self.closed_at
+    }
+
     /// Has the newest request, a write that may go on for long, hold up no reply after this time.
-    /// A quiet meta write then replies with a timeout.
     pub(crate) fn await_last_until(&mut self, time: Time) {
         self.slots.back_mut().expect("it has just been pushed").leaves_at = time;
     }
@@ -244,8 +274,9 @@ impl Queue {
         output: &mut Vec<u8>,
         bytes_max: usize,
         shared: &Shared,
+        mut is_get_to_close_at: impl FnMut() -> bool,
     ) -> bool {
-        let (mut has_put, now) = (false, LazyCell::new(oncue::now));
+        let (mut has_put, now) = (false, LazyCell::new(clock::now));
         while output.len() < bytes_max
             && let Some(slot) = self.slots.front()
             && (slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now)
@@ -253,19 +284,19 @@ impl Queue {
             let is_skipped = self.go_on_with_failed_batch(output, shared);
             let slot = &self.slots[0];
             let is_held = !is_skipped && slot.fails_open_batch();
-            let confirmed_from = match slot.is_fence() {
-                true => Some(0),
-                false => slot.implies_success().then_some(self.doubted_before),
+            let would_confirm = match slot.is_fence() {
+                true => !self.departed.is_empty(),
+                false => {
+                    self.departed.has_quiet_from(self.doubted_before) && slot.implies_success()
+                }
             };
-            if confirmed_from.is_some_and(|first| self.departed.range(first..).next().is_some())
-                && !self.has_said_all()
-            {
+            if would_confirm && !self.has_said_all() {
                 if *now < slot.deadline {
                     break;
                 } else if slot.is_fence() {
                     shared.stats.count_failure(&Failure::Timeout);
                     self.cut_from(self.first_request);
-                    self.is_cut_at_fence = true;
+                    self.closed_at = Some(ClosedAt::Fence);
                 } else {
                     // It may have run, and after a close its client would send it again.
                     self.slots[0].failure = Some(Failure::Timeout);
@@ -275,14 +306,14 @@ impl Queue {
             if !is_skipped && !is_held {
                 self.cut_if_error_misleads(shared);
             }
+            if self.is_last_failure() && is_get_to_close_at() {
+                self.close_at_get(shared);
+            }
             has_put = true;
             let (is_cut, slot) = (self.has_said_all(), &mut self.slots[0]);
-            let (open_steps, is_binary) = (slot.open_steps, slot.frame.is_some());
-            let departs = open_steps > 0 && (slot.noreply || is_binary);
+            let departs = slot.open_steps > 0;
             if departs {
-                self.departed.insert(self.first_request, Departed { open_steps, is_binary });
-            } else if open_steps > 0 {
-                slot.failure = Some(Failure::Timeout);
+                self.departed.add(self.first_request, slot.open_steps, slot.noreply);
             }
             if is_cut
                 || is_skipped
@@ -320,9 +351,15 @@ impl Slot {
         matches!(self.form, Form::NoOp | Form::Version)
     }
 
-    /// In the binary protocol, a reply says that the quiet writes before it have succeeded.
+    /// Whether its reply would say that the quiet writes before it have succeeded. A client may end
+    /// a batch of those with any request that is sure to be answered.
     fn implies_success(&self) -> bool {
-        self.frame.as_ref().is_some_and(|frame| !frame.is_quiet)
+        match (&self.frame, &self.form) {
+            (Some(frame), _) => !frame.is_quiet,
+            (None, Form::Meta(echo)) => !echo.is_quiet,
+            (None, Form::Values { .. } | Form::Written) => !self.noreply,
+            (None, _) => false,
+        }
     }
 
     /// Its frame, if it is a binary read whose client knows its reply only by the key.
