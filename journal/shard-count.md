@@ -49,6 +49,10 @@ Six host processes, one etcd, and a caller of each release making one call at a 
 
 The command took 54 to 125 ms. With the default deadline of 20 ms, the calls at the start of most of these pauses would have been declined. An orderly change under `0d5881fc` failed none, but let both counts be answered for up to 3 s. A large fleet was not measured.
 
+## Killed commands
+
+Thirty times, two rival commands for 1, 2 or 4 shards were started on real processes, and killed 10 to 60 ms later. Eight left a change open, and the hosts ended each within 4 s. Every time, one caller then read all 40 keys as the other had just written them. Beside a frozen host the command named that host, and finished after 20 s.
+
 ## Upgrading
 
 Real programs of both releases ran a service of two shards, one of two shards that was still on trial, and one of one shard. Hosts were replaced one at a time: up, down, up, and after a change to four shards down and up again. etcd was emptied under each release. After each step a running and a new caller of each release read 40 keys. All had the same count, and no read failed.
