@@ -22,6 +22,7 @@ mod memory;
 mod meta;
 mod mixed;
 mod monitoring;
+mod names;
 mod noreply;
 mod outage;
 mod pipelines;
