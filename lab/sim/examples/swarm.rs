@@ -57,6 +57,7 @@ fn main() -> ExitCode {
         small_paths,
         long_calls,
         deaths,
+        ..
     } = (from..from + seeds).into_par_iter().map(run).sum();
     let failed = failed.into_inner();
     println!(

@@ -10,7 +10,7 @@ use oncue_proto::Settings;
 use crate::fleet::Fleet;
 use crate::host::Totals;
 use crate::world::World;
-use crate::{Hardware, Options};
+use crate::{Digest, Hardware, Options};
 
 /// The datagrams of a full send, and the bytes of messages that they hold.
 const FULL_SEND_DATAGRAMS: u64 = 44;
@@ -26,6 +26,8 @@ pub struct Trial {
     pub oracle_share: f64,
     /// How each sending of it ended.
     pub rounds: [Round; ROUNDS],
+    /// Of every datagram.
+    pub digest: Digest,
     /// The sums of all the hosts' counters.
     totals: Totals,
 }
@@ -47,7 +49,8 @@ impl Trial {
         let mut totals = Totals::new();
         (0..=caller).for_each(|host| fleet.act_on(host, |host, _| host.add_totals(&mut totals)));
         let rounds = fleet.host(caller).builder.as_ref().expect("it was started").burst.rounds();
-        Self { seed, oracle_share: burst.oracle_share(&costs), burst, rounds, totals }
+        let (oracle_share, digest) = (burst.oracle_share(&costs), fleet.digest());
+        Self { seed, oracle_share, burst, rounds, digest, totals }
     }
 
     /// Whether every call of every round was answered.
@@ -58,7 +61,7 @@ impl Trial {
 
 impl fmt::Display for Trial {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, burst, oracle_share, rounds, totals } = self;
+        let Self { seed, burst, oracle_share, rounds, totals, .. } = self;
         let percent = oracle_share * 100.0;
         writeln!(formatter, "seed {seed}, of which the oracle needs {percent:.0}%: {burst}")?;
         rounds.iter().try_for_each(|round| writeln!(formatter, "  {round:.1?}"))?;

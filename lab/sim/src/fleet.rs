@@ -17,7 +17,7 @@ use crate::hardware::{Fabric, Packet, Wires};
 use crate::host::{Host, Surroundings};
 use crate::reports::Reports;
 use crate::world::World;
-use crate::{Balance, NEVER};
+use crate::{Balance, Digest, NEVER};
 
 /// A window's packets enter their sockets as it begins, and take room there before they are due.
 /// Queues are also reported only between windows. So a slow network does not get longer windows.
@@ -196,6 +196,10 @@ impl Fleet {
         let host = &mut hosts[host / groups];
         host.disturb(self.now_ns);
         action(host, &mut Surroundings { world: &self.world, books, wires, transmit })
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        self.hosts().map(Host::digest).sum()
     }
 
     pub(crate) fn books(&self) -> impl Iterator<Item = &Books> {

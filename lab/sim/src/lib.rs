@@ -11,6 +11,7 @@
 //! | `server` | a server's handlers and replicas |
 //! | `builder` | the load, and the check of every answer |
 //! | `fleet` | moves all the hosts through time, on any number of threads |
+//! | `digest` | a hash of every datagram, to compare two builds by |
 //! | `run` | one measurement: its faults, its audit and its report |
 //! | [`bursts`] | lone bursts on idle hosts, held against an ideal scheduler |
 //! | [`swarm`] | small clusters under random faults |
@@ -21,6 +22,7 @@ mod books;
 mod builder;
 pub mod bursts;
 mod calibration;
+mod digest;
 mod fleet;
 mod hardware;
 mod host;
@@ -33,6 +35,7 @@ pub mod swarm;
 mod world;
 
 pub use calibration::RealRun;
+pub use digest::Digest;
 pub use hardware::Hardware;
 pub use options::{Balance, ComputeReplicas, HotKeys, Options};
 pub use run::{Simulation, measure};

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use oncue_proto::{Counters, Machine};
 
 use super::Host;
+use crate::Digest;
 
 #[derive(Default)]
 pub(crate) struct Figures {
@@ -12,6 +13,7 @@ pub(crate) struct Figures {
     pub(super) transport_ns: u64,
     pub(super) calls_answered: u64,
     pub(super) sends: u64,
+    pub(super) digest: Digest,
     pub(super) core_moves: u64,
     pub(super) takeovers: u64,
     pub(super) core_wait_max_ns: u64,
@@ -31,6 +33,10 @@ impl Host {
         let lanes = self.process.lanes.iter();
         let counters = lanes.flat_map(|lane| [lane.server.counters(), lane.caller.counters()]);
         counters.chain([self.figures.retired]).sum()
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        self.figures.digest
     }
 
     pub(crate) fn cores(&self) -> usize {

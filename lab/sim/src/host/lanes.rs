@@ -294,6 +294,9 @@ impl Host {
             hardware.step_ns + hardware.send_ns + hardware.segment_ns * further_datagrams(&packet);
         let sent_ns = self.cpus[core].foresee(self.now_ns, work_ns);
         packet.at_ns = sent_ns + world.flight_ns(sent_ns, [packet.from, packet.to]);
+        for datagram in packet.datagrams() {
+            self.figures.digest.add(sent_ns, [packet.from, packet.to], datagram);
+        }
         let loss = world.loss(self.now_ns, [packet.from, packet.to]);
         self.port.send(self.now_ns, packet, loss.map(|loss| (loss, &mut self.random)), wires);
         self.figures.sends += 1;

@@ -14,9 +14,9 @@ use oncue_bench::workload::{Effect, Workload};
 
 use self::faults::Faults;
 use self::report::Reading;
-use crate::Options;
 use crate::fleet::Fleet;
 use crate::world::World;
+use crate::{Digest, Options};
 
 /// How often faults are made and undone, and readiness is looked at.
 const TICK_NS: u64 = 1_000_000;
@@ -83,6 +83,11 @@ impl Simulation {
     /// When each service on a server could start one more request, by its own prediction.
     pub fn predicted_starts(&self, server: usize) -> impl Iterator<Item = Duration> {
         self.fleet.host(server).queues().map(|(start_in, _)| start_in)
+    }
+
+    /// Of every datagram that has been sent so far.
+    pub fn digest(&self) -> Digest {
+        self.fleet.digest()
     }
 
     /// Runs on.

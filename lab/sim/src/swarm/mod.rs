@@ -23,7 +23,7 @@ use rand::rngs::SmallRng;
 use self::nemesis::Nemesis;
 use self::scenario::Scenario;
 use self::small_paths::SmallPaths;
-use crate::Simulation;
+use crate::{Digest, Simulation};
 
 const MILLISECOND_NS: u64 = 1_000_000;
 
@@ -70,6 +70,8 @@ pub struct Coverage {
     pub long_calls: u64,
     /// The hosts that died for good in them.
     pub deaths: u64,
+    /// Of every datagram.
+    pub digest: Digest,
 }
 
 impl std::iter::Sum for Coverage {
@@ -83,6 +85,7 @@ impl std::iter::Sum for Coverage {
             small_paths: a.small_paths + b.small_paths,
             long_calls: a.long_calls + b.long_calls,
             deaths: a.deaths + b.deaths,
+            digest: [a.digest, b.digest].into_iter().sum(),
         })
     }
 }
@@ -134,6 +137,7 @@ fn run(
     demand_credit_back(&mut simulation)?;
     demand_answers(&simulation, &excused_ns)?;
 
+    let digest = simulation.digest();
     let report = simulation.finish();
     narrate(format_args!("{report}"));
     check(&report)?;
@@ -143,6 +147,7 @@ fn run(
         unanswered: calls.offered - calls.responses,
         deferred,
         small_paths: report.servers.server_counters["mtu_reductions"],
+        digest,
         ..coverage
     })
 }

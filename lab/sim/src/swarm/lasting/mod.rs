@@ -68,7 +68,7 @@ pub(super) fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverag
         network.run_for(healed_at + wraps * WRAP - network.now)?;
         demand_service(&mut network)?;
     }
-    Ok(coverage)
+    Ok(Coverage { digest: network.digest, ..coverage })
 }
 
 /// A time from `least` to `most`, of which each power of ten is as likely.

@@ -14,6 +14,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::host::{Host, METHODS, Order, Record, address, message};
+use crate::Digest;
 
 const ONE_WAY: Duration = Duration::from_micros(25);
 
@@ -26,6 +27,7 @@ pub(super) struct Network {
     pub(super) loss: f64,
     /// The largest datagram that reaches each host.
     pub(super) datagram_bytes_max: Vec<usize>,
+    pub(super) digest: Digest,
     records: Vec<Record>,
     /// Each datagram with when it arrives, its sender and its receiver.
     wire: VecDeque<(Time, usize, usize, Vec<u8>)>,
@@ -42,6 +44,7 @@ impl Network {
             is_cut_off: vec![false; count],
             loss: 0.0,
             datagram_bytes_max: vec![usize::MAX; count],
+            digest: Digest::default(),
             records: Vec::new(),
             wire: VecDeque::new(),
             transmit: Transmit::default(),
@@ -173,6 +176,7 @@ impl Network {
             let IpAddr::V4(to) = transmit.remote.ip() else { unreachable!("all are IPv4") };
             let to = usize::from(to.octets()[3]);
             for datagram in transmit.datagrams() {
+                self.digest.add(now.as_nanos(), [from, to], datagram);
                 let is_cut_off = self.is_cut_off[from] || self.is_cut_off[to];
                 let fits = datagram.len() <= self.datagram_bytes_max[to];
                 if fits && !is_cut_off && !self.random.random_bool(self.loss) {
