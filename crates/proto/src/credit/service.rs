@@ -49,7 +49,11 @@ pub(crate) struct ServiceState {
 
 impl Downlink {
     pub(crate) fn service(&self, target: Target) -> &ServiceState {
-        &self.services[target.service % self.services.len()]
+        self.service_at(target.service)
+    }
+
+    pub(crate) fn service_at(&self, index: usize) -> &ServiceState {
+        &self.services[index % self.services.len()]
     }
 
     /// Steps the controller of the service that callers know as `id`, if that is due.

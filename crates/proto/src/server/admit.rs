@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use super::outbox::Urgency;
 use super::peers::{Account, Table};
 use super::reads::Read;
 use super::request::{Arriving, Request, Stage};
@@ -124,6 +125,12 @@ impl Server {
         false
     }
 
+    /// Whether a request may neither wait nor pass those that do.
+    pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
+        let request = &self.requests[key];
+        !request.was_let_in && self.shedder.sheds(now, request.target(), &request.announce)
+    }
+
     /// The work that a new request must start behind, if a prompt one would be behind `usual`.
     fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
         let request = &self.requests[key];
@@ -138,12 +145,6 @@ impl Server {
         let request = &self.requests[key];
         let start_in = self.workers.start_in(request.target(), behind);
         (now - request.announced_at) + start_in.saturating_sub(request.announce.round_trip())
-    }
-
-    /// How long a service's responses are waiting for the outgoing link.
-    pub(super) fn uplink_wait(&self, now: Time, target: Target) -> Duration {
-        let in_queue = self.send_queue.wait(now, target.service as u32);
-        self.link.uplink.wait_to_report(now).max(in_queue)
     }
 
     fn await_grant(&mut self, now: Time, key: usize, target: Target) {
@@ -297,7 +298,7 @@ impl Server {
                 session.turned_away.insert(attempt);
             }
             self.counters.turned_away += 1;
-            target.inspect(|&it| self.note_loss(at, it, announce.timeout));
+            target.inspect(|&it| self.shedder.note_loss(at, it, announce.timeout));
             return self.turn_away_as_full(session_key, announce);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
@@ -308,8 +309,7 @@ impl Server {
             announce: *announce,
             announced_at: at,
             target,
-            load: target
-                .map_or(0, |it| (self.link.service(it).overload.meter.load() * 255.0) as u8),
+            load: target.map_or(0, |it| self.shedder.load(it)),
             was_granted: false,
             was_let_in: false,
             is_lost: false,
@@ -342,7 +342,7 @@ impl Server {
             return self.turn_away(key, announce.attempt, Reason::Full);
         }
         self.counters.unanswered += u64::from(session.owed_full.insert(announce.attempt));
-        self.sessions.ready.join(key);
+        self.outbox.send(key, Urgency::Now);
         None
     }
 
@@ -358,7 +358,7 @@ impl Server {
         } else {
             self.counters.unanswered += 1;
         }
-        self.sessions.ready.join(session);
+        self.outbox.send(session, Urgency::Now);
         None
     }
 

@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
+use super::outbox::Urgency;
 use super::request::Stage;
 use super::{Commitment, Server, Target};
 use crate::Time;
 use crate::credit::{Class, Clearance, Event};
-use crate::tuning::{RECONSIDER_AFTER, REFUSAL_MARGIN_PARTS, TEND_EVERY};
+use crate::tuning::{REFUSAL_MARGIN_PARTS, TEND_EVERY};
 use crate::wire::{Announce, Reason};
 
 impl Server {
@@ -40,16 +41,14 @@ impl Server {
     fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
         let (announce, target) = (self.requests[key].announce, self.requests[key].target());
         let reason = if self.is_excluded(now, key) {
-            let cutoff = self.link.service(target).overload.cutoff(now);
-            let is_free = !self.is_brief(key) && announce.priority < cutoff;
-            self.count(target, Event::Shed, is_free.into());
+            self.shedder.note_shed(now, target, announce.priority, self.is_brief(key));
             Reason::Overloaded
         } else if self.should_move(now, key, wait) {
             Reason::Deflected
         } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
         {
             self.count_as_lost(now, key);
-            self.count(target, Event::Lost, self.requests[key].followers.waiting());
+            self.shedder.count(target, Event::Lost, self.requests[key].followers.waiting());
             Reason::Busy
         } else {
             return false;
@@ -62,12 +61,12 @@ impl Server {
 
     fn count_as_lost(&mut self, now: Time, key: usize) {
         if !std::mem::replace(&mut self.requests[key].is_lost, true) {
-            self.note_loss(now, self.requests[key].target(), self.requests[key].announce.timeout);
+            self.shedder.note_loss(
+                now,
+                self.requests[key].target(),
+                self.requests[key].announce.timeout,
+            );
         }
-    }
-
-    pub(super) fn note_loss(&self, now: Time, target: Target, timeout: Duration) {
-        self.link.service(target).overload.note_loss(now, (&self.link, self.lane), timeout);
     }
 
     /// The soonest that a request which is being deferred could start. A mean cost says little of a
@@ -94,7 +93,7 @@ impl Server {
     pub(super) fn press_refusal(&mut self, now: Time, key: usize) {
         let request = &self.requests[key];
         if request.is_sending && !request.bar.is_down() && now < request.deadline() {
-            self.send(key);
+            self.send(key, Urgency::Now);
         }
     }
 
@@ -127,10 +126,8 @@ impl Server {
     /// Sends word of a request that is not being answered. That waits for spare time if it costs as
     /// much as an answer, or if it would keep other requests in the socket.
     pub(super) fn tell(&mut self, now: Time, key: usize) {
-        match self.is_brief(key) || self.backlog.is_present(now) {
-            true => self.send_later(now, key),
-            false => self.send(key),
-        }
+        let may_wait = self.is_brief(key) || self.backlog.is_present(now);
+        self.send(key, if may_wait { Urgency::InSpareTime(now) } else { Urgency::Now });
     }
 
     /// Whether a request costs little more to answer than to write to its caller about.
@@ -168,33 +165,25 @@ impl Server {
     pub(super) fn give_notice(&mut self, now: Time, key: usize, start_at: Time) {
         let request = &mut self.requests[key];
         request.notice_of_delay = Some(now + 2 * (start_at - now).max(now - request.announced_at));
-        self.send_with_next(key);
+        self.send(key, Urgency::WithNext);
     }
 
     /// Does one thing for the requests that wait, if the lane has no answer to send and is keeping
     /// up with its socket. A grant or a notice costs as much as a cache's answer, so a lane that
     /// sent hundreds at once would have to defer all that came meanwhile.
     pub(super) fn use_spare_time(&mut self, now: Time) {
-        if now < self.spare_time_at {
+        if !self.outbox.wants_spare_time(now) {
             return;
         }
         let target = self.settings.queue_target();
         // Datagrams also wait while their core runs handlers, and a few callers can keep that up
         // for good. So a lane that has emptied its socket has time for a recall now and then.
         let has_acted = match self.backlog.is_over(now, target) {
-            false => self.recall(now) || self.sessions.hurry_next(),
-            true if self.backlog.is_present(now) || now - self.spared_at < target => false,
+            false => self.recall(now) || self.outbox.hurry_next(),
+            true if self.backlog.is_present(now) || self.outbox.unspared_for(now) < target => false,
             true => self.recall(now),
         };
-        if has_acted {
-            self.spared_at = now;
-        }
-        let is_done = self.sessions.unhurried.is_empty() && self.line.has_no_deferred();
-        self.spare_time_at = match is_done {
-            true => Time::NEVER,
-            false if has_acted => now,
-            false => now + RECONSIDER_AFTER,
-        };
+        self.outbox.end_spare_time(now, has_acted, self.grant_queue.has_deferred());
     }
 
     /// Sets the time at which a request that is waiting is next judged.
@@ -228,13 +217,13 @@ impl Server {
         let request = &self.requests[key];
         self.watch(now, request.target(), &request.announce);
         if self.sessions[request.session].running == 0 {
-            return self.send(key);
+            return self.send(key, Urgency::Now);
         }
         let longest = self.settings.queue_target();
         let delay =
             request.wait.min(longest).min((request.deadline() - now) / REFUSAL_MARGIN_PARTS);
         self.set_timer(key, now + delay);
-        self.send_with_next(key);
+        self.send(key, Urgency::WithNext);
     }
 
     /// A read changed nothing, so until its first byte has left it can still be turned down.
@@ -244,7 +233,7 @@ impl Server {
         if answered.clearance != Clearance::Waiting {
             if request.is_sending {
                 // No other send has taken it along.
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             return;
         }
@@ -266,6 +255,6 @@ impl Server {
         if let Stage::Answered(answered) = &mut self.requests[key].stage {
             answered.clearance = Clearance::Given;
         }
-        self.send(key);
+        self.send(key, Urgency::Now);
     }
 }

@@ -1,6 +1,7 @@
 //! How a server stops without failing a call.
 
 use super::Server;
+use super::outbox::Urgency;
 use super::request::{Request, Stage};
 use crate::{Status, Time};
 
@@ -20,7 +21,7 @@ impl Server {
     /// Moves on to `stage`. Every caller that it knows is told, even those with no call open.
     pub fn drain(&mut self, stage: Drain) {
         self.drain = self.drain.max(stage);
-        self.sessions.make_all_ready();
+        self.sessions.keys().for_each(|session| self.outbox.send(session, Urgency::Now));
     }
 
     /// Sends again the start of each answer whose caller is still there and has not said that it
@@ -42,7 +43,7 @@ impl Server {
             {
                 answered.owes_reply = true;
                 answered.outbound.resend(0..self.settings.packet_prefix_bytes());
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
         }
         !keys.is_empty()

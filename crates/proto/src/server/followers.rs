@@ -9,10 +9,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::grant_queue::{Credit, Redeemed};
+use super::outbox::Urgency;
 use super::peers::Table;
 use super::reads::Read;
 use super::request::{Arriving, Request, Stage};
-use super::{Claim, Commitment, Server};
+use super::{Commitment, Server};
 use crate::Time;
 use crate::credit::Class;
 use crate::support::scale;
@@ -56,15 +58,6 @@ impl Followers {
 pub(super) struct Recalled {
     announced_at: Time,
     count: u16,
-}
-
-/// The credit of some followers that are on their way. It goes back when the first of them comes.
-pub(super) struct Lease {
-    session: usize,
-    calls: u32,
-    credit: Option<(Claim, u32)>,
-    granted_at: Time,
-    pub(super) ends_at: Time,
 }
 
 impl Server {
@@ -153,7 +146,10 @@ impl Server {
             attempt - leader.announce.attempt <= leader.followers.count.into()
                 && matches!(leader.stage, Stage::Arriving(_))
         };
-        self.leader_of(session, attempt).filter(follows).inspect(|&key| self.send(key)).is_some()
+        self.leader_of(session, attempt)
+            .filter(follows)
+            .inspect(|&key| self.send(key, Urgency::Now))
+            .is_some()
     }
 
     /// Recalls the next followers of a request that is due. Returns whether that has used up its
@@ -187,9 +183,8 @@ impl Server {
             announced_at,
             self.workers.interval(target) * calls,
         );
-        let (credit, ends_at) =
-            (Some((claim, bytes)), now + 2 * announce.round_trip() + LEASE_MARGIN);
-        self.leases.push(Lease { session, calls, credit, granted_at: now, ends_at });
+        let ends_at = now + 2 * announce.round_trip() + LEASE_MARGIN;
+        self.grant_queue.lease(session, calls, Credit { claim, bytes, granted_at: now }, ends_at);
         let recalled = &mut self.sessions[session].recalled;
         *recalled = Recalled { announced_at, count: recalled.count.saturating_add(calls as u16) };
         if room > waiting {
@@ -201,7 +196,7 @@ impl Server {
         if self.requests[key].is_deferred() {
             self.review_in(now, key, self.settings.core_wait_max);
         }
-        self.send(key);
+        self.send(key, Urgency::Now);
         true
     }
 
@@ -250,33 +245,27 @@ impl Server {
         let recalled = &mut self.sessions[session].recalled;
         recalled.count = recalled.count.checked_sub(1)?;
         let age = at - recalled.announced_at;
-        if let Some(position) = self.leases.iter().position(|it| it.session == session) {
-            let lease = &mut self.leases[position];
-            if let Some((claim, bytes)) = lease.credit.take() {
+        match self.grant_queue.redeem(session) {
+            Redeemed::First(Credit { claim, bytes, granted_at }) => {
                 self.workers.release(claim);
                 self.link.exchange(bytes, 0);
                 let peer = self.sessions.peer(session);
-                peer.note_round_trip(at - lease.granted_at);
+                peer.note_round_trip(at - granted_at);
                 peer.probation.note_delivery();
             }
-            lease.calls -= 1;
-            if lease.calls == 0 {
-                self.leases.remove(position);
-            }
-        } else {
+            Redeemed::Further => {}
             // A sender that is only slow misses every lease.
-            self.sessions.peer(session).probation.note_delivery();
+            Redeemed::Late => self.sessions.peer(session).probation.note_delivery(),
         }
         Some(age)
     }
 
     pub(super) fn end_leases(&mut self, now: Time) {
-        for lease in self.leases.extract_if(.., |lease| lease.ends_at <= now) {
-            let Some((claim, bytes)) = lease.credit else { continue };
+        for (session, Credit { claim, bytes, .. }) in self.grant_queue.expire(now) {
             self.workers.release(claim);
             self.link.exchange(bytes, 0);
             self.counters.leases_expired += 1;
-            self.sessions.peer(lease.session).probation.note_wasted_grant(now, bytes.max(1));
+            self.sessions.peer(session).probation.note_wasted_grant(now, bytes.max(1));
         }
     }
 }

@@ -28,8 +28,10 @@ mod error_code;
 mod followers;
 mod gaps;
 mod grant;
+mod grant_queue;
 mod notes;
 mod orphans;
+mod outbox;
 mod path_mtu;
 mod peers;
 mod reads;
@@ -38,6 +40,7 @@ mod replies;
 mod request;
 mod room;
 mod session;
+mod shedder;
 mod stalled;
 mod tally;
 mod tend;
@@ -57,18 +60,18 @@ use slab::Slab;
 pub use self::access::FindDenial;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
-use self::followers::Lease;
-use self::grant::Line;
+use self::grant_queue::GrantQueue;
 pub use self::notes::{NOTE_BYTES_MAX, Note};
 use self::orphans::Orphans;
+use self::outbox::Outbox;
 use self::reads::Reads;
 use self::replies::Replies;
 use self::request::{Request, Stage};
 use self::room::Aside;
 use self::session::Sessions;
+use self::shedder::Shedder;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
-use self::watch::LastPage;
 pub use self::workers::{Answer, Claim, Commitment, Job, Ready, RequestHandle, Target, Workers};
 use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
@@ -89,17 +92,14 @@ pub struct Server {
     sessions: Sessions,
     requests: Slab<Request>,
     timers: Timers,
-    line: Line,
+    grant_queue: GrantQueue,
+    shedder: Shedder,
+    outbox: Outbox,
     send_queue: SendQueue,
     backlog: Backlog,
-    /// When it last did anything in its spare time.
-    spared_at: Time,
-    spare_time_at: Time,
-    last_page: LastPage,
     jobs: VecDeque<Job>,
     reads: Reads,
     replies: Replies,
-    leases: Vec<Lease>,
     /// The request that has gained followers since its claim was made, if one has.
     last_leader: Option<usize>,
     notes: VecDeque<Note>,
@@ -127,22 +127,20 @@ impl Server {
             settings,
             lane,
             workers,
+            shedder: Shedder::new(Arc::clone(&link), lane),
             link,
             find_denial: None,
             random: StdRng::from_seed(seed),
             sessions: Sessions::new(settings.marks),
             requests: Slab::new(),
             timers: Timers::default(),
-            line: Line::default(),
+            grant_queue: GrantQueue::default(),
+            outbox: Outbox::default(),
             send_queue: SendQueue::default(),
             backlog: Backlog::default(),
-            spared_at: Time::ZERO,
-            spare_time_at: Time::NEVER,
-            last_page: LastPage::default(),
             jobs: VecDeque::new(),
             reads: Reads::default(),
             replies: Replies::default(),
-            leases: Vec::new(),
             last_leader: None,
             notes: VecDeque::new(),
             orphans: Orphans::default(),
@@ -258,7 +256,7 @@ impl Machine for Server {
         self.release_overdue_replies(now);
         // A reply needs its session.
         if self.replies.next_session().is_none() {
-            self.sessions.expire(now);
+            self.sessions.expire(now, &mut self.outbox);
         }
     }
 
@@ -278,12 +276,10 @@ impl Machine for Server {
 
     fn due_at(&self) -> Time {
         // There is no time to spare while reads wait to be run.
-        let spare_time_at = if self.has_brief_reads() { Time::NEVER } else { self.spare_time_at };
-        let lines_at =
-            self.line.reconsider_at.min(self.send_queue.reconsider_at).min(spare_time_at);
-        let timers_at = self.leases.iter().map(|it| it.ends_at).fold(self.timers.next(), Time::min);
-        let sends_at = self.sessions.due_at().min(self.replies.due_at());
-        timers_at.min(lines_at).min(sends_at).min(self.aside.due_at())
+        let outbox_at = self.outbox.due_at(!self.has_brief_reads());
+        let queues_at = self.grant_queue.due_at().min(self.send_queue.reconsider_at);
+        let sends_at = outbox_at.min(self.sessions.due_at()).min(self.replies.due_at());
+        self.timers.next().min(queues_at).min(sends_at).min(self.aside.due_at())
     }
 
     fn counters(&self) -> Counters {

@@ -199,7 +199,7 @@ impl Server {
     fn place_in_run(&mut self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
         let &Read { session, ref announce, target, was_granted, .. } = read;
         let waits =
-            || self.excludes(now, target, announce) || self.gives_way(now, target, announce);
+            || self.shedder.sheds(now, target, announce) || self.gives_way(now, target, announce);
         if !was_granted && waits() {
             return None;
         }

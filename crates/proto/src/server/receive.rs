@@ -1,6 +1,7 @@
 //! What each of a caller's frames does.
 
 use super::Server;
+use super::outbox::Urgency;
 use super::reads::Read;
 use super::request::{Answered, Request, Stage};
 use super::session::Lookup;
@@ -22,8 +23,8 @@ impl Server {
             }
             return None;
         }
-        let (from, replies) = ((&header, arrival), &self.replies);
-        let session = match self.sessions.look_up(now, from, lanes, replies, &mut self.random) {
+        let (from, sends) = ((&header, arrival), (&self.replies, &mut self.outbox));
+        let session = match self.sessions.look_up(now, from, lanes, sends, &mut self.random) {
             Lookup::Found(session) => session,
             Lookup::Replayed => {
                 self.counters.replayed += 1;
@@ -58,7 +59,7 @@ impl Server {
                     self.pong(now, session, sent_at);
                     if header.server == 0 {
                         // A write waits for this answer.
-                        self.sessions.ready.join(session);
+                        self.outbox.send(session, Urgency::Now);
                     }
                 }
                 Frame::MaxDatagram { bytes } => {
@@ -77,7 +78,7 @@ impl Server {
                 }
                 Frame::MtuProbe { round } => {
                     self.sessions[session].mtu.note_probe(round, datagram.len());
-                    self.answer_in_spare_time(now, session);
+                    self.outbox.send(session, Urgency::InSpareTime(now));
                 }
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
@@ -124,11 +125,11 @@ impl Server {
             }
             (Frame::Grant { limit, .. }, Stage::Answered(answered)) => {
                 answered.outbound.grant(limit);
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             (Frame::Resend { start, end, .. }, Stage::Answered(answered)) => {
                 answered.outbound.resend(start..end);
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             // Under heavy loss the record stays, since the watermark might pass a lost attempt.
             (Frame::Cancel { .. }, _) if self.sessions[session].gaps.are_many() => {
@@ -245,7 +246,7 @@ impl Server {
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {
-                    self.send(key);
+                    self.send(key, Urgency::Now);
                 } else {
                     self.pong(now, session, announce.sent_at);
                     self.rejoin_line(now, key);
@@ -254,7 +255,7 @@ impl Server {
             Stage::Answered(answered) => {
                 answered.owes_reply = true;
                 answered.outbound.resend(0..u32::MAX);
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             Stage::Running { .. } | Stage::Refused(_) => self.tell(now, key),
         }
@@ -281,11 +282,6 @@ impl Server {
     /// A pong lets its caller send more, so a lane that is behind sends none.
     pub(super) fn pong(&mut self, now: Time, session: usize, echo: u16) {
         self.sessions[session].owes_pong = Some(echo);
-        self.answer_in_spare_time(now, session);
-    }
-
-    pub(super) fn answer_in_spare_time(&mut self, now: Time, session: usize) {
-        self.sessions.unhurried.join(session);
-        self.spare_time_at = now;
+        self.outbox.send(session, Urgency::InSpareTime(now));
     }
 }

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Server;
+use super::outbox::Urgency;
 use super::reads::Read;
 use super::transmit::Reporter;
 use crate::credit::Event;
@@ -191,8 +192,8 @@ impl Server {
         body: Buffer,
     ) {
         let &Read { session, ref announce, announced_at, target, wait, .. } = read;
-        self.count(target, Event::Served, 1);
-        let load = (self.link.service(target).overload.meter.load() * 255.0) as u8;
+        self.shedder.count(target, Event::Served, 1);
+        let load = self.shedder.load(target);
         self.tallies.count(Some(target), |tally| {
             tally.answered += 1;
             tally.latency.record(now - announced_at);
@@ -226,7 +227,7 @@ impl Server {
             self.release_batch(now, position);
             self.replies.batches.swap_remove(position);
             if !self.sessions[read.session].sending.is_empty() {
-                self.sessions.ready.join(read.session);
+                self.outbox.send(read.session, Urgency::Now);
             }
         }
     }
@@ -270,6 +271,6 @@ impl Server {
         } else {
             self.counters.unanswered += 1;
         }
-        self.answer_in_spare_time(now, session);
+        self.outbox.send(session, Urgency::InSpareTime(now));
     }
 }

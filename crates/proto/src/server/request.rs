@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use super::followers::Followers;
+use super::outbox::Urgency;
 use super::peers::{Account, Table};
 use super::{Claim, Server, Target, Workers};
 use crate::credit::{Class, Clearance, Rank};
@@ -192,7 +193,7 @@ impl Announce {
 impl Server {
     pub(super) fn respond(&mut self, key: usize, status: Status, body: Buffer) {
         self.store_response(key, status, None, body);
-        self.send(key);
+        self.send(key, Urgency::Now);
     }
 
     /// `code` is that of an error which `body` reports.
@@ -234,7 +235,7 @@ impl Server {
 
     pub(super) fn turn_down(&mut self, key: usize, reason: Reason) {
         self.discard(key, reason);
-        self.send(key);
+        self.send(key, Urgency::Now);
     }
 
     /// Frees all but the record that the attempt has been here.
@@ -336,36 +337,26 @@ impl Server {
     }
 
     /// Has the request say whatever its stage has to say.
-    pub(super) fn send(&mut self, key: usize) {
-        self.send_with_next(key);
-        self.sessions.ready.join(self.requests[key].session);
+    #[inline]
+    pub(super) fn send(&mut self, key: usize, urgency: Urgency) {
+        let request = &mut self.requests[key];
+        if !std::mem::replace(&mut request.is_sending, true) {
+            self.sessions[request.session].sending.push_back(request.announce.attempt);
+        }
+        self.outbox.send(request.session, urgency);
     }
 
     /// The same, but with the answers to its batch, if any are coming. A lane that is behind
     /// waits for spare time, or a flood's notices would take the place of its neighbours' answers.
     pub(super) fn send_soon(&mut self, now: Time, key: usize) {
         let Request { session, announce, .. } = &self.requests[key];
-        match self.replies.are_coming(*session, announce) {
-            true => self.send_with_next(key),
+        let urgency = match self.replies.are_coming(*session, announce) {
+            true => Urgency::WithNext,
             false if self.backlog.is_over(now, self.settings.queue_target()) => {
-                self.send_later(now, key)
+                Urgency::InSpareTime(now)
             }
-            false => self.send(key),
-        }
-    }
-
-    /// The same, once the lane has time to spare.
-    pub(super) fn send_later(&mut self, now: Time, key: usize) {
-        self.send_with_next(key);
-        self.sessions.unhurried.join(self.requests[key].session);
-        self.spare_time_at = now;
-    }
-
-    /// The same, if anything else is sent to its caller.
-    pub(super) fn send_with_next(&mut self, key: usize) {
-        let request = &mut self.requests[key];
-        if !std::mem::replace(&mut request.is_sending, true) {
-            self.sessions[request.session].sending.push_back(request.announce.attempt);
-        }
+            false => Urgency::Now,
+        };
+        self.send(key, urgency);
     }
 }

@@ -13,11 +13,12 @@ use slab::Slab;
 use super::followers::Recalled;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
+use super::outbox::Outbox;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use super::replies::{Replied, Replies};
 use super::turned_away::TurnedAway;
-use crate::support::{Rota, Seen, Timers, Window};
+use crate::support::{Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
 use crate::wire::{Frame, Header, Incarnation, Mark, Marks, server_incarnation};
 use crate::{Arrival, Time};
@@ -124,10 +125,6 @@ pub(super) struct Sessions {
     key_of_server: FxHashMap<Incarnation, usize>,
     pub(super) peers: Peers,
     expiries: Timers,
-    /// Sessions with something to send, served in turn.
-    pub(super) ready: Rota,
-    /// Sessions with something to send when the lane has time to spare.
-    pub(super) unhurried: Rota,
     /// Answers to datagrams that were meant for another incarnation, or another lane.
     pub(super) resets: VecDeque<(Header, Path, Frame)>,
 }
@@ -154,7 +151,7 @@ impl Sessions {
         now: Time,
         (header, arrival): (&Header, Arrival),
         lanes: u8,
-        replies: &Replies,
+        (replies, outbox): (&Replies, &mut Outbox),
         random: &mut impl Rng,
     ) -> Lookup {
         let path = (arrival.remote, arrival.local);
@@ -176,7 +173,7 @@ impl Sessions {
             _ if header.server != 0 || header.is_short => {
                 Lookup::Stale { is_reset: self.reset((header, arrival), lanes, random) }
             }
-            _ if !self.make_room_for(now, path.0.ip(), replies, random) => Lookup::Full,
+            _ if !self.make_room_for(now, path.0.ip(), (replies, outbox), random) => Lookup::Full,
             _ => {
                 let own = server_incarnation(self.marks, header, random);
                 let key = self.open(now, header.answer(own, lanes), path);
@@ -234,7 +231,7 @@ impl Sessions {
         &mut self,
         now: Time,
         address: IpAddr,
-        replies: &Replies,
+        (replies, outbox): (&Replies, &mut Outbox),
         random: &mut impl Rng,
     ) -> bool {
         if is_within_share(self.peers.sessions_of(address), 1, (self.slab.len(), SESSIONS_MAX)) {
@@ -247,7 +244,10 @@ impl Sessions {
         let spare = keys.filter(|&key| self.slab.get(key).is_some_and(is_spare));
         let eldest = spare.min_by_key(|&key| self[key].heard_at);
         // Its key passes to the new session, which must not be sent its replies.
-        eldest.filter(|&key| !replies.are_leaving(key)).inspect(|&key| self.close(key)).is_some()
+        eldest
+            .filter(|&key| !replies.are_leaving(key))
+            .inspect(|&key| self.close(key, outbox))
+            .is_some()
     }
 
     fn open(&mut self, now: Time, header: Header, path: Path) -> usize {
@@ -280,21 +280,15 @@ impl Sessions {
         key
     }
 
-    /// Makes the session that has waited longest for spare time ready. Says whether there was one.
-    pub(super) fn hurry_next(&mut self) -> bool {
-        self.unhurried.next().inspect(|&key| self.ready.join(key)).is_some()
-    }
-
-    pub(super) fn make_all_ready(&mut self) {
-        self.slab.iter().for_each(|(key, _)| self.ready.join(key));
+    pub(super) fn keys(&self) -> impl Iterator<Item = usize> {
+        self.slab.iter().map(|(key, _)| key)
     }
 
     pub(super) fn due_at(&self) -> Time {
-        let is_quiet = self.ready.is_empty() && self.resets.is_empty();
-        if is_quiet { self.expiries.next() } else { Time::ZERO }
+        if self.resets.is_empty() { self.expiries.next() } else { Time::ZERO }
     }
 
-    pub(super) fn expire(&mut self, now: Time) {
+    pub(super) fn expire(&mut self, now: Time, outbox: &mut Outbox) {
         while let Some(key) = self.expiries.pop_due(now) {
             let session = &mut self.slab[key];
             session.requests.shrink_to(ENTRIES_KEPT);
@@ -307,15 +301,14 @@ impl Sessions {
             } else if !session.is_idle() {
                 self.expiries.set(key, now + IDLE_MAX);
             } else {
-                self.close(key);
+                self.close(key, outbox);
             }
         }
     }
 
-    fn close(&mut self, key: usize) {
+    fn close(&mut self, key: usize, outbox: &mut Outbox) {
         self.expiries.cancel(key);
-        self.ready.leave(key);
-        self.unhurried.leave(key);
+        outbox.forget(key);
         let session = self.slab.remove(key);
         self.key_of_caller.remove(&session.header.caller);
         self.key_of_server.remove(&session.header.server);

@@ -2,6 +2,7 @@
 //! has left behind goes soon, however far off its deadline is.
 
 use super::Server;
+use super::outbox::Urgency;
 use super::request::{Request, Stage};
 use crate::Time;
 use crate::tuning::TEND_EVERY;
@@ -47,7 +48,7 @@ impl Server {
             }
             Stage::Answered(answered) => {
                 answered.owes_reply = true;
-                self.send_later(now, key);
+                self.send(key, Urgency::InSpareTime(now));
                 false
             }
             _ => false,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::outbox::Urgency;
 use super::request::{Request, Stage};
 use super::turned_away::TurnedAway;
 use super::{Drain, Server};
@@ -39,12 +40,12 @@ impl Server {
         while let Some(session) = self.next_to_pack(now) {
             // A server that is leaving always has that to say, so an echo cannot wait for the rest.
             if self.drain != Drain::Staying && self.pack_mtu_echo(session, transmit) {
-                self.sessions.ready.join(session);
+                self.outbox.send(session, Urgency::Now);
                 return true;
             }
             if self.pack_session(now, session, transmit) || self.pack_mtu_echo(session, transmit) {
                 if self.sessions[session].mtu.owes_echo() {
-                    self.sessions.ready.join(session);
+                    self.outbox.send(session, Urgency::Now);
                 }
                 if let Some(bytes) = self.unbooked_out.add(transmit.wire_bytes()) {
                     self.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
@@ -64,7 +65,7 @@ impl Server {
     /// The session that the next send is for. Any answers that are held for it go along.
     fn next_to_pack(&mut self, now: Time) -> Option<usize> {
         let replied = self.replies.next_session();
-        replied.or_else(|| self.sessions.ready.next().inspect(|&it| self.release_replies(now, it)))
+        replied.or_else(|| self.outbox.next_session().inspect(|&it| self.release_replies(now, it)))
     }
 
     /// An echo is padded no further than its probe was, so a recorded probe amplifies no flood.
@@ -132,11 +133,7 @@ impl Server {
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
                     if let Some(target) = request.target {
-                        link.service(target).overload.meter.count(
-                            (link, self.lane),
-                            Event::Served,
-                            1,
-                        );
+                        self.shedder.count(target, Event::Served, 1);
                     }
                     self.tallies.count(request.target, |tally| tally.latency.record(latency));
                 }
@@ -154,7 +151,7 @@ impl Server {
         pack_cutoffs(&mut packer, link.cutoffs(now));
         let wrote = packer.finish();
         if !session.sending.is_empty() || !session.owed_full.is_empty() {
-            self.sessions.ready.join(key);
+            self.outbox.send(key, Urgency::Now);
         }
         wrote
     }

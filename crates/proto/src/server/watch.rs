@@ -1,65 +1,49 @@
-//! What each service's controller of overload is told, and which requests it excludes.
+//! What each service's controller of overload sees of this lane's queues.
 
 use std::time::Duration;
 
-use super::{Commitment, Server, Target};
-use crate::Time;
-use crate::credit::{Event, Reading};
+use super::{Commitment, Server, Target, Workers};
+use crate::credit::{Reading, SendQueue};
+use crate::support::Backlog;
 use crate::tuning::FULL;
-use crate::wire::{Announce, Kind};
+use crate::wire::Announce;
+use crate::{Downlink, Time};
 
-/// The page that a lane's last request was of. A page's calls arrive together.
-#[derive(Default)]
-pub(super) struct LastPage {
-    /// Its caller's clock as it left, and its priority.
-    id: (u16, u8),
-    /// One bit for each service that it has called, and for each that has no time for it.
-    services: u64,
-    shed_by: u64,
+/// All that a request can wait for: its lane's socket, a core, and the outgoing link.
+struct Queues<'a> {
+    backlog: &'a Backlog,
+    workers: &'a dyn Workers,
+    send_queue: &'a SendQueue,
+    link: &'a Downlink,
 }
 
-fn page_and_bit(target: Target, announce: &Announce) -> ((u16, u8), u64) {
-    ((announce.sent_at, announce.priority), 1 << (target.service as u32 % u64::BITS))
+impl Queues<'_> {
+    fn uplink_wait(&self, now: Time, target: Target) -> Duration {
+        let in_queue = self.send_queue.wait(now, target.service as u32);
+        self.link.uplink.wait_to_report(now).max(in_queue)
+    }
+
+    fn wait(&self, now: Time, target: Target, announce: &Announce) -> Duration {
+        let start_in = |behind| self.workers.start_in(target, behind);
+        // Work that is a round trip away is no queue yet.
+        let behind_all = start_in(Commitment::Deferred).saturating_sub(announce.round_trip());
+        let for_a_core = behind_all.max(start_in(Commitment::Committed));
+        self.backlog.wait(now) + for_a_core + self.uplink_wait(now, target)
+    }
 }
 
 impl Server {
+    fn queues(&self) -> Queues<'_> {
+        let Self { backlog, workers, send_queue, link, .. } = self;
+        Queues { backlog, workers: &**workers, send_queue, link }
+    }
+
     pub(super) fn note_arrival(&mut self, now: Time, target: Target, announce: &Announce) {
         self.watch(now, target, announce);
-        if announce.kind == Kind::Again {
-            return;
-        }
-        self.count(target, Event::Arrived(announce.priority), 1);
-        let (id, bit) = page_and_bit(target, announce);
-        if self.last_page.id != id {
-            self.last_page = LastPage { id, ..LastPage::default() };
-        }
-        if self.last_page.services & bit == 0 {
-            self.last_page.services |= bit;
-            self.count(target, Event::Page, 1);
-            let overload = &self.link.service(target).overload;
-            overload.note_timeout(announce.timeout);
-            let wait = || self.queue_wait(now, target, announce);
-            if overload.has_no_time_for(now, (announce.priority, announce.timeout), wait) {
-                self.last_page.shed_by |= bit;
-            }
-        }
-    }
-
-    /// Whether a request may neither wait nor pass those that do.
-    pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
-        let request = &self.requests[key];
-        !request.was_let_in && self.excludes(now, request.target(), &request.announce)
-    }
-
-    /// The same for one that has just come, and need not have a record.
-    pub(super) fn excludes(&self, now: Time, target: Target, announce: &Announce) -> bool {
-        let (id, bit) = page_and_bit(target, announce);
-        self.last_page.shed_by & bit != 0 && self.last_page.id == id
-            || self.link.service(target).overload.excludes(now, announce.priority, announce.timeout)
-    }
-
-    pub(super) fn count(&self, target: Target, event: Event, calls: u32) {
-        self.link.service(target).overload.meter.count((&self.link, self.lane), event, calls);
+        let Self { shedder, backlog, workers, send_queue, link, .. } = self;
+        shedder.note_arrival(now, target, announce, || {
+            Queues { backlog, workers: &**workers, send_queue, link }.wait(now, target, announce)
+        });
     }
 
     /// Lets the controller of a request's queue look at it, if that is due.
@@ -81,10 +65,11 @@ impl Server {
 
     /// How long a new request would wait in the socket, behind all the others, and for the link.
     pub(super) fn queue_wait(&self, now: Time, target: Target, announce: &Announce) -> Duration {
-        let start_in = |behind| self.workers.start_in(target, behind);
-        // Work that is a round trip away is no queue yet.
-        let behind_all = start_in(Commitment::Deferred).saturating_sub(announce.round_trip());
-        let for_a_core = behind_all.max(start_in(Commitment::Committed));
-        self.backlog.wait(now) + for_a_core + self.uplink_wait(now, target)
+        self.queues().wait(now, target, announce)
+    }
+
+    /// How long a service's responses are waiting for the outgoing link.
+    pub(super) fn uplink_wait(&self, now: Time, target: Target) -> Duration {
+        self.queues().uplink_wait(now, target)
     }
 }
