@@ -1,5 +1,6 @@
-//! Every number that shapes the protocol's behaviour. `docs/control.md` gives the formulas, and
-//! `journal/control-loop.md` the measurements. Bounds on memory are beside what they bound.
+//! The numbers that shape the protocol's behaviour. `docs/control.md` gives the formulas, and
+//! `journal/control-loop.md` the measurements. Admission has its own table, in
+//! `server::admission::Bounds`, and bounds on memory are beside what they bound.
 //!
 //! A *share* is a fraction of the host's own limit on the wait for a core, which is 1 ms by
 //! default. Nothing here has to agree between a caller and a server.
@@ -10,19 +11,6 @@ use std::time::Duration;
 
 /// The queue that grants aim for. It has to hide a late grant, or else a core would idle.
 pub(crate) const QUEUE_TARGET_SHARE: f32 = 0.25;
-
-/// A request that came unasked is admitted if its time in the socket, and its predicted wait with
-/// one core fewer, are within this share of the limit. The rest is for the batch that it was read
-/// in, and for the prediction's error.
-pub(crate) const ADMISSION_SHARE: f32 = 0.75;
-
-/// The queue that the rest of a batch is recalled to fill. At 0.75 a leaf makes a tenth fewer
-/// sends, and four times as many of its calls are admitted and then late. See `journal/runs.md`.
-pub(crate) const RECALL_SHARE: f32 = 0.625;
-
-/// The most work that is queued as one job. A neighbour may wait this long for the core, and a core
-/// that stalls holds this much. Between two jobs a core spends a few microseconds.
-pub(crate) const RUN_TIME_MAX: Duration = Duration::from_micros(150);
 
 /// In an overload a deferred request is refused when only one part in this many of its timeout is
 /// left, so that the refusal reaches its caller before the deadline.

@@ -25,7 +25,7 @@ pub(crate) use policy::{Class, Rank};
 pub use prefix::{Prefix, prefix_budget};
 pub(crate) use probation::Probation;
 pub(crate) use send_queue::{Clearance, Message, SendQueue};
-pub(crate) use service::Cutoffs;
+pub(crate) use service::{Cutoffs, ServiceState};
 pub(crate) use uplink::{Unbooked, Uplink};
 
 use crate::Time;

@@ -1,8 +1,9 @@
-//! Whether a request may go on now: once at its announcement, and again when it is whole. One that
-//! may not is passed to `defer`.
+//! Gives a new request its record, and carries out [`admission`](super::admission)'s verdicts on
+//! it: one at its announcement, and one when it is whole. One that is late is passed to `defer`.
 
 use std::time::Duration;
 
+use super::admission::{State, Verdict, Wait};
 use super::outbox::Urgency;
 use super::peers::{Account, Table};
 use super::reads::Read;
@@ -13,8 +14,7 @@ use crate::credit::Class;
 use crate::message::{Bar, Inbound};
 use crate::settings::CALL_WIRE_BYTES;
 use crate::settings::counted_bytes;
-use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, TEND_EVERY};
+use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Frame, Kind, Reason, short_micros};
 use crate::{MESSAGE_BYTES_MAX, MethodId, Status, TIMEOUT_MAX, Time};
 
@@ -125,33 +125,8 @@ impl Server {
         false
     }
 
-    /// Whether a request may neither wait nor pass those that do.
-    pub(super) fn is_excluded(&self, now: Time, key: usize) -> bool {
-        let request = &self.requests[key];
-        !request.was_let_in && self.shedder.sheds(now, request.target(), &request.announce)
-    }
-
-    /// The work that a new request must start behind, if a prompt one would be behind `usual`.
-    fn place(&self, now: Time, key: usize, usual: Commitment) -> Commitment {
-        let request = &self.requests[key];
-        let gives_way =
-            !request.was_granted && self.gives_way(now, request.target(), &request.announce);
-        if gives_way || self.is_excluded(now, key) { Commitment::Deferred } else { usual }
-    }
-
-    /// How long a request will have waited when it starts, if it takes its turn `behind` that work.
-    /// The time that a grant and its bytes are in flight is not a wait.
-    pub(super) fn predict_wait(&self, now: Time, key: usize, behind: Commitment) -> Duration {
-        let request = &self.requests[key];
-        let start_in = self.workers.start_in(request.target(), behind);
-        (now - request.announced_at) + start_in.saturating_sub(request.announce.round_trip())
-    }
-
     fn await_grant(&mut self, now: Time, key: usize, target: Target) {
-        let wait = self.predict_wait(now, key, self.place(now, key, Commitment::Announced));
-        if self.settings.grants.admits_early()
-            && (wait > self.settings.core_wait_max || self.should_move(now, key, wait))
-        {
+        if self.decide(now, key, State::Announced) != Verdict::Wait(Wait::Core(Class::Prompt)) {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
@@ -161,24 +136,16 @@ impl Server {
     /// Turns a whole request into a job, if that can start in time.
     pub(super) fn admit(&mut self, now: Time, arrived_at: Time, key: usize) {
         debug_assert!(!self.requests[key].bar.is_down());
-        let target = self.requests[key].target();
-        let start_in = self.workers.start_in(target, self.place(now, key, Commitment::Committed));
-        let wait = (now - arrived_at) + start_in;
-        let was_granted = self.requests[key].was_granted;
-        let is_late = Some(start_in) > self.queue_max(now - arrived_at, was_granted, false)
-            && !self.passes_followers(now, key, wait);
-        let should_move = !was_granted && self.should_move(now, key, wait);
-        let start_by =
-            if was_granted { self.latest_start(key) } else { self.requests[key].deadline() };
+        let wait = match self.decide(now, key, State::Whole { arrived_at }) {
+            Verdict::Queue { start_in, .. } => (now - arrived_at) + start_in,
+            Verdict::Redirect { wait } => {
+                self.requests[key].wait = wait;
+                return self.turn_down(key, Reason::Deflected);
+            }
+            _ => return self.defer(now, key),
+        };
         let request = &mut self.requests[key];
-        if is_late || arrived_at + wait > start_by {
-            return self.defer(now, key);
-        }
-        // A lane that is behind spends its sends on answers.
-        if should_move && !self.backlog.is_present(now) {
-            request.wait = wait;
-            return self.turn_down(key, Reason::Deflected);
-        }
+        let target = request.target();
         (request.wait, request.was_let_in) = (request.wait + wait, true);
         let (handle, announce) = (RequestHandle { key, serial: request.serial }, request.announce);
         let payload = request.arriving().inbound.take_bytes();
@@ -192,42 +159,6 @@ impl Server {
         self.enter(key, Stage::Running { has_handler: true });
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         self.jobs.push_back(Job { claim, requests: [ready].into() });
-    }
-
-    /// A recall fills the queue beyond what a new request may join. One that is in no batch joins
-    /// it all the same, or else it would wait for the last of the followers.
-    fn passes_followers(&self, now: Time, key: usize, wait: Duration) -> bool {
-        let request = &self.requests[key];
-        !self.is_batched(&request.announce)
-            && wait <= scale(self.settings.core_wait_max, ADMISSION_SHARE)
-            && self.link.service(request.target()).has_recalled(now)
-    }
-
-    /// The longest queue that a whole request may join, once it has `waited` in this machine.
-    pub(super) fn queue_max(
-        &self,
-        waited: Duration,
-        was_granted: bool,
-        is_batched: bool,
-    ) -> Option<Duration> {
-        let limit = self.settings.core_wait_max;
-        if was_granted {
-            return limit.checked_sub(waited);
-        }
-        // A batch has few datagrams for its work.
-        let trusted = if is_batched { ADMISSION_SHARE } else { self.trusted_share() };
-        Some(scale(scale(limit, ADMISSION_SHARE).checked_sub(waited)?, trusted))
-    }
-
-    /// The share of the predicted pace that admission counts on. A burst takes a core for its own
-    /// datagrams before any review can notice, and on a small host that is half of them.
-    fn trusted_share(&self) -> f32 {
-        1.0 - 1.0 / self.link.lanes().max(2) as f32
-    }
-
-    /// The longest queue that a request which came unasked, and was read at once, may join.
-    pub(super) fn admissible_queue(&self) -> Duration {
-        scale(self.settings.core_wait_max, ADMISSION_SHARE * self.trusted_share())
     }
 
     /// The most that a caller with these settings would send unasked. A longer prefix is asked for

@@ -7,25 +7,29 @@
 
 use std::time::Duration;
 
+use super::admission::{State, Verdict, Wait, predict_wait};
 use super::outbox::Urgency;
-use super::request::Stage;
-use super::{Commitment, Server, Target};
+use super::request::{Request, Stage};
+use super::{Commitment, Server};
 use crate::Time;
 use crate::credit::{Class, Clearance, Event};
 use crate::tuning::{REFUSAL_MARGIN_PARTS, TEND_EVERY};
-use crate::wire::{Announce, Reason};
+use crate::wire::Reason;
 
 impl Server {
     /// Drops a request's bytes, and has it wait for its turn if it should.
     pub(super) fn defer(&mut self, now: Time, key: usize) {
         self.hold_bytes(key, 0);
         self.start_afresh(key);
-        let wait = self.predict_wait(now, key, Commitment::Deferred);
+        let request @ &Request { ref announce, announced_at, .. } = &self.requests[key];
+        let forecast = self.forecast(now, request.target());
+        let wait = predict_wait(&forecast, announce, announced_at, Commitment::Deferred);
         self.requests[key].wait = wait;
         // One that has been let in before keeps its place, so the line says nothing of its start.
         let is_new = !self.requests[key].was_let_in;
         let soonest_start = if is_new { self.first_forecast(now, key) } else { now };
-        if self.refuses(now, key, (wait, soonest_start)) {
+        let verdict = self.decide(now, key, State::Late { wait, soonest_start });
+        if self.turn_down_on(now, key, verdict) {
             return;
         }
         self.give_notice(now, key, self.requests[key].granted_by());
@@ -36,26 +40,26 @@ impl Server {
         self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
-    /// Turns down a request that should not wait here, given the `wait` that is predicted for it
-    /// and the soonest that it could start. Returns whether it did.
-    fn refuses(&mut self, now: Time, key: usize, (wait, soonest_start): (Duration, Time)) -> bool {
-        let (announce, target) = (self.requests[key].announce, self.requests[key].target());
-        let reason = if self.is_excluded(now, key) {
-            self.shedder.note_shed(now, target, announce.priority, self.is_brief(key));
-            Reason::Overloaded
-        } else if self.should_move(now, key, wait) {
-            Reason::Deflected
-        } else if soonest_start >= self.latest_start(key) || !self.settings.grants.waits_for_cores()
-        {
-            self.count_as_lost(now, key);
-            self.shedder.count(target, Event::Lost, self.requests[key].followers.waiting());
-            Reason::Busy
-        } else {
-            return false;
+    /// Carries out a verdict that a request should not wait here. Returns whether it was one.
+    fn turn_down_on(&mut self, now: Time, key: usize, verdict: Verdict) -> bool {
+        let (priority, target) =
+            (self.requests[key].announce.priority, self.requests[key].target());
+        let reason = match verdict {
+            Verdict::Redirect { .. } => Reason::Deflected,
+            Verdict::Refuse(Reason::Overloaded) => {
+                self.shedder.note_shed(now, target, priority, self.is_brief(key));
+                Reason::Overloaded
+            }
+            Verdict::Refuse(reason) => {
+                self.count_as_lost(now, key);
+                self.shedder.count(target, Event::Lost, self.requests[key].followers.waiting());
+                reason
+            }
+            _ => return false,
         };
         self.discard(key, reason);
         self.tell(now, key);
-        self.set_timer(key, self.latest_start(key).min(now + TEND_EVERY));
+        self.set_timer(key, self.latest_start(now, key).min(now + TEND_EVERY));
         true
     }
 
@@ -74,7 +78,7 @@ impl Server {
     /// hopeless only if its line would be too long even at the least cost.
     fn first_forecast(&mut self, now: Time, key: usize) -> Time {
         let (target, time_left) =
-            (self.requests[key].target(), self.latest_start_at(key, 1.0) - now);
+            (self.requests[key].target(), self.latest_start_at(now, key, 1.0) - now);
         let wait = self.workers.soonest_start_in(target);
         if wait > time_left {
             self.count_as_lost(now, key);
@@ -97,32 +101,6 @@ impl Server {
         }
     }
 
-    /// Whether another replica is the better bet for a read that has this `wait` for a core.
-    /// Sending a read on takes a send, so it frees a core only if the read would take well over
-    /// that.
-    pub(super) fn should_move(&self, now: Time, key: usize, wait: Duration) -> bool {
-        let request = &self.requests[key];
-        let (target, is_answered) = (request.target(), matches!(request.stage, Stage::Answered(_)));
-        let moves_after = request.moves_after(&self.settings, &*self.workers);
-        match is_answered {
-            true => moves_after.is_some_and(|it| wait + self.uplink_wait(now, target) > it),
-            false => self.is_better_elsewhere(now, (target, &request.announce), wait),
-        }
-    }
-
-    /// The same for one that has not run, and need not have a record.
-    pub(super) fn is_better_elsewhere(
-        &self,
-        now: Time,
-        (target, announce): (Target, &Announce),
-        wait: Duration,
-    ) -> bool {
-        announce.moves_after(target, &self.settings, &*self.workers).is_some_and(|moves_after| {
-            let wait = if self.workers.is_brief(target) { Duration::ZERO } else { wait };
-            wait + self.uplink_wait(now, target) > moves_after
-        })
-    }
-
     /// Sends word of a request that is not being answered. That waits for spare time if it costs as
     /// much as an answer, or if it would keep other requests in the socket.
     pub(super) fn tell(&mut self, now: Time, key: usize) {
@@ -133,30 +111,6 @@ impl Server {
     /// Whether a request costs little more to answer than to write to its caller about.
     pub(super) fn is_brief(&self, key: usize) -> bool {
         self.requests[key].target.is_none_or(|target| self.workers.is_brief(target))
-    }
-
-    /// A later start would leave no time for the answer, or for a refusal, to reach the caller. The
-    /// margin is for the queues that a refusal may meet, so an idle host keeps next to none.
-    pub(super) fn latest_start(&self, key: usize) -> Time {
-        let request = &self.requests[key];
-        let Some(target) = request.target else { return request.deadline() };
-        let overload = &self.link.service(target).overload;
-        let load = if overload.is_present() { 1.0 } else { overload.meter.load().powi(2) };
-        self.latest_start_at(key, load)
-    }
-
-    /// The same with this share of the margin.
-    fn latest_start_at(&self, key: usize, load: f32) -> Time {
-        let (request, target) = (&self.requests[key], self.requests[key].target());
-        let (mut cost, half) = (self.workers.cost(target), request.announce.timeout / 2);
-        // A cost is learned only from runs, so one that kept requests from a free core would stay.
-        if cost > half && self.workers.start_in(target, Commitment::Committed).is_zero() {
-            cost = half;
-        }
-        request.deadline()
-            - request.announce.round_trip()
-            - (request.announce.timeout / REFUSAL_MARGIN_PARTS).mul_f32(load)
-            - cost
     }
 
     /// Tells the caller not to probe for a while, if anything else is sent to it. A notice of its
@@ -190,8 +144,9 @@ impl Server {
     pub(super) fn review_in(&mut self, now: Time, key: usize, time: Duration) {
         // The margin grows with the load, which shows a stall only some time after it. So a request
         // is judged from when the whole margin is left, each time at half of what then remains.
-        let first = self.latest_start_at(key, 1.0);
-        let latest = if first > now { first } else { now + (self.latest_start(key) - now) / 2 };
+        let first = self.latest_start_at(now, key, 1.0);
+        let latest =
+            if first > now { first } else { now + (self.latest_start(now, key) - now) / 2 };
         let latest = latest.max(now + self.settings.queue_target());
         self.set_timer(key, latest.min(now + time));
     }
@@ -203,10 +158,19 @@ impl Server {
             self.count_as_lost(now, key);
             return self.discard(key, Reason::Forgotten);
         }
-        let waited = now - self.requests[key].announced_at;
-        if !self.refuses(now, key, (waited, now)) && !self.hurry(now, key) {
+        let state = match &self.requests[key].stage {
+            Stage::Arriving(it) => State::Deferred { missing_bytes: it.inbound.missing_bytes() },
+            _ => State::Answered,
+        };
+        let (waited, target) =
+            (now - self.requests[key].announced_at, self.settings.queue_target());
+        match (self.decide(now, key, state), state) {
+            (Verdict::Grant { .. }, _) => self.give_grant(now, key),
+            // It is urgent.
+            (Verdict::Wait(Wait::Link), State::Deferred { .. }) => self.review_in(now, key, target),
             // The gaps between reviews double, so that a long line costs little to keep.
-            self.review_in(now, key, waited.max(self.settings.queue_target()).min(TEND_EVERY));
+            (Verdict::Wait(_), _) => self.review_in(now, key, waited.max(target).min(TEND_EVERY)),
+            (verdict, _) => _ = self.turn_down_on(now, key, verdict),
         }
     }
 

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::admission::{State, Verdict};
 use super::grant_queue::{Credit, Redeemed};
 use super::outbox::Urgency;
 use super::peers::Table;
@@ -17,16 +18,8 @@ use super::request::{Arriving, Request, Stage};
 use super::{Commitment, Server};
 use crate::Time;
 use crate::credit::Class;
-use crate::support::scale;
-use crate::tuning::{LEASE_MARGIN, RECALL_SHARE, REFUSAL_MARGIN_PARTS};
+use crate::tuning::{LEASE_MARGIN, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Announce, Frame, Kind, Reason};
-
-/// A page with fewer other calls to the service here would gain less than the notice costs.
-const SIBLINGS_MIN: u8 = 8;
-
-/// A request is part of a batch if this many of it fit in one grant. Recalled ones pass their
-/// caller's queue for its link, so larger ones would hold up all that it sends.
-const SMALL_WINDOW_PARTS: u32 = 16;
 
 /// The reads that wait behind one.
 #[derive(Default)]
@@ -61,13 +54,6 @@ pub(super) struct Recalled {
 }
 
 impl Server {
-    /// Whether a read is one of many small ones that its page has for its service here.
-    pub(super) fn is_batched(&self, announce: &Announce) -> bool {
-        announce.siblings >= SIBLINGS_MIN
-            && matches!(announce.kind, Kind::Read | Kind::Again)
-            && announce.size <= self.link.window_bytes() / SMALL_WINDOW_PARTS
-    }
-
     /// Puts a new read behind the one before it, if that has just joined the line. Says whether the
     /// read has been dealt with.
     pub(super) fn follow(&mut self, now: Time, read: &Read) -> bool {
@@ -166,7 +152,13 @@ impl Server {
             self.turn_down(key, Reason::Declined);
             return true;
         }
-        let (target, room) = (self.requests[key].target(), self.room_for_followers(now, key));
+        let request = &self.requests[key];
+        let (target, tail) = (request.target(), &request.followers.sizes);
+        let class = first_class(request).unwrap_or(Class::Continuing);
+        let Verdict::Grant { count: room } = self.decide(now, key, State::Chosen { class, tail })
+        else {
+            unreachable!("only the count is still open")
+        };
         let (followers, calls) = (&mut self.requests[key].followers, room.min(waiting));
         let bytes = followers.sizes.drain(..calls as usize).sum();
         followers.recalled += calls as u8;
@@ -198,29 +190,6 @@ impl Server {
         }
         self.send(key, Urgency::Now);
         true
-    }
-
-    /// How many of a leader and its followers may come now. Every recall wakes their caller, so it
-    /// fills the queue as far as leaves room under the limit for an error.
-    fn room_for_followers(&self, now: Time, key: usize) -> u32 {
-        let request = &self.requests[key];
-        let (target, flight) = (request.target(), request.announce.round_trip());
-        let behind = match first_class(request) {
-            Some(Class::Deferred) => Commitment::Announced,
-            _ => Commitment::Granted,
-        };
-        let first_start = now + self.workers.start_in(target, behind).max(flight);
-        let last_start = now + flight + scale(self.settings.core_wait_max, RECALL_SHARE);
-        let time = last_start.min(self.latest_start(key)) - first_start;
-        let by_cores = time.as_nanos().checked_div(self.workers.interval(target).as_nanos());
-        let (mut bytes, bytes_max) = (0, self.link.window_bytes() / 2);
-        let sizes = request.followers.sizes.iter().chain([&request.announce.size]);
-        let fits = |&&size: &&u32| {
-            bytes += size;
-            bytes <= bytes_max
-        };
-        sizes.take_while(fits).take(by_cores.map_or(usize::MAX, |it| it as usize + 1)).count()
-            as u32
     }
 
     /// Gives back what the followers of a request that has ended hold.

@@ -8,10 +8,11 @@
 //! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
 //! | `reads`, `replies` | reads that need no record, and their answers |
 //! | `access` | answering at once those who may not call a method |
-//! | `admit` | whether a request may go on now |
-//! | `defer`, `followers` | what becomes of one that may not, and of the rest of its batch |
-//! | `watch` | what each service's controller of overload is told, and whom it excludes |
-//! | `grant` | when its bytes may come |
+//! | `admission`, `forecast` | **whether a request may start, and when**; what that is judged by |
+//! | `admit`, `defer`, `grant` | carrying those verdicts out |
+//! | `followers` | the calls of a batch that wait behind its first |
+//! | `grant_queue`, `outbox` | the order of grants; the order of sends |
+//! | `shedder`, `watch` | whom an overload excludes; what its controller sees |
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
 //! | `notes` | one-way messages |
@@ -21,11 +22,13 @@
 //! | `drain`, `tally`, `error_code` | stopping; counting |
 
 mod access;
+mod admission;
 mod admit;
 mod defer;
 mod drain;
 mod error_code;
 mod followers;
+mod forecast;
 mod gaps;
 mod grant;
 mod grant_queue;
@@ -58,6 +61,7 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 pub use self::access::FindDenial;
+use self::admission::Bounds;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
 use self::grant_queue::GrantQueue;
@@ -84,6 +88,7 @@ use crate::{Arrival, Counters, Downlink, Machine, Settings, Status, Time, Transm
 /// Every attempt that a caller makes becomes [`Ready`] at most once, whatever the network does.
 pub struct Server {
     settings: Settings,
+    bounds: Bounds,
     lane: usize,
     workers: Arc<dyn Workers>,
     link: Arc<Downlink>,
@@ -125,6 +130,7 @@ impl Server {
     ) -> Self {
         Self {
             settings,
+            bounds: Bounds::new(&settings, link.lanes()),
             lane,
             workers,
             shedder: Shedder::new(Arc::clone(&link), lane),

@@ -14,17 +14,15 @@ use std::time::Duration;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::admission::{self, Batch, State, Verdict};
 use super::request::{Arriving, Request, Stage};
 use super::{Answer, Commitment, Drain, Job, Ready, RequestHandle, Server, Target};
 use crate::message::{Bar, Inbound};
-use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, RUN_TIME_MAX};
 use crate::wire::{Announce, Frame, Kind};
 use crate::{Buffer, Status, Time};
 
 /// The most that wait for a core or are running.
 const OPEN_MAX: usize = 1024;
-const RUN_READS_MAX: u32 = 64;
 
 /// What a read's record would say, if it had one.
 #[derive(Clone, Copy)]
@@ -120,7 +118,7 @@ impl Server {
             self.answer(now, handle, Answer::Busy);
             return;
         };
-        if let Some(place) = self.place_in_run((now, arrived_at), &read) {
+        if let Some(place) = self.find_run((now, arrived_at), &read) {
             self.put_read((now, arrived_at), read, payload, place);
             self.fit_claims();
         } else if !self.follow_again(now, &read)
@@ -144,8 +142,10 @@ impl Server {
         if bytes.len() != read.announce.size as usize || !self.needs_no_record(&read) {
             return false;
         }
-        let at_once = self.may_run_at_once(now - at, &read).then_some(Place::AtOnce);
-        let Some(place) = at_once.or_else(|| self.place_in_run((now, at), &read)) else {
+        let state = State::JustRead { arrived_at: at, inline_work: self.reads.brief_cost };
+        let at_once =
+            (self.decide_read(now, &read, state) == Verdict::Run).then_some(Place::AtOnce);
+        let Some(place) = at_once.or_else(|| self.find_run((now, at), &read)) else {
             return false;
         };
         if !self.ignores((now, read.announced_at), read.target, &read.announce) {
@@ -166,7 +166,7 @@ impl Server {
             && self.needs_no_record(&read)
             && request.room_bytes == announce.size as usize
             && request.followers.waiting() == 0;
-        let Some(place) = may_join.then(|| self.place_in_run((now, at), &read)).flatten() else {
+        let Some(place) = may_join.then(|| self.find_run((now, at), &read)).flatten() else {
             return false;
         };
         let payload = self.requests[key].arriving().inbound.take_bytes();
@@ -185,52 +185,43 @@ impl Server {
             && !self.sessions[read.session].gaps.are_many()
     }
 
-    fn may_run_at_once(&self, in_socket: Duration, read: &Read) -> bool {
-        let (ahead, most) = (self.reads.brief_cost, self.settings.queue_target());
-        // More than this is better spread over the cores.
-        ahead < most
-            && in_socket + ahead <= scale(self.settings.core_wait_max, ADMISSION_SHARE)
-            && self.workers.runs_at_once(read.target)
-            && (read.announce.siblings == 0
-                || self.workers.cost(read.target) * read.announce.siblings.into() < most)
+    #[inline(always)]
+    fn decide_read(&self, now: Time, read: &Read, state: State<'_>) -> Verdict {
+        let &Read { announce: ref head, announced_at, target, was_granted, .. } = read;
+        let batch = Batch { head, announced_at, was_granted, was_let_in: was_granted, state };
+        admission::decide(&self.bounds, &self.forecast(now, target), batch)
     }
 
-    /// A run is admitted as its last read would be. Any other verdict is left to `admit`.
-    fn place_in_run(&mut self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
-        let &Read { session, ref announce, target, was_granted, .. } = read;
-        let waits =
-            || self.shedder.sheds(now, target, announce) || self.gives_way(now, target, announce);
-        if !was_granted && waits() {
-            return None;
-        }
-        if let Some((run, job)) = self.reads.last_run.zip(self.jobs.back())
-            && (run.serial, run.session, run.target)
+    /// The run that a read is to be queued in. If there is none, it needs a record.
+    fn find_run(&mut self, (now, arrived_at): (Time, Time), read: &Read) -> Option<Place> {
+        let &Read { session, target, .. } = read;
+        let fits_last_run = self.reads.last_run.zip(self.jobs.back()).is_some_and(|(run, job)| {
+            (run.serial, run.session, run.target)
                 == (job.requests[0].handle.serial, session, target)
-            && run.arrived_at <= arrived_at
-            && job.requests.len() < run.reads_max as usize
-        {
-            return Some(Place::LastRun);
+                && run.arrived_at <= arrived_at
+                && job.requests.len() < run.reads_max as usize
+        });
+        if !fits_last_run {
+            self.fit_claims();
+            if !self.workers.is_plain(target) {
+                return None;
+            }
         }
-        self.fit_claims();
-        if !self.workers.is_plain(target) {
-            return None;
+        match self.decide_read(now, read, State::Unrecorded { arrived_at, fits_last_run }) {
+            Verdict::Queue { .. } if fits_last_run => Some(Place::LastRun),
+            Verdict::Queue { count: reads_max, start_in } => {
+                let serial = self.next_serial + 1;
+                Some(Place::NewRun(Run {
+                    serial,
+                    session,
+                    target,
+                    arrived_at,
+                    start_in,
+                    reads_max,
+                }))
+            }
+            _ => None,
         }
-        let (waited, cost) = (now - arrived_at, self.workers.cost(target));
-        // A new batch would fill the queue, and make late what has been granted.
-        let is_batched = self.is_batched(announce);
-        let behind =
-            if is_batched && !was_granted { Commitment::Granted } else { Commitment::Committed };
-        let start_in = self.workers.start_in(target, behind);
-        let time_left = read.announced_at + announce.timeout - announce.round_trip() - cost - now;
-        let queue_max = self.queue_max(waited, was_granted, is_batched)?;
-        let slack = queue_max.min(time_left).checked_sub(start_in).filter(|it| !it.is_zero())?;
-        if !was_granted && self.is_better_elsewhere(now, (target, announce), waited + start_in) {
-            return None;
-        }
-        let more = slack.min(RUN_TIME_MAX.min(self.settings.queue_target()).saturating_sub(cost));
-        let reads_max = (more.div_duration_f32(cost) as u32).min(RUN_READS_MAX - 1) + 1;
-        let serial = self.next_serial + 1;
-        Some(Place::NewRun(Run { serial, session, target, arrived_at, start_in, reads_max }))
     }
 
     /// Brings the claims of the last run and the last leader up to date. That is done before any

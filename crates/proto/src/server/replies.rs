@@ -15,8 +15,7 @@ use super::outbox::Urgency;
 use super::reads::Read;
 use super::transmit::Reporter;
 use crate::credit::Event;
-use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, REFUSAL_MARGIN_PARTS, UPLINK_LEAD};
+use crate::tuning::{REFUSAL_MARGIN_PARTS, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Packer, Reason};
 use crate::{Buffer, Status, Time};
 
@@ -206,7 +205,7 @@ impl Server {
         };
         let batch = &mut self.replies.batches[position];
         // A batch that is being served gets a grant sooner than this.
-        let longest = scale(self.settings.core_wait_max, ADMISSION_SHARE);
+        let longest = self.bounds.unasked();
         let spare = (announced_at + announce.timeout - now) / REFUSAL_MARGIN_PARTS;
         batch.send_by = batch.send_by.min(now + longest.min(spare));
         batch.held_bytes += reply.body.len();

@@ -12,12 +12,12 @@ use std::time::Duration;
 use super::followers::Followers;
 use super::outbox::Urgency;
 use super::peers::{Account, Table};
-use super::{Claim, Server, Target, Workers};
+use super::{Claim, Server, Target};
 use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Bar, Inbound, Outbound, unscheduled_bytes};
 use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Reason};
-use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Settings, Status, Time};
+use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Status, Time};
 
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
@@ -157,36 +157,11 @@ impl Request {
         self.announced_at + self.wait + self.announce.round_trip()
     }
 
-    pub(super) fn moves_after(
-        &self,
-        settings: &Settings,
-        workers: &dyn Workers,
-    ) -> Option<Duration> {
-        self.announce.moves_after(self.target?, settings, workers)
-    }
-
     pub(super) fn arriving(&mut self) -> &mut Arriving {
         match &mut self.stage {
             Stage::Arriving(arriving) => arriving,
             _ => unreachable!("only an arriving request is in line or has an early timer"),
         }
-    }
-}
-
-impl Announce {
-    /// How long it would rather wait here than go to another replica, if it has one.
-    /// The others have their part of its page too, so only a queue beyond that is a reason to move.
-    pub(super) fn moves_after(
-        &self,
-        target: Target,
-        settings: &Settings,
-        workers: &dyn Workers,
-    ) -> Option<Duration> {
-        let is_invited = self.moves_after_us != u16::MAX && self.siblings != u8::MAX;
-        (is_invited && settings.grants.admits_early()).then(|| {
-            let own_queue = u32::from(self.siblings) * workers.interval(target);
-            Duration::from_micros(self.moves_after_us.into()) + own_queue
-        })
     }
 }
 

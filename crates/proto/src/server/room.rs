@@ -139,7 +139,7 @@ impl Server {
         if now >= give_up_at {
             return self.turn_down(key, Reason::Full);
         }
-        if request.moves_after(&self.settings, &*self.workers).is_some_and(|it| waited > it) {
+        if self.redirect_after(now, key).is_some_and(|it| waited > it) {
             return self.turn_down(key, Reason::Deflected);
         }
         self.aside.waiting.insert((request.account, request.serial, key));
