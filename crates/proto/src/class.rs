@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-/// The lowest priority of each class, and the top rank.
+/// The lowest priority of each class, and the top priority.
 pub(crate) const FLOORS: [u8; 4] = [0, 64, 240, u8::MAX];
 
 /// How much a page matters. An overload sheds all the pages of one class before any of the next.
@@ -21,7 +21,8 @@ pub enum PageClass {
 }
 
 impl PageClass {
-    /// The class of a call with this priority. The top rank, which is above them all, is critical.
+    /// The class of a call with this priority. The top priority, which is above them all, is
+    /// critical.
     pub fn of(priority: u8) -> Self {
         let lower = [Self::Background, Self::Normal];
         lower.into_iter().find(|it| it.band().contains(&priority)).unwrap_or(Self::Critical)
@@ -52,7 +53,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_classes_share_out_all_priorities_but_the_top_rank_in_order() {
+    fn the_classes_share_out_all_priorities_but_the_top_priority_in_order() {
         let drawn =
             |class: PageClass| BTreeSet::from_iter((0..=u16::MAX).map(|it| class.priority(it)));
         assert!([Background, Normal, Critical].into_iter().flat_map(drawn).eq(0..u8::MAX));

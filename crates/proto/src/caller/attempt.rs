@@ -3,9 +3,9 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use super::followers::{Followers, Following, patience};
 use super::origin::Estimate;
 use super::session::Session;
+use super::tail::{Tail, TailPlace, patience};
 use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
@@ -77,7 +77,7 @@ pub(super) struct Attempt {
     pub(super) terms: Terms,
     /// An earlier attempt may yet answer, so this one asks only for spare capacity.
     pub(super) is_hedge: bool,
-    pub(super) followers: Followers,
+    pub(super) tail: Tail,
 
     pub(super) request: Outbound,
     pub(super) clearance: Clearance,
@@ -96,10 +96,10 @@ pub(super) struct Attempt {
     pub(super) was_heard: bool,
     /// Whether it is in its session's queue of things to send.
     pub(super) is_sending: bool,
-    pub(super) is_in_line: bool,
+    pub(super) is_queued: bool,
     /// Whether it has yet to be sent, for want of credit.
     pub(super) is_throttled: bool,
-    /// Until when its server has said that it may wait in line, if it has.
+    /// Until when its server has said that it may wait in the grant queue, if it has.
     pub(super) delayed_until: Option<Time>,
     pub(super) bar: Bar,
     /// Whether the bytes that it sends next are meant to pass that.
@@ -183,9 +183,9 @@ impl<T> Caller<T> {
             session.burst.add(call);
         }
 
-        let is_again = open.following != Following::Never && open.attempts_made == 0;
-        let (prefix_bytes, patience) = match open.following {
-            Following::Recalled if is_again => {
+        let is_again = open.tail_place != TailPlace::Never && open.attempts_made == 0;
+        let (prefix_bytes, patience) = match open.tail_place {
+            TailPlace::Granted if is_again => {
                 (call.payload.len() as u32, patience(&self.settings, time_left))
             }
             _ => (prefix_bytes(&self.settings, now, call, session), Duration::ZERO),
@@ -206,7 +206,7 @@ impl<T> Caller<T> {
         // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
         let may_move = !call.is_write
             && call.may_retry
-            && call.replicas.has_untried(now, call.rank(), open.tried);
+            && call.replicas.has_untried(now, call.service_and_priority(), open.tried);
         let moves_after = may_move.then(|| estimate.moves_after(round_trip)).flatten();
         session.next_attempt += 1;
         Terms {
@@ -236,7 +236,7 @@ impl<T> Caller<T> {
             call: call_key,
             terms,
             is_hedge: !open.attempts.is_empty(),
-            followers: Followers::default(),
+            tail: Tail::default(),
             request: Outbound::new(open.call.payload.len() as u32, terms.prefix_bytes),
             clearance: Clearance::Unasked,
             response: None,
@@ -247,7 +247,7 @@ impl<T> Caller<T> {
             was_announced: false,
             was_heard: false,
             is_sending: false,
-            is_in_line: false,
+            is_queued: false,
             is_throttled: false,
             delayed_until: None,
             bar: Bar::default(),
@@ -266,7 +266,7 @@ impl<T> Caller<T> {
 
     /// Removes an attempt and gives back its credit.
     pub(super) fn close_attempt(&mut self, key: usize) -> Attempt {
-        self.release_followers(key, Following::Left);
+        self.release_tail(key, TailPlace::Left);
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);
@@ -281,8 +281,8 @@ impl<T> Caller<T> {
         }
         self.sessions[attempt.session].parked.remove_if_present(attempt.number);
         self.sessions[attempt.session].unprobed.remove_if_present(attempt.number);
-        if attempt.is_in_line {
-            self.line.keys.retain(|&other| other != key);
+        if attempt.is_queued {
+            self.grant_queue.keys.retain(|&other| other != key);
         }
         if attempt.clearance == Clearance::Waiting {
             self.send_queue.leave(key);
@@ -400,7 +400,7 @@ impl<T> Caller<T> {
             Some((_, inbound)) => {
                 inbound.ask_again();
                 self.end_lease(now, key);
-                self.join_line(now, key);
+                self.enqueue(now, key);
             }
             None => {
                 (attempt.owes_announce, attempt.may_be_repaired) = (true, true);

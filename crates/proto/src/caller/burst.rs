@@ -11,7 +11,7 @@ use crate::{MethodId, Time};
 /// A call that is started this long after the last begins another burst, and may pass that one.
 const GAP_MAX: Duration = Duration::from_micros(100);
 
-/// The latest calls of a session that had no siblings, as far as they had one method and rank.
+/// The latest calls of a session that had no siblings, as far as they had one method and priority.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Burst {
     kind: Option<(MethodId, u8)>,

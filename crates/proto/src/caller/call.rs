@@ -10,8 +10,8 @@ use arrayvec::ArrayVec;
 use rand::Rng;
 
 use super::attempt::{Attempt, Terms};
-use super::followers::Following;
 use super::origin::Booking;
+use super::tail::TailPlace;
 use super::{Call, Caller, Ending, Refusal, Route};
 use crate::credit::{Clearance, Event};
 use crate::tuning::{REFUSAL_MARGIN_PARTS, RETRY_LOAD_MAX, TEND_EVERY};
@@ -27,7 +27,7 @@ pub(super) struct OpenCall<T> {
     pub(super) token: T,
     /// Its batch and the terms of its first attempt, until that has a record of its own.
     pub(super) batched: Option<(usize, Terms)>,
-    pub(super) following: Following,
+    pub(super) tail_place: TailPlace,
     /// The eldest first. A silent one may only be late, so it stays. Each is at another replica,
     /// but for one [detour](super::detour), which a call makes only while it has no second.
     pub(super) attempts: ArrayVec<usize, { REPLICAS_MAX + 1 }>,
@@ -112,7 +112,7 @@ impl<T> Caller<T> {
             call,
             token,
             batched: None,
-            following: Following::Never,
+            tail_place: TailPlace::Never,
             attempts: ArrayVec::new(),
             attempts_made: 0,
             declines: 0,
@@ -130,13 +130,13 @@ impl<T> Caller<T> {
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
     pub(super) fn open_first_attempt(&mut self, now: Time, key: usize) {
-        let OpenCall { call, following, .. } = &self.calls[key];
+        let OpenCall { call, tail_place, .. } = &self.calls[key];
         let route = &call.replicas.routes[call.first_replica];
-        if *following == Following::Left && now >= call.deadline - call.margin() {
+        if *tail_place == TailPlace::Left && now >= call.deadline - call.margin() {
             return self.end_unopened(key, Ending::Busy(Refusal::Deadline));
         }
-        let replica = if route.is_cut_off(now, call.rank())
-            || *following == Following::Left && route.is_silent()
+        let replica = if route.is_cut_off(now, call.service_and_priority())
+            || *tail_place == TailPlace::Left && route.is_silent()
         {
             self.next_replica(now, key)
         } else {
@@ -231,7 +231,7 @@ impl<T> Caller<T> {
             Ending::Timeout
         } else if is_with_a_server {
             Ending::Busy(self.why_it_never_ran(now, open.attempts[0]))
-        } else if open.following != Following::Never && open.attempts_made == 0 {
+        } else if open.tail_place != TailPlace::Never && open.attempts_made == 0 {
             Ending::Busy(Refusal::Deadline)
         } else if open.was_sent {
             Ending::Busy(Refusal::Declined)
@@ -246,7 +246,7 @@ impl<T> Caller<T> {
             open.call.note_lost_here(now, self.lane);
         }
         self.counters.shed += u64::from(!open.was_sent);
-        // The top rank is for replication and health checks, which expect servers to be absent.
+        // The top priority is for replication and health checks, which expect servers to be absent.
         let route = &open.call.replicas.routes[open.call.first_replica];
         if open.was_sent && open.call.priority < u8::MAX && !route.has_answered() {
             self.unheard = Some(Arc::clone(route));
@@ -261,7 +261,7 @@ impl<T> Caller<T> {
     fn why_it_never_ran(&self, now: Time, attempt: usize) -> Refusal {
         let this = &self.attempts[attempt];
         let (session, call) = (&self.sessions[this.session], &self.calls[this.call].call);
-        // A server that has a line is often silent for a moment.
+        // A server that has a queue is often silent for a moment.
         let is_unheard = this.delayed_until.is_none()
             && session.route.is_silent()
             && 2 * (now - session.heard_at) > now - call.started_at;
@@ -296,8 +296,8 @@ impl<T> Caller<T> {
         // elders count, or two hedges would keep each other hedges for ever.
         let mut elders = open.attempts.iter().take_while(|&&other| other != attempt);
         self.attempts[attempt].is_hedge &= elders.any(is_heard);
-        let is_in_line = |&other: &usize| self.attempts[other].delayed_until.is_some();
-        if self.attempts[attempt].is_hedge && open.attempts.iter().any(is_in_line) {
+        let is_queued = |&other: &usize| self.attempts[other].delayed_until.is_some();
+        if self.attempts[attempt].is_hedge && open.attempts.iter().any(is_queued) {
             // The call is not stuck after all, so its hedge is not pressed.
             return;
         }
@@ -322,12 +322,18 @@ impl<T> Caller<T> {
             && call.may_retry
             && replicas.preferred().is_none()
             && replicas.routes[this.replica].is_silent();
-        let leaves_one = |&left_out: &u8| replicas.has_untried(now, call.rank(), left_out);
+        let leaves_one =
+            |&left_out: &u8| replicas.has_untried(now, call.service_and_priority(), left_out);
         let Some(left_out) = [*tried, here].into_iter().find(|it| may_move && leaves_one(it))
         else {
             return false;
         };
-        let replica = replicas.choose_untried(now, call.rank(), self.random.random(), left_out);
+        let replica = replicas.choose_untried(
+            now,
+            call.service_and_priority(),
+            self.random.random(),
+            left_out,
+        );
         self.close_attempt(attempt);
         self.open_attempt(now, key, replica);
         // The limit on attempts spares servers, and none has seen this one.
@@ -352,8 +358,8 @@ impl<T> Caller<T> {
     fn hedge(&mut self, now: Time, key: usize, slow: usize, is_unanswered: bool) -> bool {
         let rounds = self.attempts[slow].rounds;
         let OpenCall { call, attempts, .. } = &self.calls[key];
-        // One that waits in line has already been found better off there, unless its server has
-        // died.
+        // One that waits in the grant queue has already been found better off there, unless its
+        // server has died.
         let estimate = call.replicas.origin.estimate(call.method);
         let is_urgent = call.may_be_hedged_cheaply()
             && self.attempts[slow].delayed_until.is_none()
@@ -379,7 +385,8 @@ impl<T> Caller<T> {
     pub(super) fn try_elsewhere(&mut self, now: Time, key: usize) -> bool {
         let open @ OpenCall { call, attempts, tried, refused, .. } = &self.calls[key];
         let spent = attempts.iter().fold(*refused, |all, &it| all | 1 << self.attempts[it].replica);
-        let leaves_one = |&left_out: &u8| call.replicas.has_untried(now, call.rank(), left_out);
+        let leaves_one =
+            |&left_out: &u8| call.replicas.has_untried(now, call.service_and_priority(), left_out);
         let left_out = [*tried, spent].into_iter().find(leaves_one);
         // The limit spares live servers. Dead ones must not use up the way back to one of those.
         let is_silent = |&&it: &&usize| call.replicas.routes[self.attempts[it].replica].is_silent();
@@ -387,8 +394,12 @@ impl<T> Caller<T> {
         let Some(left_out) = left_out.filter(|_| counted < ATTEMPTS_MAX) else {
             return false;
         };
-        let replica =
-            call.replicas.choose_untried(now, call.rank(), self.random.random(), left_out);
+        let replica = call.replicas.choose_untried(
+            now,
+            call.service_and_priority(),
+            self.random.random(),
+            left_out,
+        );
         // Another lane may have found the last one silent since we looked.
         if left_out & 1 << replica != 0 {
             return false;
@@ -491,6 +502,6 @@ impl<T> Caller<T> {
 
     fn next_replica(&mut self, now: Time, key: usize) -> usize {
         let OpenCall { call, tried, .. } = &self.calls[key];
-        call.replicas.choose_untried(now, call.rank(), self.random.random(), *tried)
+        call.replicas.choose_untried(now, call.service_and_priority(), self.random.random(), *tried)
     }
 }

@@ -45,7 +45,7 @@ pub(super) type LaterRounds = [Cutoff; 3];
 
 impl Call {
     /// What a cutoff is held against: its service and its priority.
-    pub(super) fn rank(&self) -> (u32, u8) {
+    pub(super) fn service_and_priority(&self) -> (u32, u8) {
         (self.method.service, self.priority)
     }
 

@@ -7,43 +7,44 @@ use crate::Time;
 use crate::tuning::{RECONSIDER_AFTER, RESPONSE_LEASE};
 
 /// What waits for room on the link, first come first served.
-pub(super) struct Line {
+pub(super) struct GrantQueue {
     /// Attempts whose responses want a grant.
     pub(super) keys: Vec<usize>,
     pub(super) reconsider_at: Time,
 }
 
-impl Default for Line {
+impl Default for GrantQueue {
     fn default() -> Self {
         Self { keys: Vec::new(), reconsider_at: Time::NEVER }
     }
 }
 
 impl<T> Caller<T> {
-    pub(super) fn join_line(&mut self, now: Time, key: usize) {
+    pub(super) fn enqueue(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
-        if !std::mem::replace(&mut attempt.is_in_line, true) {
-            self.line.keys.push(key);
-            self.line.reconsider_at = now;
+        if !std::mem::replace(&mut attempt.is_queued, true) {
+            self.grant_queue.keys.push(key);
+            self.grant_queue.reconsider_at = now;
         }
     }
 
     /// How long answers wait in this lane's socket or for a grant, or requests for the link.
     pub(super) fn own_wait(&self, now: Time) -> Duration {
-        let eldest = self.line.keys.first().map(|&key| self.attempts[key].replied_at);
+        let eldest = self.grant_queue.keys.first().map(|&key| self.attempts[key].replied_at);
         let answers = self.backlog.wait(now).max(eldest.map_or(Duration::ZERO, |at| now - at));
         answers.max(self.send_queue.longest_wait(now))
     }
 
     pub(super) fn grant(&mut self, now: Time) {
-        if now < self.line.reconsider_at {
+        if now < self.grant_queue.reconsider_at {
             return;
         }
-        let mut keys = std::mem::take(&mut self.line.keys);
+        let mut keys = std::mem::take(&mut self.grant_queue.keys);
         keys.retain(|&key| !self.try_grant(now, key));
-        self.line.keys = keys;
-        let is_empty = self.line.keys.is_empty();
-        self.line.reconsider_at = if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
+        self.grant_queue.keys = keys;
+        let is_empty = self.grant_queue.keys.is_empty();
+        self.grant_queue.reconsider_at =
+            if is_empty { Time::NEVER } else { now + RECONSIDER_AFTER };
     }
 
     /// A slow method is probed only after long, so its response's credit has a time of its own.
@@ -96,11 +97,11 @@ impl<T> Caller<T> {
             self.sessions[session].parked.remove(number);
             self.attempts[key].replied_at = now;
             self.note_progress(now, key);
-            self.join_line(now, key);
+            self.enqueue(now, key);
         }
     }
 
-    /// Returns whether the response leaves the line.
+    /// Returns whether the response leaves the queue.
     fn try_grant(&mut self, now: Time, key: usize) -> bool {
         let attempt = &mut self.attempts[key];
         let session = &mut self.sessions[attempt.terms.session];
@@ -109,12 +110,13 @@ impl<T> Caller<T> {
             if session.parked.get(attempt.terms.number).is_none() {
                 session.parked.insert(attempt.terms.number, key);
             }
-            (attempt.is_in_line, session.owes_ping) = (false, true);
+            (attempt.is_queued, session.owes_ping) = (false, true);
             self.sessions.ready.join(attempt.terms.session);
             return true;
         }
         let link = &self.calls[attempt.call].call.replicas.origin.link;
-        let (_, inbound) = attempt.response.as_mut().expect("only responses are in line");
+        let (_, inbound) =
+            attempt.response.as_mut().expect("only responses are in the grant queue");
         if !inbound.holds_credit() {
             // The wait is ours, so it is no reason to probe or hedge.
             attempt.probe_at = attempt.probe_at.max(now + attempt.terms.timeout);
@@ -133,8 +135,8 @@ impl<T> Caller<T> {
         session.unanswered_grant_at = session.unanswered_grant_at.min(now);
         inbound.grant(now, link);
         link.note_round_trip(self.sessions.round_trip(attempt.terms.session));
-        attempt.is_in_line = inbound.wants_grant(link);
-        let is_done = !attempt.is_in_line;
+        attempt.is_queued = inbound.wants_grant(link);
+        let is_done = !attempt.is_queued;
         self.counters.grants += 1;
         self.send(key);
         self.renew_lease(now, key);

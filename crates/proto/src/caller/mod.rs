@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `batch` | the calls that leave together, for as long as all goes well |
 //! | `burst` | single calls that count as a page |
-//! | `followers` | the rest of a batch, while its server has one call of it wait |
+//! | `tail` | the rest of a batch, while its server has one call of it wait |
 //! | `call`, `attempt` | when to make another attempt; opening and closing one |
 //! | `session`, `receive`, `transmit` | speaking to one server |
 //! | `hold`, `grant` | pacing what comes in: a response's start, and its rest |
@@ -30,7 +30,6 @@ mod congestion;
 mod cover;
 mod cutoffs;
 mod detour;
-mod followers;
 mod grant;
 mod hold;
 mod lessons;
@@ -42,6 +41,7 @@ mod receive;
 mod replicas;
 mod route;
 mod session;
+mod tail;
 mod transmit;
 mod unasked;
 
@@ -59,7 +59,7 @@ pub use self::cancel::CallKey;
 use self::congestion::Lump;
 pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
-use self::grant::Line;
+use self::grant::GrantQueue;
 use self::hold::Hold;
 use self::lessons::Lessons;
 pub use self::origin::Origin;
@@ -187,7 +187,7 @@ pub struct Caller<T> {
     /// One for each call that is not in a batch, never later than the first thing that it has due.
     timers: Timers,
     hold: Hold,
-    line: Line,
+    grant_queue: GrantQueue,
     send_queue: SendQueue,
     /// The attempt that left that first, of those that last did.
     released: usize,
@@ -216,7 +216,7 @@ impl<T> Caller<T> {
             backlog: Backlog::default(),
             timers: Timers::default(),
             hold: Hold::default(),
-            line: Line::default(),
+            grant_queue: GrantQueue::default(),
             send_queue: SendQueue::default(),
             released: 0,
             unbooked_sent: Unbooked::default(),
@@ -310,7 +310,7 @@ impl<T> Machine for Caller<T> {
             .next()
             .min(self.batches.timers.next())
             .min(self.hold.due_at())
-            .min(self.line.reconsider_at)
+            .min(self.grant_queue.reconsider_at)
             .min(self.sessions.due_at())
             .min(self.send_queue.reconsider_at)
     }

@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Terms};
-use super::followers::Following;
 use super::lessons::Lesson;
 use super::path_mtu::Verdict;
+use super::tail::TailPlace;
 use super::{Caller, Ending};
 use crate::credit::Cutoffs;
 use crate::message::{Inbound, Piece, unscheduled_bytes};
@@ -124,7 +124,7 @@ impl<T> Caller<T> {
                 self.on_mtu_verdict(now, key, verdict);
             }
             Frame::Followers { attempt, count, recalled } => {
-                self.on_followers(now, (key, attempt), count, recalled)
+                self.on_tail(now, (key, attempt), count, recalled)
             }
             // The server still holds memory for it, so the word of its end may have been lost.
             Frame::Reply { attempt, .. } | Frame::Grant { attempt, .. }
@@ -188,7 +188,7 @@ impl<T> Caller<T> {
         let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
         if matches!(frame, Frame::Grant { .. } | Frame::Running { .. } | Frame::Reply { .. }) {
-            self.release_followers(key, Following::Recalled);
+            self.release_tail(key, TailPlace::Granted);
         }
         let attempt = &mut self.attempts[key];
         match frame {
@@ -207,7 +207,7 @@ impl<T> Caller<T> {
             }
             // The request was there before the probe was.
             Frame::Running { .. } => (attempt.may_be_repaired, attempt.is_running) = (false, true),
-            // It has its place in a line there, and neither a probe nor a hedge would help.
+            // It has its place in a queue there, and neither a probe nor a hedge would help.
             Frame::Delayed { by, .. } => {
                 let open = &self.calls[attempt.call];
                 let time_left = open.call.deadline - now;
@@ -343,7 +343,7 @@ impl<T> Caller<T> {
         }
         let link = &self.calls[attempt.call].call.replicas.origin.link;
         if inbound.wants_grant(link) {
-            self.join_line(now, key);
+            self.enqueue(now, key);
         }
         self.renew_lease(now, key);
     }

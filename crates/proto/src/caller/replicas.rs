@@ -94,8 +94,9 @@ impl Replicas {
 
     /// Picks the replica for a call's first attempt.
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
-        let rank = (service, u8::MAX);
-        self.preferred_if_present(now).unwrap_or_else(|| self.choose_untried(now, rank, entropy, 0))
+        let traffic = (service, u8::MAX);
+        self.preferred_if_present(now)
+            .unwrap_or_else(|| self.choose_untried(now, traffic, entropy, 0))
     }
 
     /// The lowest priorities that any replica takes, of those that are not away. `None` if one of
@@ -114,9 +115,9 @@ impl Replicas {
 
     /// Whether a replica that answers, and takes this priority, is not among the `tried`, which has
     /// a bit for each.
-    pub(super) fn has_untried(&self, now: Time, rank: (u32, u8), tried: u8) -> bool {
+    pub(super) fn has_untried(&self, now: Time, traffic: (u32, u8), tried: u8) -> bool {
         let is_untried = |(replica, route): (usize, &Arc<Route>)| {
-            tried & 1 << replica == 0 && route.class(now, rank) == Class::Willing
+            tried & 1 << replica == 0 && route.class(now, traffic) == Class::Willing
         };
         self.routes.iter().enumerate().any(is_untried)
     }
@@ -128,7 +129,7 @@ impl Replicas {
             refused & 1 << replica == 0
                 && route.is_silent()
                 && route.silent_for(now) < call.deadline - call.started_at
-                && !route.is_cut_off(now, call.rank())
+                && !route.is_cut_off(now, call.service_and_priority())
         };
         let left = self.routes.iter().enumerate().filter(is_left);
         left.min_by_key(|(_, route)| route.silent_for(now)).map(|(replica, _)| replica)
@@ -139,7 +140,7 @@ impl Replicas {
     pub(super) fn choose_untried(
         &self,
         now: Time,
-        rank: (u32, u8),
+        traffic: (u32, u8),
         entropy: u32,
         tried: u8,
     ) -> usize {
@@ -147,11 +148,11 @@ impl Replicas {
             return 0;
         }
         let classes: ArrayVec<_, REPLICAS_MAX> = (self.routes.iter().enumerate())
-            .map(|(replica, route)| (route.class(now, rank), tried & (1 << replica) != 0))
+            .map(|(replica, route)| (route.class(now, traffic), tried & (1 << replica) != 0))
             .collect();
         let best_class = classes.iter().min();
         let weight = |(route, class): (&Arc<Route>, _)| {
-            if Some(class) == best_class { route.weight(now, rank.0) } else { 0.0 }
+            if Some(class) == best_class { route.weight(now, traffic.0) } else { 0.0 }
         };
         let weights: ArrayVec<_, REPLICAS_MAX> =
             self.routes.iter().zip(&classes).map(weight).collect();

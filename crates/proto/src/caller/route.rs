@@ -112,10 +112,10 @@ impl Route {
         self.is_silent() && self.silent_for(now) >= 2 * LOAD_MEMORY
     }
 
-    pub(super) fn class(&self, now: Time, rank: (u32, u8)) -> Class {
+    pub(super) fn class(&self, now: Time, traffic: (u32, u8)) -> Class {
         if self.is_away(now) {
             Class::Away
-        } else if self.is_cut_off(now, rank) {
+        } else if self.is_cut_off(now, traffic) {
             Class::CutOff
         } else if self.is_silent() {
             Class::Silent

@@ -26,7 +26,7 @@ crate::spelled!(Grants { Cpu => "cpu", Size => "size", SizeEarly => "size-early"
 /// The lowest rank is granted first.
 pub(crate) type Rank = u64;
 
-/// The classes of requests in line, in the order that they are granted.
+/// The classes of requests in the grant queue, in the order that they are granted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     /// It has had a grant, and wants the next.
@@ -54,7 +54,7 @@ impl Grants {
         self == Self::Cpu
     }
 
-    /// Where a request stands in line. `start_at` is its predicted start behind all that its
+    /// A request's place in the order. `start_at` is its predicted start behind all that its
     /// service has waiting, so a service that has announced a flood does not stand before its
     /// neighbours.
     pub(crate) fn rank(self, class: Class, start_at: Time, missing_bytes: u32) -> Rank {

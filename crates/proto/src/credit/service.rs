@@ -43,8 +43,8 @@ pub(crate) struct ServiceState {
     /// When the eldest deferred request of all lanes was announced, and when its lane last said so.
     eldest_ns: AtomicU64,
     eldest_seen_at_ns: AtomicU64,
-    /// Until when its queue may hold followers that were recalled.
-    recalled_until_ns: AtomicU64,
+    /// Until when its queue may hold a batch's tail that was granted.
+    granted_tail_until_ns: AtomicU64,
 }
 
 impl Downlink {
@@ -122,12 +122,12 @@ impl ServiceState {
         is_eldest
     }
 
-    pub(crate) fn note_recall(&self, until: Time) {
-        self.recalled_until_ns.store(until.as_nanos(), Relaxed);
+    pub(crate) fn note_granted_tail(&self, until: Time) {
+        self.granted_tail_until_ns.store(until.as_nanos(), Relaxed);
     }
 
-    pub(crate) fn has_recalled(&self, now: Time) -> bool {
-        now.as_nanos() < self.recalled_until_ns.load(Relaxed)
+    pub(crate) fn has_granted_tail(&self, now: Time) -> bool {
+        now.as_nanos() < self.granted_tail_until_ns.load(Relaxed)
     }
 
     pub(crate) fn note_grant(&self, now: Time, announced_at: Time, interval: Duration) {

@@ -45,7 +45,7 @@ pub(crate) struct Inbound {
     /// Bytes before this were sent and dropped, so a grant alone would not bring them.
     dropped_before: u32,
     /// Dropped bytes that have been granted, and are yet to be asked for.
-    recall: Range<u32>,
+    asked_again: Range<u32>,
     /// The most that it may have on its way.
     window_bytes: u32,
 }
@@ -65,7 +65,7 @@ impl Inbound {
             owes_grant: false,
             repair_before: 0,
             dropped_before: if sent > unscheduled { sent } else { 0 },
-            recall: 0..0,
+            asked_again: 0..0,
             window_bytes,
         }
     }
@@ -166,8 +166,8 @@ impl Inbound {
         self.granted = before.max(self.size.min(received + credit));
         self.owes_grant = true;
         if before < self.dropped_before {
-            let start = if self.recall.is_empty() { before } else { self.recall.start };
-            self.recall = start..self.granted.min(self.dropped_before);
+            let start = if self.asked_again.is_empty() { before } else { self.asked_again.start };
+            self.asked_again = start..self.granted.min(self.dropped_before);
         }
         self.hold(self.outstanding_bytes().min(credit), link);
     }
@@ -188,7 +188,7 @@ impl Inbound {
         if std::mem::take(&mut self.owes_grant) {
             packer.frame(Frame::Grant { attempt, limit: self.granted });
         }
-        if let Range { start, end } = std::mem::take(&mut self.recall)
+        if let Range { start, end } = std::mem::take(&mut self.asked_again)
             && start < end
         {
             packer.frame(Frame::Resend { attempt, start, end });

@@ -1,6 +1,6 @@
 //! A request that its caller may not make is answered at its announcement.
 //!
-//! Otherwise it would take its service's room and a place in its line, count toward its overload,
+//! Otherwise it would take its service's room and a place in its queue, count toward its overload,
 //! and teach the scheduler that its method is quick.
 
 use std::sync::Arc;

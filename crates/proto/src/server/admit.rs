@@ -130,7 +130,7 @@ impl Server {
             return self.defer(now, key);
         }
         let start_at = now + self.workers.start_in(target, Commitment::Announced);
-        self.join_line(now, key, Class::Prompt, start_at);
+        self.enqueue(now, key, Class::Prompt, start_at);
     }
 
     /// Turns a whole request into a job, if that can start in time.
@@ -255,7 +255,7 @@ impl Server {
             told_at: Time::ZERO,
             notice_of_delay: None,
             bar: Bar::default(),
-            followers: <_>::default(),
+            tail: <_>::default(),
             stage: Stage::Refused(Reason::Busy),
         });
         self.sessions[session_key].requests.insert(attempt, key);

@@ -25,7 +25,7 @@ impl Server {
         let forecast = self.forecast(now, request.target());
         let wait = predict_wait(&forecast, announce, announced_at, Commitment::Deferred);
         self.requests[key].wait = wait;
-        // One that has been let in before keeps its place, so the line says nothing of its start.
+        // One that has been let in before keeps its place, so the queue says nothing of its start.
         let is_new = !self.requests[key].was_let_in;
         let soonest_start = if is_new { self.first_forecast(now, key) } else { now };
         let verdict = self.decide(now, key, State::Late { wait, soonest_start });
@@ -37,7 +37,7 @@ impl Server {
             self.send_soon(now, key);
         }
         self.counters.deferred += 1;
-        self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
+        self.enqueue(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
     /// Carries out a verdict that a request should not wait here. Returns whether it was one.
@@ -52,7 +52,7 @@ impl Server {
             }
             Verdict::Refuse(reason) => {
                 self.count_as_lost(now, key);
-                self.shedder.count(target, Event::Lost, self.requests[key].followers.waiting());
+                self.shedder.count(target, Event::Lost, self.requests[key].tail.waiting());
                 reason
             }
             _ => return false,
@@ -75,7 +75,7 @@ impl Server {
 
     /// The soonest that a request which is being deferred could start. A mean cost says little of a
     /// method that has two. So outside an overload it only warns the controller, and a request is
-    /// hopeless only if its line would be too long even at the least cost.
+    /// hopeless only if its queue would be too long even at the least cost.
     fn first_forecast(&mut self, now: Time, key: usize) -> Time {
         let (target, time_left) =
             (self.requests[key].target(), self.latest_start_at(now, key, 1.0) - now);
@@ -131,11 +131,11 @@ impl Server {
         }
         let target = self.settings.queue_target();
         // Datagrams also wait while their core runs handlers, and a few callers can keep that up
-        // for good. So a lane that has emptied its socket has time for a recall now and then.
+        // for good. So a lane that has emptied its socket has time for a grant now and then.
         let has_acted = match self.backlog.is_over(now, target) {
-            false => self.recall(now) || self.outbox.hurry_next(),
+            false => self.grant_deferred(now) || self.outbox.hurry_next(),
             true if self.backlog.is_present(now) || self.outbox.unspared_for(now) < target => false,
-            true => self.recall(now),
+            true => self.grant_deferred(now),
         };
         self.outbox.end_spare_time(now, has_acted, self.grant_queue.has_deferred());
     }
@@ -168,7 +168,7 @@ impl Server {
             (Verdict::Grant { .. }, _) => self.give_grant(now, key),
             // It is urgent.
             (Verdict::Wait(Wait::Link), State::Deferred { .. }) => self.review_in(now, key, target),
-            // The gaps between reviews double, so that a long line costs little to keep.
+            // The gaps between reviews double, so that a long queue costs little to keep.
             (Verdict::Wait(_), _) => self.review_in(now, key, waited.max(target).min(TEND_EVERY)),
             (verdict, _) => _ = self.turn_down_on(now, key, verdict),
         }

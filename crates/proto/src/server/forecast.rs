@@ -96,7 +96,7 @@ impl Forecast for LiveForecast<'_> {
     }
 
     fn has_granted_tail(&self) -> bool {
-        self.service().has_recalled(self.now)
+        self.service().has_granted_tail(self.now)
     }
 
     /// Lanes find that out by asking, so the question itself tells the others of this request.

@@ -10,7 +10,7 @@
 //! | `access` | answering at once those who may not call a method |
 //! | `admission`, `forecast` | **whether a request may start, and when**; what that is judged by |
 //! | `admit`, `defer`, `grant` | carrying those verdicts out |
-//! | `followers` | the calls of a batch that wait behind its first |
+//! | `tail` | the calls of a batch that wait behind its first |
 //! | `grant_queue`, `outbox` | the order of grants; the order of sends |
 //! | `shedder`, `watch` | whom an overload excludes; what its controller sees |
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
@@ -27,7 +27,6 @@ mod admit;
 mod defer;
 mod drain;
 mod error_code;
-mod followers;
 mod forecast;
 mod gaps;
 mod grant;
@@ -45,6 +44,7 @@ mod room;
 mod session;
 mod shedder;
 mod stalled;
+mod tail;
 mod tally;
 mod tend;
 mod transmit;
@@ -105,8 +105,8 @@ pub struct Server {
     jobs: VecDeque<Job>,
     reads: Reads,
     replies: Replies,
-    /// The request that has gained followers since its claim was made, if one has.
-    last_leader: Option<usize>,
+    /// The batch head whose tail has grown since its claim was made, if one has.
+    last_head: Option<usize>,
     notes: VecDeque<Note>,
     orphans: Orphans,
     aside: Aside,
@@ -147,7 +147,7 @@ impl Server {
             jobs: VecDeque::new(),
             reads: Reads::default(),
             replies: Replies::default(),
-            last_leader: None,
+            last_head: None,
             notes: VecDeque::new(),
             orphans: Orphans::default(),
             aside: Aside::default(),
@@ -267,7 +267,7 @@ impl Machine for Server {
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        self.recall_aside(now);
+        self.queue_aside(now);
         self.grant(now);
         self.pack(now, transmit)
             || {

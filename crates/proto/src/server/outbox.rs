@@ -1,8 +1,8 @@
 //! Which caller a lane sends to next. Each session keeps what it has to say, and `transmit` packs
 //! that.
 //!
-//! A grant or a notice costs as much as a cache's answer. So whatever is not urgent waits for *spare
-//! time*, when the lane has no answer to send and is keeping up with its socket.
+//! A grant or a notice costs as much as a cache's answer. So whatever is not urgent waits for
+//! *spare time*, when the lane has no answer to send and is keeping up with its socket.
 
 use std::time::Duration;
 

@@ -55,7 +55,7 @@ pub(super) struct Peer {
     sessions: usize,
     held: Held,
     by_service: Vec<Held>,
-    /// Its requests that are in line for a grant, or have one.
+    /// Its requests that are in the grant queue for a grant, or have one.
     pub(super) claims: usize,
     pub(super) probation: Probation,
     /// How long its bytes have lately taken to follow a grant, once any have.

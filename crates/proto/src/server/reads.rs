@@ -48,7 +48,7 @@ struct Open {
 /// Where a read can go.
 #[derive(Clone, Copy)]
 enum Place {
-    AtOnce,
+    Inline,
     LastRun,
     NewRun(Run),
 }
@@ -121,7 +121,7 @@ impl Server {
         if let Some(place) = self.find_run((now, arrived_at), &read) {
             self.put_read((now, arrived_at), read, payload, place);
             self.fit_claims();
-        } else if !self.follow_again(now, &read)
+        } else if !self.rejoin_tail(now, &read)
             && let Some(key) = self.record_read(now, &read)
         {
             let size = payload.len() as u32;
@@ -143,9 +143,8 @@ impl Server {
             return false;
         }
         let state = State::JustRead { arrived_at: at, inline_work: self.reads.brief_cost };
-        let at_once =
-            (self.decide_read(now, &read, state) == Verdict::Run).then_some(Place::AtOnce);
-        let Some(place) = at_once.or_else(|| self.find_run((now, at), &read)) else {
+        let inline = (self.decide_read(now, &read, state) == Verdict::Run).then_some(Place::Inline);
+        let Some(place) = inline.or_else(|| self.find_run((now, at), &read)) else {
             return false;
         };
         if !self.ignores((now, read.announced_at), read.target, &read.announce) {
@@ -165,7 +164,7 @@ impl Server {
         let may_join = announce.size <= self.link.window_bytes()
             && self.needs_no_record(&read)
             && request.room_bytes == announce.size as usize
-            && request.followers.waiting() == 0;
+            && request.tail.waiting() == 0;
         let Some(place) = may_join.then(|| self.find_run((now, at), &read)).flatten() else {
             return false;
         };
@@ -224,14 +223,14 @@ impl Server {
         }
     }
 
-    /// Brings the claims of the last run and the last leader up to date. That is done before any
-    /// other request is judged, and when a datagram ends.
+    /// Brings the claims of the last run and the last batch head up to date. That is done before
+    /// any other request is judged, and when a datagram ends.
     pub(super) fn fit_claims(&mut self) {
         if std::mem::take(&mut self.reads.is_claim_short) {
             let job = self.jobs.back_mut().expect("it has not been polled");
             self.workers.resize(&mut job.claim, job.requests.len() as u32);
         }
-        self.last_leader.take().into_iter().for_each(|key| self.fit_claim(key));
+        self.last_head.take().into_iter().for_each(|key| self.fit_claim(key));
     }
 
     fn put_read(&mut self, (now, at): (Time, Time), mut read: Read, payload: Buffer, place: Place) {
@@ -243,7 +242,7 @@ impl Server {
         let ready = Ready::new((handle, target, caller), (&announce, announced_at), payload, at);
         read.wait += now - at;
         match place {
-            Place::AtOnce => {
+            Place::Inline => {
                 let cost = self.workers.cost(target);
                 self.reads.brief_cost += cost;
                 self.reads.brief.push_back((ready, session, cost));
@@ -262,7 +261,7 @@ impl Server {
                 self.reads.last_run = Some(run);
             }
         }
-        let run = self.reads.last_run.filter(|_| !matches!(place, Place::AtOnce));
+        let run = self.reads.last_run.filter(|_| !matches!(place, Place::Inline));
         let is_awaited = run.is_some_and(|run| {
             read.wait += run.start_in;
             self.is_batched(&announce) && self.replies.await_read(&mut read)
@@ -290,7 +289,7 @@ impl Server {
             Answer::Response(Status::Ok, body) if self.may_send_and_forget(now, &read, &body) => {
                 self.send_and_forget(now, (&read, is_awaited), body);
             }
-            Answer::Busy if self.follow_again(now, &read) => {}
+            Answer::Busy if self.rejoin_tail(now, &read) => {}
             answer => {
                 if let Some(key) = self.record_read(now, &read) {
                     self.enter(key, Stage::Running { has_handler: true });

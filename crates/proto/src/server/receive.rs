@@ -171,7 +171,7 @@ impl Server {
             match self.sessions[session].requests.get(announce.attempt) {
                 Some(key) => self.on_probe(now, arrival.at, key),
                 None if announce.attempt < self.sessions[session].floor => {}
-                None if self.remind_of_follower(session, announce.attempt) => {}
+                None if self.remind_of_tail(session, announce.attempt) => {}
                 None if announce.kind != Kind::Write => {
                     self.on_probe_of_read((now, arrival.at), session, announce)
                 }
@@ -194,8 +194,8 @@ impl Server {
         bytes: &[u8],
     ) -> bool {
         let (mut announce, mut announced_at) = (*new, at);
-        let age = self.take_recalled(at, session, new).filter(|_| self.is_batched(new));
-        // A follower is dated from when it first came. Its deadline and the echo of its caller's
+        let age = self.take_granted_tail(at, session, new).filter(|_| self.is_batched(new));
+        // A tail's call is dated from when it first came. Its deadline and the echo of its caller's
         // clock stay as they are. An empty request would be admitted by that earlier time.
         if let Some(age) = age.filter(|_| new.size > 0) {
             announce.sent_at = new.sent_at.wrapping_sub((Time::ZERO + age).stamp());
@@ -207,7 +207,7 @@ impl Server {
             && self.denial(session, target).is_none()
         {
             let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
-            if self.follow(now, &read) || self.open_read((now, at), read, bytes) {
+            if self.join_tail(now, &read) || self.open_read((now, at), read, bytes) {
                 return true;
             }
         }
@@ -249,7 +249,7 @@ impl Server {
                     self.send(key, Urgency::Now);
                 } else {
                     self.pong(now, session, announce.sent_at);
-                    self.rejoin_line(now, key);
+                    self.requeue(now, key);
                 }
             }
             Stage::Answered(answered) => {

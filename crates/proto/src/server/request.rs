@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-use super::followers::Followers;
 use super::outbox::Urgency;
 use super::peers::{Account, Table};
+use super::tail::Tail;
 use super::{Claim, Server, Target};
 use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Bar, Inbound, Outbound, unscheduled_bytes};
@@ -33,7 +33,8 @@ pub(super) struct Request {
     /// steer its caller's next away from a server that is as idle as the others.
     pub(super) load: u8,
     pub(super) was_granted: bool,
-    /// Whether it has been in line or admitted, so that the rest of its page may have been served.
+    /// Whether it has been in the grant queue or admitted, so that the rest of its page may have
+    /// been served.
     pub(super) was_let_in: bool,
     /// Whether its service's controller has counted it as lost.
     pub(super) is_lost: bool,
@@ -56,7 +57,7 @@ pub(super) struct Request {
     /// Until when it may wait, if its caller is yet to be told.
     pub(super) notice_of_delay: Option<Time>,
     pub(super) bar: Bar,
-    pub(super) followers: Followers,
+    pub(super) tail: Tail,
     pub(super) stage: Stage,
 }
 
@@ -79,7 +80,7 @@ pub(super) enum Stage {
 pub(super) struct Arriving {
     pub(super) inbound: Inbound,
     pub(super) claim: Option<Claim>,
-    /// Where it stands in line, if it wants a grant.
+    /// Where it stands in the grant queue, if it wants a grant.
     pub(super) place: Option<(Class, Rank)>,
     /// When it was last granted. Zero if it has not been since its bytes were last dropped.
     pub(super) granted_at: Time,
@@ -151,7 +152,7 @@ impl Request {
         self.announced_at + self.announce.timeout
     }
 
-    /// When it is predicted to leave the line. Grants are paced, so the round trip that its wait
+    /// When it is predicted to leave the queue. Grants are paced, so the round trip that its wait
     /// leaves out may be spent there too.
     pub(super) fn granted_by(&self) -> Time {
         self.announced_at + self.wait + self.announce.round_trip()
@@ -160,7 +161,9 @@ impl Request {
     pub(super) fn arriving(&mut self) -> &mut Arriving {
         match &mut self.stage {
             Stage::Arriving(arriving) => arriving,
-            _ => unreachable!("only an arriving request is in line or has an early timer"),
+            _ => {
+                unreachable!("only an arriving request is in the grant queue or has an early timer")
+            }
         }
     }
 }
@@ -236,7 +239,7 @@ impl Server {
             self.abandon(key);
         }
         self.hold_bytes(key, 0);
-        self.dismiss_followers(key);
+        self.dismiss_tail(key);
         self.enter(key, Stage::Refused(reason));
     }
 
@@ -256,7 +259,7 @@ impl Server {
 
     pub(super) fn enter(&mut self, key: usize, stage: Stage) {
         if let Stage::Arriving(_) = self.requests[key].stage {
-            self.leave_line(key);
+            self.dequeue(key);
         }
         let request = &mut self.requests[key];
         if matches!(stage, Stage::Running { .. }) {

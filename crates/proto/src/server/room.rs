@@ -1,7 +1,7 @@
 //! Whether a message may take memory, and where a request waits until it may.
 //!
 //! A request that its account has no room for is *set aside*. It holds no bytes and no claim, and
-//! stands in no other's way. When bytes are freed, the eldest of the account joins the line.
+//! stands in no other's way. When bytes are freed, the eldest of the account joins the queue.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -148,8 +148,8 @@ impl Server {
         self.set_timer(key, give_up_at.min(now + gap));
     }
 
-    /// Puts in line those that there is now room for. They keep it, or all would go for the same.
-    pub(super) fn recall_aside(&mut self, now: Time) {
+    /// Queues those that there is now room for. They keep it, or all would go for the same.
+    pub(super) fn queue_aside(&mut self, now: Time) {
         let mut from = Unbounded;
         while self.aside.may_have_room
             && let Some(&(account, _, key)) = self.aside.waiting.range((from, Unbounded)).next()
@@ -159,7 +159,7 @@ impl Server {
                 let Request { session, announce, .. } = self.requests[key];
                 self.requests[key].announce = self.believed(now, session, &announce);
                 self.start_afresh(key);
-                self.join_line(now, key, Class::Deferred, self.requests[key].announced_at);
+                self.enqueue(now, key, Class::Deferred, self.requests[key].announced_at);
             } else {
                 from = Excluded((account, u64::MAX, usize::MAX));
             }

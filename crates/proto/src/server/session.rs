@@ -10,13 +10,13 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::followers::Recalled;
 use super::gaps::Gaps;
 use super::notes::PartialNote;
 use super::outbox::Outbox;
 use super::path_mtu::PathMtu;
 use super::peers::{Peer, Peers, is_within_share};
 use super::replies::{Replied, Replies};
+use super::tail::GrantedTail;
 use super::turned_away::TurnedAway;
 use crate::support::{Seen, Timers, Window};
 use crate::tuning::GONE_AFTER;
@@ -61,7 +61,7 @@ pub(super) struct Session {
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
-    pub(super) recalled: Recalled,
+    pub(super) granted_tail: GrantedTail,
     pub(super) replied: Replied,
     /// Attempts with something to send.
     pub(super) sending: VecDeque<u64>,
@@ -262,7 +262,7 @@ impl Sessions {
             owed_full: TurnedAway::default(),
             swept_to: 0,
             running: 0,
-            recalled: Recalled::default(),
+            granted_tail: GrantedTail::default(),
             replied: Replied::default(),
             sending: VecDeque::new(),
             words: Vec::new(),

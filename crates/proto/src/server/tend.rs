@@ -43,7 +43,7 @@ impl Server {
         match &mut request.stage {
             Stage::Arriving(arriving) if arriving.claim.is_none() => {
                 arriving.inbound.ask_again();
-                self.rejoin_line(now, key);
+                self.requeue(now, key);
                 true
             }
             Stage::Answered(answered) => {

@@ -204,7 +204,7 @@ fn pack_request(
         Report::NONE
     };
     if !matches!(request.stage, Stage::Answered(_)) {
-        request.followers.frame(attempt).into_iter().for_each(|frame| packer.frame(frame));
+        request.tail.frame(attempt).into_iter().for_each(|frame| packer.frame(frame));
     }
     match &mut request.stage {
         Stage::Arriving(arriving) => {

@@ -140,7 +140,7 @@ fn find_candidates<T>(
     for (call, _) in calls {
         let (routes, service) = (&call.replicas.routes, call.method.service);
         for (route, candidate) in routes.iter().zip(&mut unjudged).filter(|_| routes.len() > 1) {
-            candidate.class = route.class(now, call.rank());
+            candidate.class = route.class(now, call.service_and_priority());
             if route.prefetch_load(now, service) {
                 loaded.push((&**route, service, &mut candidate.weight));
             }

@@ -1,15 +1,15 @@
 //! Whether a request may start, and when. This is the idea that oncue is built on.
 //!
 //! A request should reach its server just as a core frees up. So the server does not queue what it
-//! cannot start soon. It [forecasts](Forecast) when the request's service could start it, leaves the
-//! bytes at their sender meanwhile, and grants them once
+//! cannot start soon. It [forecasts](Forecast) when the request's service could start it, leaves
+//! the bytes at their sender meanwhile, and grants them once
 //!
 //! ```text
 //! predicted start  ≤  round trip + transfer time + a short queue
 //! ```
 //!
-//! Those that are due are granted in the [order](Grants::rank) of their predicted starts, and not of
-//! their sizes. So a flood for one service waits at its senders, and its neighbours pass it.
+//! Those that are due are granted in the [order](Grants::rank) of their predicted starts, and not
+//! of their sizes. So a flood for one service waits at its senders, and its neighbours pass it.
 //!
 //! [`decide`] gives every such verdict, from the [`Bounds`], the forecast and the [`Batch`] alone.
 //! It changes nothing, and the rest of the server carries its verdicts out. `docs/control.md`
@@ -110,8 +110,8 @@ const TAIL_WINDOW_PARTS: u32 = 2;
 
 /// What one method can expect of its host, at one moment.
 ///
-/// It is a trait so that only the questions that a verdict turns on are worked out. Most read memory
-/// that all cores share.
+/// It is a trait so that only the questions that a verdict turns on are worked out. Most read
+/// memory that all cores share.
 pub(super) trait Forecast {
     fn now(&self) -> Time;
 

@@ -1,7 +1,7 @@
-//! Reads that their server has sent back, to wait behind an earlier one of their batch.
+//! A batch's *tail*: reads that their server has sent back, to wait behind its *head*.
 //!
-//! They have no attempt meanwhile. Their leader's is probed and hedged for them all. They leave
-//! again as their server recalls them, and the rest when their leader stops waiting for any reason.
+//! They have no attempt meanwhile. Their head's is probed and hedged for them all. They leave
+//! again as their server grants them, and the rest when their head stops waiting for any reason.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -11,21 +11,21 @@ use super::Caller;
 use crate::wire::{Reason, Report};
 use crate::{Settings, Time};
 
-/// Where a call stands with the one that it has followed.
+/// Where a call stands with a batch's tail.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Following {
+pub(super) enum TailPlace {
     Never,
     /// It waits behind the attempt with this key.
     Behind(usize),
     /// Its server has asked for it.
-    Recalled,
-    /// Its leader has ended without that.
+    Granted,
+    /// Its head has ended without that.
     Left,
 }
 
 /// The calls that wait behind an attempt.
 #[derive(Default)]
-pub(super) struct Followers {
+pub(super) struct Tail {
     /// How many its server has spoken of.
     count: u8,
     /// Each one's place among those, from 1, and its key.
@@ -39,50 +39,48 @@ pub(super) fn patience(settings: &Settings, time_left: Duration) -> Duration {
 }
 
 impl<T> Caller<T> {
-    /// The `count` attempts after `leader` are over, and have not run. The first `recalled` of them
+    /// The `count` attempts after `head` are over, and have not run. The first `granted` of them
     /// may come again.
-    pub(super) fn on_followers(
+    pub(super) fn on_tail(
         &mut self,
         now: Time,
-        (session, leader): (usize, u64),
+        (session, head): (usize, u64),
         count: u8,
-        recalled: u8,
+        granted: u8,
     ) {
         let round_trip = self.sessions.round_trip(session);
         let timeout =
             |key: usize| round_trip + patience(&self.settings, self.calls[key].call.deadline - now);
         let mut known = 0;
-        if let Some(key) = self.sessions[session].attempts.get(leader) {
+        if let Some(key) = self.sessions[session].attempts.get(head) {
             let attempt = &mut self.attempts[key];
-            (known, attempt.followers.count) =
-                (attempt.followers.count, attempt.followers.count.max(count));
+            (known, attempt.tail.count) = (attempt.tail.count, attempt.tail.count.max(count));
             attempt.terms.timeout = attempt.timeout.max(timeout(attempt.call));
         }
-        if let Some((batch, call)) = self.find_batched(session, leader.wrapping_add(1)) {
+        if let Some((batch, call)) = self.find_batched(session, head.wrapping_add(1)) {
             self.batches.allow(batch, timeout(call));
         }
-        self.line_up(now, (session, leader), known..count);
-        let Some(key) = self.sessions[session].attempts.get(leader) else { return };
-        self.release_first(key, recalled, Following::Recalled);
+        self.join_tail(now, (session, head), known..count);
+        let Some(key) = self.sessions[session].attempts.get(head) else { return };
+        self.release_first(key, granted, TailPlace::Granted);
     }
 
-    fn line_up(&mut self, now: Time, (session, leader): (usize, u64), places: Range<u8>) {
+    fn join_tail(&mut self, now: Time, (session, head): (usize, u64), places: Range<u8>) {
         for place in places.map(|before| before + 1) {
-            let Some(number) = leader.checked_add(place.into()) else { return };
+            let Some(number) = head.checked_add(place.into()) else { return };
             let Some(key) = self.take_back(now, session, number) else { continue };
             self.sessions[session].credit.earn(1);
             let open = &mut self.calls[key];
             // It will wait for a grant, so its attempts so far need not count against it.
-            (open.attempts_made, open.declines, open.following) = (0, 0, Following::Left);
-            let Some(leader) = self.sessions[session].attempts.get(leader) else {
+            (open.attempts_made, open.declines, open.tail_place) = (0, 0, TailPlace::Left);
+            let Some(head) = self.sessions[session].attempts.get(head) else {
                 self.hold.release(key);
                 continue;
             };
-            open.following = Following::Behind(leader);
-            self.attempts[leader].followers.waiting.push_back((place, key));
-            // Otherwise its leader's end comes first.
-            if self.calls[key].call.deadline < self.calls[self.attempts[leader].call].call.deadline
-            {
+            open.tail_place = TailPlace::Behind(head);
+            self.attempts[head].tail.waiting.push_back((place, key));
+            // Otherwise its head's end comes first.
+            if self.calls[key].call.deadline < self.calls[self.attempts[head].call].call.deadline {
                 self.set_timer(key);
             }
         }
@@ -108,23 +106,23 @@ impl<T> Caller<T> {
         Some(key)
     }
 
-    pub(super) fn release_followers(&mut self, attempt: usize, following: Following) {
-        self.release_first(attempt, u8::MAX, following);
+    pub(super) fn release_tail(&mut self, attempt: usize, tail_place: TailPlace) {
+        self.release_first(attempt, u8::MAX, tail_place);
     }
 
-    fn release_first(&mut self, attempt: usize, count: u8, following: Following) {
-        let waiting = &mut self.attempts[attempt].followers.waiting;
+    fn release_first(&mut self, attempt: usize, count: u8, tail_place: TailPlace) {
+        let waiting = &mut self.attempts[attempt].tail.waiting;
         while let Some((_, key)) = waiting.pop_front_if(|(place, _)| *place <= count) {
-            self.calls[key].following = following;
+            self.calls[key].tail_place = tail_place;
             self.hold.release(key);
         }
     }
 
     /// For a call that ends with no attempt.
     pub(super) fn stop_waiting(&mut self, key: usize) {
-        match self.calls[key].following {
-            Following::Behind(leader) => {
-                self.attempts[leader].followers.waiting.retain(|&(_, other)| other != key)
+        match self.calls[key].tail_place {
+            TailPlace::Behind(head) => {
+                self.attempts[head].tail.waiting.retain(|&(_, other)| other != key)
             }
             _ => self.hold.remove(key),
         }
