@@ -40,6 +40,23 @@ pub(crate) const LOAD_MEMORY: Duration = Duration::from_millis(20);
 /// burst loses less, and so do callers that wait for their answers.
 pub(crate) const ONSET_LOSS: Duration = Duration::from_millis(10);
 
+/// Its load must also be over this. One burst is gone before the load has risen so far.
+pub(crate) const ONSET_LOAD: f32 = 0.5;
+
+/// A wait of this share of the timeout puts deadlines in danger.
+pub(crate) const DANGER_SHARE: f32 = 0.75;
+
+/// No cutoff makes room for a queue of the top priority, so its test must end sooner.
+pub(crate) const TOP_PRIORITY_DANGER_SHARE: f32 = 0.5;
+
+/// The least timeout of a queue's pages grows by at most this factor with a sample, so that a few
+/// patient pages do not hide the others.
+pub(crate) const TIMEOUT_GROWTH_MAX: f32 = 2.0;
+
+/// A call with more than this many times the lost calls' timeout can outlast them, so an excess of
+/// the top priority does not shed it.
+pub(crate) const OUTLASTING_TIMEOUTS: f32 = 2.0;
+
 /// Cores that are in use for this much of their time are full.
 pub(crate) const FULL: f32 = 0.9;
 
@@ -47,11 +64,35 @@ pub(crate) const FULL: f32 = 0.9;
 /// prompt ones, so their queue feeds itself unless it is met at once.
 pub(crate) const QUEUE_UNIT: Duration = Duration::from_millis(1);
 
+/// No wait sheds more than this level does.
+pub(crate) const QUEUE_LEVEL_MAX: f32 = 4.0;
+
+/// Beyond this share of [`QUEUE_UNIT`], a wait keeps some capacity free to work the queue off.
+pub(crate) const QUEUE_SLACK_SHARE: f32 = 0.125;
+
+/// The most of the capacity that is kept free for that.
+pub(crate) const DRAIN_SHARE_MAX: f32 = 0.25;
+
 /// Up to this level nothing is shed, since chance alone raises it so far.
 pub(crate) const LEVEL_SLACK: f32 = 0.3;
 
 /// At this level a class is shed whole.
 pub(crate) const LEVEL_MAX: f32 = 6.0;
+
+/// The most that is taken off the normal pages' level while there are background ones to shed.
+pub(crate) const SPARED_LEVEL_MAX: f32 = 1.0;
+
+/// In an overload, a page that has passed the cutoff is still shed if the wait is over one part in
+/// this many of its timeout. Each class leaves the rest of the queue to those above it.
+pub(crate) const BACKGROUND_WAIT_PARTS: u32 = 8;
+pub(crate) const NORMAL_WAIT_PARTS: u32 = 2;
+
+/// It must also have time for its own work, which counts as at most this share of its timeout.
+pub(crate) const PAGE_TIME_SHARE_MAX: f32 = 0.5;
+
+/// Demand counts as at most this many times the capacity, so that the end of a large flood is
+/// noticed as soon as that of a small one. An overload begins with this much.
+pub(crate) const DEMAND_MAX: f32 = 2.0;
 
 /// The time in which a cutoff follows a change in the offered load. It must be over the time that
 /// callers take to hear of it.
@@ -69,6 +110,9 @@ pub(crate) const RETEST_AFTER: Duration = Duration::from_secs(2);
 /// Callers that pause first keep a lower one up, so any cutoff is lifted this often. In a true
 /// overload each test makes the calls of about 100 ms late.
 pub(crate) const RETEST_EVERY: Duration = Duration::from_secs(10);
+
+/// Such a test lifts a cutoff this many times more slowly than idle time does.
+pub(crate) const RETEST_SLOWNESS: u32 = 10;
 
 /// How long a caller believes a server's load or cutoff. It is a few times the gap between two
 /// calls from one caller to one server of a large fleet.
