@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::{Pipeline, SHORT_PIPELINE_BYTES_MAX, SHORT_PIPELINE_REQUESTS_MAX};
 use crate::background::STALL_TIME;
+use crate::clock;
 use crate::order::Order;
 use crate::parser::{Begun, Command};
 use crate::store::Store;
@@ -74,13 +75,6 @@ impl<Session: Store> Pipeline<'_, Session> {
     pub(crate) fn is_long(&self) -> bool {
         self.requests_read > SHORT_PIPELINE_REQUESTS_MAX
             || self.bytes_read > SHORT_PIPELINE_BYTES_MAX
-            || self.is_large
-    }
-
-    /// The same, if those before it whose replies are withheld count as part of it.
-    pub(crate) fn is_long_with_withheld(&self) -> bool {
-        self.withheld_requests + self.requests_read > SHORT_PIPELINE_REQUESTS_MAX
-            || self.withheld_bytes + self.bytes_read > SHORT_PIPELINE_BYTES_MAX
             || self.is_large
     }
 
@@ -147,7 +141,7 @@ impl<Session: Store> Pipeline<'_, Session> {
     /// While a request that has used half of its time holds up the reading, has the gateway find
     /// out which shards are silent.
     pub(crate) fn poll_held_up(&mut self, context: &mut Context) {
-        let (now, timeout) = (oncue::now(), self.shared.timeout);
+        let (now, timeout) = (clock::now(), self.shared.timeout);
         let is_held_up = || self.pacer.is_waiting() || !self.has_room(now);
         let oldest = self.queue.oldest_deadline().filter(|&it| it > now && is_held_up());
         let Some(deadline) = oldest else { return };
@@ -182,15 +176,10 @@ impl<Session: Store> Pipeline<'_, Session> {
     }
 
     /// The socket is empty, so whatever comes next has waited behind nothing.
-    pub(crate) fn note_drained(&mut self, withholds_replies: bool, now: Time) {
+    pub(crate) fn note_drained(&mut self, now: Time) {
         (self.empty_since, self.survey_timer) = (self.empty_since.or(Some(now)), None);
         (self.is_turned_away, self.is_catching_up) = (false, false);
         if self.is_empty() {
-            self.withheld_requests += self.requests_read;
-            self.withheld_bytes += self.bytes_read;
-            if !withholds_replies {
-                (self.withheld_requests, self.withheld_bytes) = (0, 0);
-            }
             (self.requests_read, self.bytes_read) = (0, 0);
             (self.is_large, self.known_bytes, self.stall) = (false, 0, None);
             self.queue.shrink();
