@@ -282,3 +282,12 @@ fn the_policies_that_rank_by_size_grant_or_refuse_and_never_wait_for_a_core() {
         assert_eq!(scene.decide(State::Late { wait: us(5000), soonest_start: NOW }), BUSY);
     }
 }
+
+#[test]
+fn a_cost_of_over_half_the_timeout_keeps_no_request_from_a_free_core() {
+    let late = |start_in| State::Late { wait: us(start_in), soonest_start: NOW + us(start_in) };
+    let costly = |queue| behind(queue).with(|it| it.cost = 30_000);
+    let latest = 20_000 - 50 - 2500 - 10_000;
+    assert_eq!((costly(0).decide(late(latest - 1)), costly(0).decide(late(latest))), (DEFER, BUSY));
+    assert_eq!(costly(1).decide(late(0)), BUSY);
+}
