@@ -9,14 +9,15 @@
 
 use std::time::Duration;
 
-use super::followers::Followers;
+use super::outbox::Urgency;
 use super::peers::{Account, Table};
-use super::{Claim, Server, Target, Workers};
+use super::tail::Tail;
+use super::{Claim, Server, Target};
 use crate::credit::{Class, Clearance, Rank};
 use crate::message::{Bar, Inbound, Outbound, unscheduled_bytes};
 use crate::tuning::TEND_EVERY;
 use crate::wire::{Announce, Reason};
-use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Settings, Status, Time};
+use crate::{Buffer, ErrorCode, MESSAGE_BYTES_MAX, Status, Time};
 
 /// The record of one of a caller's attempts, from its announcement until it is forgotten.
 pub(super) struct Request {
@@ -32,7 +33,8 @@ pub(super) struct Request {
     /// steer its caller's next away from a server that is as idle as the others.
     pub(super) load: u8,
     pub(super) was_granted: bool,
-    /// Whether it has been in line or admitted, so that the rest of its page may have been served.
+    /// Whether it has been in the grant queue or admitted, so that the rest of its page may have
+    /// been served.
     pub(super) was_let_in: bool,
     /// Whether its service's controller has counted it as lost.
     pub(super) is_lost: bool,
@@ -55,7 +57,7 @@ pub(super) struct Request {
     /// Until when it may wait, if its caller is yet to be told.
     pub(super) notice_of_delay: Option<Time>,
     pub(super) bar: Bar,
-    pub(super) followers: Followers,
+    pub(super) tail: Tail,
     pub(super) stage: Stage,
 }
 
@@ -78,7 +80,7 @@ pub(super) enum Stage {
 pub(super) struct Arriving {
     pub(super) inbound: Inbound,
     pub(super) claim: Option<Claim>,
-    /// Where it stands in line, if it wants a grant.
+    /// Where it stands in the grant queue, if it wants a grant.
     pub(super) place: Option<(Class, Rank)>,
     /// When it was last granted. Zero if it has not been since its bytes were last dropped.
     pub(super) granted_at: Time,
@@ -150,49 +152,26 @@ impl Request {
         self.announced_at + self.announce.timeout
     }
 
-    /// When it is predicted to leave the line. Grants are paced, so the round trip that its wait
+    /// When it is predicted to leave the queue. Grants are paced, so the round trip that its wait
     /// leaves out may be spent there too.
     pub(super) fn granted_by(&self) -> Time {
         self.announced_at + self.wait + self.announce.round_trip()
     }
 
-    pub(super) fn moves_after(
-        &self,
-        settings: &Settings,
-        workers: &dyn Workers,
-    ) -> Option<Duration> {
-        self.announce.moves_after(self.target?, settings, workers)
-    }
-
     pub(super) fn arriving(&mut self) -> &mut Arriving {
         match &mut self.stage {
             Stage::Arriving(arriving) => arriving,
-            _ => unreachable!("only an arriving request is in line or has an early timer"),
+            _ => {
+                unreachable!("only an arriving request is in the grant queue or has an early timer")
+            }
         }
-    }
-}
-
-impl Announce {
-    /// How long it would rather wait here than go to another replica, if it has one.
-    /// The others have their part of its page too, so only a queue beyond that is a reason to move.
-    pub(super) fn moves_after(
-        &self,
-        target: Target,
-        settings: &Settings,
-        workers: &dyn Workers,
-    ) -> Option<Duration> {
-        let is_invited = self.moves_after_us != u16::MAX && self.siblings != u8::MAX;
-        (is_invited && settings.grants.admits_early()).then(|| {
-            let own_queue = u32::from(self.siblings) * workers.interval(target);
-            Duration::from_micros(self.moves_after_us.into()) + own_queue
-        })
     }
 }
 
 impl Server {
     pub(super) fn respond(&mut self, key: usize, status: Status, body: Buffer) {
         self.store_response(key, status, None, body);
-        self.send(key);
+        self.send(key, Urgency::Now);
     }
 
     /// `code` is that of an error which `body` reports.
@@ -234,7 +213,7 @@ impl Server {
 
     pub(super) fn turn_down(&mut self, key: usize, reason: Reason) {
         self.discard(key, reason);
-        self.send(key);
+        self.send(key, Urgency::Now);
     }
 
     /// Frees all but the record that the attempt has been here.
@@ -260,7 +239,7 @@ impl Server {
             self.abandon(key);
         }
         self.hold_bytes(key, 0);
-        self.dismiss_followers(key);
+        self.dismiss_tail(key);
         self.enter(key, Stage::Refused(reason));
     }
 
@@ -280,7 +259,7 @@ impl Server {
 
     pub(super) fn enter(&mut self, key: usize, stage: Stage) {
         if let Stage::Arriving(_) = self.requests[key].stage {
-            self.leave_line(key);
+            self.dequeue(key);
         }
         let request = &mut self.requests[key];
         if matches!(stage, Stage::Running { .. }) {
@@ -336,36 +315,26 @@ impl Server {
     }
 
     /// Has the request say whatever its stage has to say.
-    pub(super) fn send(&mut self, key: usize) {
-        self.send_with_next(key);
-        self.sessions.ready.join(self.requests[key].session);
+    #[inline]
+    pub(super) fn send(&mut self, key: usize, urgency: Urgency) {
+        let request = &mut self.requests[key];
+        if !std::mem::replace(&mut request.is_sending, true) {
+            self.sessions[request.session].sending.push_back(request.announce.attempt);
+        }
+        self.outbox.send(request.session, urgency);
     }
 
     /// The same, but with the answers to its batch, if any are coming. A lane that is behind
     /// waits for spare time, or a flood's notices would take the place of its neighbours' answers.
     pub(super) fn send_soon(&mut self, now: Time, key: usize) {
         let Request { session, announce, .. } = &self.requests[key];
-        match self.replies.are_coming(*session, announce) {
-            true => self.send_with_next(key),
+        let urgency = match self.replies.are_coming(*session, announce) {
+            true => Urgency::WithNext,
             false if self.backlog.is_over(now, self.settings.queue_target()) => {
-                self.send_later(now, key)
+                Urgency::InSpareTime(now)
             }
-            false => self.send(key),
-        }
-    }
-
-    /// The same, once the lane has time to spare.
-    pub(super) fn send_later(&mut self, now: Time, key: usize) {
-        self.send_with_next(key);
-        self.sessions.unhurried.join(self.requests[key].session);
-        self.spare_time_at = now;
-    }
-
-    /// The same, if anything else is sent to its caller.
-    pub(super) fn send_with_next(&mut self, key: usize) {
-        let request = &mut self.requests[key];
-        if !std::mem::replace(&mut request.is_sending, true) {
-            self.sessions[request.session].sending.push_back(request.announce.attempt);
-        }
+            false => Urgency::Now,
+        };
+        self.send(key, urgency);
     }
 }
