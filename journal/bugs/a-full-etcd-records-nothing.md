@@ -1,6 +1,6 @@
 # A full etcd records nothing
 
-It is fixed for three servers, and open for [four or five](#among-four-servers).
+It is fixed: by seals among three servers, and [from four](#among-four-servers) by warrants that etcd cannot give.
 
 **How it showed.** Of three servers, one was down, and etcd's space alarm was up. The other two saved writes, booted on old disks, and gave 10 old values of 10. The only sign was one line in a log.
 
@@ -23,7 +23,7 @@ A server mends its own seal once it serves all its shards and has stored its ent
 **Cost.** Once a replica has been away beside a full etcd, a rebooted server is unready until etcd has room. If the power fails before then, or the seal's server dies for good, starts wait for an operator, with sound disks too.
 Each of three servers reads its seal every 6.4 s. A start makes one more call, and the status two.
 
-**What is left.** The writes of the last second, those of an outage of etcd, and an etcd that was full before the seals were placed.
+**What is left.** Among three servers, [the writes that etcd never heard of](three-servers-forget-what-only-two-knew.md#what-is-only-a-trade-off), which include those beside an etcd that was full before the seals were placed.
 
 ## Among four servers
 
@@ -33,6 +33,9 @@ Each of three servers reads its seal every 6.4 s. A start makes one more call, a
 
 **Cause.** `sealing_servers` is empty from four active servers on, though the recorders may be down. So nothing marks the gap. Five servers run the same code, and were not tried.
 
-**Fix.** None has been built. Seals could cover these fleets too, but would bring them the cost above, and [a replacement that waits](a-broken-seal-holds-up-a-replacement.md).
+**Fix.** The fault was that etcd let a pair go on whose writes it did not record. In format 13, from four servers, only those that keep a trace of the writes give warrants: the third replica, and a recorder whose saved record is recent. So this pair stops within 4 s of losing both, whatever state etcd is in. A cluster of format 12 has the bug until `oncue cluster upgrade`.
+Seals could have covered these fleets too, but would have brought them the cost above, and [a replacement that waits](a-broken-seal-holds-up-a-replacement.md).
 
-**Test.** `two_old_disks_of_four_give_no_answer_although_etcd_was_full` is expected to fail. It passes if etcd has room before the writes.
+**Cost.** A pair whose third and recorders are all away stops, although etcd is up.
+
+**Test.** `a_full_etcd_lets_no_pair_save_writes_that_old_disks_could_undo`. The model's `EtcdWarrants` is the former rule.

@@ -1,34 +1,51 @@
 # A replaced or overruled pair that reaches nobody serves on
 
-It is fixed for `trust` where the map is in etcd and four servers were active before the pair was cut off, and open otherwise.
+It is fixed for `trust` from four servers. Among three with a map file no fix exists. The rest is a trade-off, and open.
 
 **How it shows.** Two servers are frozen or cut off. An operator replaces them, or runs `trust` on the third. The two then run beside a client that knows no better, and reach no other server. They give old values, and acknowledge writes that are later set aside.
 They also do so for a round trip after a partition ends. A pair that woke beside a recorder did so for up to two seconds.
 
 **Who found it.** The manual admitted it, and a model showed it on real processes: 30 of 30 acknowledged writes were lost.
 
-**Why no fix keeps every promise.** Take two histories.
+**What was tried.** [The pair now stops](a-replaced-pair-is-never-told.md) as soon as it reaches its third or a recorder. Next it needed [a warrant](../warrants.md) from its third, a recorder or etcd, which `trust` waits out. That took etcd and four servers, and [rested on etcd](a-restored-etcd-warrants-an-overruled-pair.md).
 
-1. s0 and s1 are frozen for a minute. Meanwhile s2 dies, and etcd and all other servers become unreachable. They wake, and a client writes.
-2. The same, but in that minute an operator trusts s2 beside a new s1, and those two are then unreachable too.
+**Fix, from four servers.** In format 13 only the third replica and the recorders give warrants, wherever the map lives. `trust` has every active server save the epoch, and then waits 4.2 s. [The model](../warrant-model.md) checks that with one bad disk and one restore of the map.
 
-In both, s0 and s1 have the same disks, memories and clocks, and receive the same messages. So they give the same answer. In the first they must save the write, since a shard goes on with one server dead, even while etcd is down. In the second, that write is lost.
-`trust` cannot wait for their consent either, since it exists for servers that never answer again.
+## What no rule can mend
 
-**What was tried.** [The pair now stops](a-replaced-pair-is-never-told.md) as soon as it reaches its third or a recorder. With the map in etcd, an overruled pair already stopped on reading the new epoch there.
+Each argument takes two histories in which s0 and s1 have the same disks, memories and clocks, and get the same messages at the same times. So they act alike in both, whatever their rule.
+Both rest on two requirements: a shard serves with one server dead, and an operator can recover it from its last replica when two are dead for good.
 
-**Fix.** Where somebody outside the shard can be asked, the first history now gives way: a pair needs [a warrant](../warrants.md), which `trust` waits out. That page has the options and the cost. A replica that wakes also asks the recorders at once, within the 300 ms that it waits anyway.
+**Three servers with a map file.** Each machine has its own copy of the file.
 
-**What is left.**
+1. s2 dies at noon.
+2. At noon a partition parts s0, s1 and a client from s2 and the operator. The operator trusts s2 beside an empty stand-in.
 
-- Three servers with a map file have nobody to ask. There the two histories differ only in one dead server, which a shard must survive.
-- With only etcd, or only recorders, a pair that was cut off and never paused serves on.
-- A replacement from copies of the disks runs no command that could wait, so the former pair has up to 4 s even where it always needs a warrant.
-- A recorder that is cut off with the pair, and that the operator drains as dead, goes on giving warrants.
-- A machine whose monotonic clock stands still while it is frozen keeps the rest of its warrant.
+In the first history the pair must save that client's writes for as long as s2 stays dead. So it does in the second, and the new epoch lacks them.
+Nor can `trust` decline, or wait long enough. To the operator's side, the second history is the same as one in which s0 and s1 were destroyed at noon, and there it must end. The same holds if the operator starts two servers on copies of the pair's disks.
 
-**What an operator can do.** Make sure that the former servers are off, before replacing them or running `trust`.
+**A recorder that is drained while it runs**, among any number of servers with a map file.
 
-**Test.** `a_replaced_pair_that_reaches_nobody_saves_nothing` and `an_overruled_pair_that_reaches_nobody_saves_nothing` are expected to fail. `a_sound_pair_that_wakes_beside_a_dead_third_goes_on` is the first history.
-`a_pair_that_is_cut_off_from_everybody_stops_before_an_operator_has_waited` and `a_pair_that_wakes_from_a_long_pause_serves_only_once_somebody_has_answered` pass in the simulation.
-`a_pair_serves_on_the_word_of_etcd_or_of_a_recorder_and_not_without_both`, `a_pair_of_three_servers_needs_etcd_only_after_a_pause` and `trust_outwaits_the_warrants_of_a_pair_that_may_be_cut_off` run real processes.
+1. s2 dies at noon.
+2. At noon a partition parts s2 and the operator from all other servers. The operator drains those as dead, and trusts s2.
+
+Everybody on the pair's side sees the same in both. The operator's side sees the same as if they had all been destroyed. So more servers do not help: a drain is the operator's word that a server is off.
+The proof needs every server but s2 on the pair's side. The rule that ships fails sooner, once the drained servers include enough recorders for a warrant: one under 20 servers. That is a trade-off, since a rule that asked for more would stop more sound pairs.
+
+## What is only a trade-off
+
+A rule exists for each of these, so they stay a known issue.
+
+| the pair serves on if | a rule that would stop it | what that would cost |
+|---|---|---|
+| there are three servers and etcd, and it is cut off without a pause | A warrant from etcd at all times. | One dead server and an outage of etcd stop the shard. |
+| it was replaced from copies of its disks, for up to 4 s, or for as long as a recorder with the old addresses reaches it | Fence a change of address as `trust` does. | A command and a wait where an edit is enough now. |
+| its own map has under four active servers or format 12, because it was cut off before that changed, or reads such a map later | Have the change wait for every replica, and never lower the need. | No cluster could grow, upgrade or shrink beside a dead server. |
+| its monotonic clock stood still while it was frozen, for the rest of its warrant | Ask a recorder for each read and write. | A round trip more for each. |
+| both the trusted replica and a recorder lose their disks, or `trust` ran on a restored map that lacks a server | A rebooted recorder gives no warrant until an operator says so. | An operator after each reboot. |
+
+**What an operator can do.** Run four servers, of which one may hold no data. Make sure that servers are off before you replace them from copies, or drain them as dead.
+
+**Tests.** From four servers: `with_a_map_file_an_overruled_pair_has_stopped_when_trust_ends`, `a_recorder_on_a_bad_disk_lets_no_overruled_pair_go_on` and `a_recorder_without_data_stops_an_overruled_pair_of_three_servers`.
+The contract for three: `among_three_servers_an_overruled_pair_serves_until_it_is_told_and_its_writes_are_kept`. `a_sound_pair_that_wakes_beside_a_dead_third_goes_on` is the first history.
+Expected to fail: `among_three_servers_an_overruled_pair_that_is_cut_off_from_etcd_stops` and `a_replaced_pair_that_reaches_nobody_saves_nothing`.

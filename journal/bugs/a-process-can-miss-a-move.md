@@ -1,6 +1,6 @@
 # A process can miss a move
 
-It is fixed where the third server is down at the move, and open otherwise.
+It is fixed from four servers. Among three it is fixed where the third server is down at the move, and open otherwise, which is a trade-off.
 
 **How it showed.** The new etcd needed another CA and login, and servers got their file 8 s after `use-etcd`. One of the three was down. Two old disks then gave old values for all ten keys that were written meanwhile.
 
@@ -15,7 +15,17 @@ Giving a move up loses records likewise: the new etcd is stopped first, so what 
 
 **Options.** None of these was built. Refusing writes that cannot be recorded would make three servers depend on etcd. A server that starts could read the old etcd too, but its new file lacks that login, and that etcd is to be stopped. `use-etcd` cannot wait for the servers, since they need the file that it writes.
 
-**Tests.** `a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer` is the case that showed it. `three_servers_that_stop_for_the_login_of_a_new_etcd_need_no_operator` refuted the wider fix.
+**Fix, from four servers.** In format 13 a pair takes no warrant from any etcd, and serves only while its third replica or a recorder keeps up with its writes. So it does not matter in which etcd a server records, or whether the old one becomes a second home: at worst the server follows an old map.
+
+**Why it stays among three.** Take two histories, in which the map moves at noon to an etcd for which the servers lack a login.
+
+1. All three lose their power just after noon. They boot with the new file.
+2. s2 crashes just after noon, and the disks of s0 and s1 are copied. The two save more writes, which they can record only in the old etcd. All three boot with the new file, and those two on the copies.
+
+The disks and the new etcd have the same bytes in both. **This proves no impossibility.** The old etcd differs, and a rule may also stop the first history, as the fix that failed did. So the loss stays a known issue, whose cure is a fourth server.
+
+**Tests.** From four servers: `a_missed_move_lets_no_pair_save_writes_that_old_disks_could_undo` and `an_overruled_pair_stays_stopped_beside_the_etcd_that_the_map_has_left`.
+Among three, `a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer` is the case that showed it, and `three_servers_that_stop_for_the_login_of_a_new_etcd_need_no_operator` refuted the wider fix.
 `what_a_server_records_while_it_cannot_follow_a_move_is_not_lost` is expected to fail.
 
 **Cost.** After a move beside a silent server, a rebooted one is unready until both others have followed, which those of `0be6ce6b` never do. If they stop first, starts wait for an operator.

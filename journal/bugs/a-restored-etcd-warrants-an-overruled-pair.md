@@ -1,6 +1,6 @@
 # A restored etcd warrants an overruled pair
 
-It is fixed for a snapshot, and open for a copy of etcd's folder.
+It is fixed from four servers. Among three it is fixed for a snapshot, and open for a copy of etcd's folder, which is a trade-off.
 
 **How it showed.** etcd was restored from a snapshot that was older than a `trust`. The overruled pair reached only etcd, and gave old values and acknowledged writes for about 6 s, until a steward refilled it. If the other stewards had restarted, that had not ended after 25 s.
 
@@ -18,17 +18,19 @@ A server checks that beside each reading for a warrant, and a steward every 10 s
 | Take every new term for a restore. | Built. It refused a copied folder too. But after a plain restart, etcd gave no warrant in two minutes, and it never would have. |
 | Remember the log's position in each process. | Not built. A restart forgets it, and neither a steward nor an operator could end the refusal. |
 
-**What is left.** etcd may be started on an old copy of its folder, or of its machine. Take two histories, in which the pair is cut off from all others at noon, and reaches etcd at one.
+**Fix, from four servers.** In format 13 etcd gives no warrant, and does not make a rebooted recorder sure of a shard either. Every server keeps the epoch that `trust` handed it apart from its map, since a restored etcd can overtake the lost versions by other changes. So no state of etcd lets an overruled pair go on, unless it hands the pair [a later map of three servers](a-pair-that-reaches-nobody-serves-on.md#what-is-only-a-trade-off).
 
-1. etcd stops at noon, and starts at one.
-2. etcd's folder is copied at noon, an operator trusts the third, and at one etcd starts on the copy.
+**What is left, among three.** A pair that has paused needs one warrant, and only etcd can give it. etcd may be started on an old copy of its folder, or of its machine. Take two histories, in which the pair is frozen at noon, wakes at one, and reaches only etcd.
 
-etcd and the pair have the same bytes in both. The pair is promised to go on in the first, so it does in the second.
-Another model checked this argument, and found it a trade-off and no proof: refusing every new term prevents the loss, at a cost in availability. etcd 3.5 and later were not tried.
+1. s2 dies at noon. etcd stops at noon, and starts at one.
+2. etcd's folder is copied at noon, an operator trusts s2, and at one etcd starts on the copy.
+
+etcd and the pair have the same bytes in both, so the pair acts alike. **This proves no impossibility**, since the first history has three faults: a dead server, a pause and a restart of etcd. A rule may stop the pair there, and refusing every new term of etcd does.
+Such a pair would then wait for an operator after each restart of etcd. We chose to go on, so the loss stays a known issue, whose cure is a fourth server. etcd 3.5 and later were not tried.
 A restored snapshot also passes if it has the same members, and has caught up with the stamp's term and index before any server looks. Where etcd refuses a user its status, only the id and the term count.
 
 **Tests.** `a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check` and `a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard` restore real snapshots. `an_etcd_that_was_set_back_to_a_pairs_own_map_gives_no_warrant` puts a head back.
-`an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant` is expected to fail.
+From four servers: `an_overruled_pair_stays_stopped_beside_an_old_copy_of_etcds_folder` and `an_etcd_that_goes_back_with_two_disks_loses_no_write`. Among three, `an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant` is expected to fail.
 
 **Cost.** Two more calls and a thread beside each reading for a warrant, and two calls after each of a steward's own. The stamp is written after an election in etcd, and when its log has grown by an eighth.
 If etcd is restored while a shard's third and all its recorders are away, its sound pair stops until one is back, or an operator runs `use-etcd`. A user that may read only the map's one key gets no warrant.

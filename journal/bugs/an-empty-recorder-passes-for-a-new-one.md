@@ -17,4 +17,21 @@ The rule for etcd had a fault of its own, which a model met in the mixed fault t
 
 **Cost.** The first `found` takes up to a quarter of a second more. If the command is of an earlier release, the recorders vouch only after their first round, so a power cut within that second needs an operator. So does a shard whose only recorders hold no replica, if an earlier release imported them and they have never started.
 
-**What it does not cover.** The empty server also held shards. For those it is one lost replica, beside an old one and one that missed the writes, and their only recorder is old too. That is [two bad disks with nobody outside](three-servers-forget-what-only-two-knew.md): every disk is as after a power cut with one lost disk, which a shard must survive.
+## The shards that the empty server held
+
+An empty recorder no longer vouches for the shards that it recorded. But the same faults still give old values among four servers: 47 of 60 keys in one run. Three quarters of the shards have a replica on the empty server, and **for those no rule can do better with a map file**. The reader is a client that has seen nothing before.
+
+1. s2 crashes. At noon the power fails for s0, s1 and s3. At one all four boot, and s3 has lost its disk.
+2. s2 crashes. At noon the disks of s0 and s1 are copied, in one instant. The three save more writes, and the power fails. The copies are put back, and s3 has lost its disk. At one all four boot.
+
+At one, every disk has the same bytes in both, no memory has survived, and the clocks read the same. So any rule acts alike in both.
+In the second history the writes had to be saved, since only one server was dead. In the first, a shard on s3 has met a power cut and lost one disk, after which it is promised to go on. So in the second it gives old values.
+
+A rule could refuse every shard whenever any disk comes back empty after a power cut. That gives up the promise, in the commonest way to lose a disk.
+The shards that s3 only recorded do stop in both histories, until an operator acts. That is [the cost](the-stewards-record-has-holes.md) of the fix above.
+
+This is [the proof for three servers](three-servers-forget-what-only-two-knew.md) with one more: all that ran during the writes have gone back, and only one of them shows it. It takes three bad disks and a dead server. A fifth server that runs meanwhile, and keeps its disk, holds or records every shard and stops it.
+
+**With the map in etcd it is a trade-off.** etcd outlives the disks, and could be told of every shard all the time. It is told only of shards that lack a replica, [to keep its history small](three-servers-forget-what-only-two-knew.md).
+
+**Test.** The contract is `three_bad_disks_of_four_serve_what_their_copies_had_and_a_fifth_server_stops_them`.

@@ -31,8 +31,22 @@ These were weighed, and not made:
 - Having such a session take a new position, with or without one error first. Its next read is the same wrong answer.
 - Keeping more hashes. They take two bytes for each write, so any bound only moves the number.
 
-**Two histories.** They hold only if a replica's state is bounded, and a position is honoured for ever, as another model's check pointed out. A sound pair writes a log L, and a client keeps its position at entry i. A restored pair writes another log that leaves the same bounded state, and its client has a position at i from the log that was lost.
-The pair's state is bounded, so once L is long enough, two logs that differ in their fingerprint at some i leave the same state. The same request then reaches the same state in both histories, from a sound client in one and from a misled one in the other. Refusing both refuses every old token.
+## What is proved, and what is not
+
+**A client that has seen nothing is misled among three servers with a map file, whatever the rule.**
+
+1. s2 dies. At noon s0 and s1 are running, and a new client reads.
+2. s2 dies. At noon images are taken of the memory, disks and clocks of s0 and s1. The two save more writes, and are then restored without being told. A new client reads.
+
+From noon in the first, and from the restore in the second, the two machines are in the same state and get the same messages. They must answer in the first, and must have saved the writes in the second, since a shard goes on with one server dead. So the second gives an old value.
+
+**From four servers it is narrowed, and not closed.** The images hold a warrant, which ends within 4 s by their own clocks. To renew it they must reach a recorder, which shows them its record, or their third replica. Until then the same two histories apply, unless every read waits for a recorder. That is a trade-off, and so are [the writes that no record has yet](three-servers-forget-what-only-two-knew.md#what-is-only-a-trade-off).
+
+**That a client which saw the lost writes is misled is only a trade-off, so this issue stays open.** A sound pair writes a log L, and a client keeps its position at entry i. A restored pair writes another log that leaves the same state, and its client has a position at i from the log that was lost.
+The pair's state is bounded, so once L is long enough, two logs that differ in their fingerprint at some i leave the same state. The same request then reaches the same state in both histories, from a sound client in one and from a misled one in the other.
+But a rule may refuse both. That holds only against the choice that a position is honoured for ever, as another model's check pointed out. Refusing what cannot be checked would close it, and would fail every token and idle session that is 32,768 writes old.
+
+A session that gets two answers of one span at once keeps only the greater. To keep both would take a lock, and a further position on the next call, whenever calls to a busy shard overlap. That is a trade-off too.
 
 A host that its hypervisor tells of the restore exits, and none of this arises.
 

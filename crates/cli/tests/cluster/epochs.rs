@@ -2,7 +2,10 @@
 //!
 //! A shard may refuse calls here, but a saved write must never read as wrong or missing.
 
+mod apart;
 mod copies;
+mod four;
+mod limits;
 mod overruled;
 mod recorded;
 
@@ -39,12 +42,14 @@ impl Story {
         Self::begin_with(&["--shards", "1"], value)
     }
 
+    fn of(cluster: Cluster, folder: Scratch) -> Self {
+        let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
+        Self { restarted: Vec::new(), pids, saved: BTreeMap::new(), cluster, folder }
+    }
+
     fn begin_with(flags: &[&str], value: &str) -> Self {
         let folder = Scratch::new().unwrap();
-        let cluster = Cluster::start(folder.path(), flags);
-        let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
-        let mut story =
-            Self { restarted: Vec::new(), pids, saved: BTreeMap::new(), cluster, folder };
+        let mut story = Self::of(Cluster::start(folder.path(), flags), folder);
         story.save("k", value);
         // A replica that is ready after a restart has flushed all that came before.
         for server in 0..story.pids.len() {

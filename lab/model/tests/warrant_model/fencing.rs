@@ -46,6 +46,8 @@ pub(crate) enum Rule {
     BelievesTheMapAfterAReboot,
     /// A recorder that has rebooted is sure once it has heard the shard's active members.
     PassesOverDrainedMembers,
+    /// It is sure once it has heard any recorder that is, although the pair's servers are such.
+    BelievesThePair,
     /// After its wait, `trust` does not ask whether each server still has the epoch.
     NeverChecks,
 }
@@ -306,13 +308,14 @@ impl Fencing {
     }
 
     /// It hears of nothing later from every active server, from all the shard's members, or from a
-    /// recorder that is sure. The pair always answers so.
+    /// sure recorder outside the shard. The pair always answers so.
     fn may_become_sure(&self, state: &State, server: u8) -> bool {
         let (map, other) = (state.map(state.server(server).map), FOURTH + FIFTH - server);
         let has_news = |it: u8| state.knows_epoch(it) && !map.has_epoch;
         let skips_third = self.rule == Rule::PassesOverDrainedMembers && !map.is_active(THIRD);
         !SERVERS.clone().any(|it| map.is_active(it) && has_news(it))
             || skips_third
+            || self.rule == Rule::BelievesThePair
             || !has_news(THIRD)
             || map.is_upgraded
                 && !self.is_old_release(other)

@@ -107,6 +107,7 @@ fn each_weaker_rule_lets_an_overruled_pair_serve() {
     assert_serves_on(Rule::StaysSureWhenSetBack, ETCD);
     assert_serves_on(Rule::BelievesTheMapAfterAReboot, Bounds { restores: 0, ..FILE });
     assert_serves_on(Rule::BelievesTheMapAfterAReboot, ETCD);
+    assert_serves_on(Rule::BelievesThePair, Bounds { restores: 0, ..FILE });
     assert_serves_on(Rule::PassesOverDrainedMembers, LEAVER);
     assert_serves_on(Rule::NeverChecks, Bounds { servers: 5, restores: 0, ..FILE });
     for bounds in [NEW_RECORDER, MOVE] {
@@ -114,9 +115,9 @@ fn each_weaker_rule_lets_an_overruled_pair_serve() {
     }
 }
 
-/// Each is a row of the table of faults in `docs/promises.md`.
+/// `journal/bugs/a-pair-that-reaches-nobody-serves-on.md` has each of these.
 #[test]
-fn the_rule_ends_where_the_promises_say() {
+fn an_overruled_pair_serves_on_at_each_stated_limit() {
     let sound = Bounds { restores: 0, bad_disks: 0, ..ETCD };
     let unaware = |bounds| Bounds { judges_any_pair: true, restores: 0, bad_disks: 0, ..bounds };
     for bounds in [

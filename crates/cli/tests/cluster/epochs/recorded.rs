@@ -17,13 +17,14 @@ use super::Story;
 use crate::secure_etcd::{BY_CERTIFICATE, SecureEtcd};
 use crate::support::{Cluster, is_frozen, oncue, printed, signal};
 
-const ONE_SHARD: [&str; 4] = ["--shards", "1", "--servers", "4"];
+pub(super) const ONE_SHARD: [&str; 4] = ["--shards", "1", "--servers", "4"];
 const SEALS: &str = "/data/seals/";
-const BEHIND: &str = "the stewards recorded saved writes that none of its running replicas has";
+pub(super) const BEHIND: &str =
+    "the stewards recorded saved writes that none of its running replicas has";
 
 impl Story {
     /// Keeps saving until this server has a record on its disk from after the first of the writes.
-    fn save_until_recorded_by(&mut self, server: usize, value: &str) {
+    pub(super) fn save_until_recorded_by(&mut self, server: usize, value: &str) {
         let file = self.disk(server).path().join("records");
         self.save("k", value);
         let late_enough = SystemTime::now() + Duration::from_millis(1_200);
@@ -33,7 +34,7 @@ impl Story {
         });
     }
 
-    fn status(&self) -> String {
+    pub(super) fn status(&self) -> String {
         String::from_utf8(self.run("shard status --timeout-ms 500").stdout).unwrap()
     }
 
@@ -46,7 +47,7 @@ impl Story {
         servers.for_each(|server| self.await_ready(server));
     }
 
-    fn freeze_and_copy(&self, server: usize) {
+    pub(super) fn freeze_and_copy(&self, server: usize) {
         let pid = self.pids[server].unwrap();
         signal(pid, SIGSTOP);
         wait_until("it is frozen", || is_frozen(pid));
@@ -70,8 +71,7 @@ impl Story {
 fn two_old_disks_give_no_answer_although_the_third_knows_no_better() {
     let mut story = Story::begin_with(&ONE_SHARD, "first");
     story.stop(2, SIGKILL);
-    (0..2).for_each(|server| story.freeze_and_copy(server));
-    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.copy_pair();
     story.save_until_recorded_by(3, "second");
     (0..4).for_each(|server| story.stop(server, SIGKILL));
     let (disk, true_disk) = (story.disk(1), story.folder.path().join("true"));
@@ -92,8 +92,7 @@ fn two_old_disks_give_no_answer_although_the_third_knows_no_better() {
 fn save_without_the_third(flags: &[&str]) -> Story {
     let mut story = Story::begin_with(flags, "first");
     story.stop(2, SIGKILL);
-    (0..2).for_each(|server| story.freeze_and_copy(server));
-    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.copy_pair();
     story.save("k", "second");
     story
 }
@@ -108,9 +107,11 @@ fn save_until_etcd_has_recorded(story: &mut Story) {
     });
 }
 
-fn cut_power(story: &mut Story, disks: [DiskState; 3]) {
-    (0..3).for_each(|server| story.stop(server, SIGKILL));
-    disks.into_iter().enumerate().for_each(|(server, disk)| story.reboot(server, disk));
+/// Any further servers keep their disks.
+pub(super) fn cut_power(story: &mut Story, disks: [DiskState; 3]) {
+    let servers = 0..story.pids.len();
+    servers.clone().for_each(|server| story.stop(server, SIGKILL));
+    servers.for_each(|server| story.reboot(server, disks.get(server).copied().unwrap_or(Kept)));
 }
 
 #[test]
@@ -159,7 +160,7 @@ fn begin_with_a_full_etcd() -> (Story, oncue_rig::Process) {
 }
 
 /// Of so many servers, only s0 and s1 run.
-fn leave_a_pair_with_a_full_etcd(servers: &str) -> (Story, oncue_rig::Process) {
+pub(super) fn leave_a_pair_with_a_full_etcd(servers: &str) -> (Story, oncue_rig::Process) {
     let mut story = Story::begin_with(&["--shards", "1", "--servers", servers, "--etcd"], "first");
     let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
     let (launch, url) = oncue_rig::etcd(ip.into(), &story.folder.path().join("small"));
@@ -184,29 +185,10 @@ fn the_status_says_that_a_full_etcd_records_nothing() {
 #[test]
 fn two_old_disks_give_no_answer_although_etcd_is_full() {
     let Some((mut story, _etcd)) = require(Need::Etcd).then(begin_with_a_full_etcd) else { return };
-    (0..2).for_each(|server| story.freeze_and_copy(server));
-    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+    story.copy_pair();
     story.save("k", "second");
     std::thread::sleep(super::STANDSTILL);
     cut_power(&mut story, [Old, Old, Kept]);
-    (0..3).for_each(|_| story.assert_stands_still());
-}
-
-#[test]
-#[ignore = "known bug: a-full-etcd-records-nothing"]
-fn two_old_disks_of_four_give_no_answer_although_etcd_was_full() {
-    if !require(Need::Etcd) {
-        return;
-    }
-    let (mut story, _etcd) = leave_a_pair_with_a_full_etcd("4");
-    (0..2).for_each(|server| story.freeze_and_copy(server));
-    (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
-    story.save("k", "second");
-    // The writes of the last second need not be recorded.
-    std::thread::sleep(super::STANDSTILL);
-    (0..2).for_each(|server| story.stop(server, SIGKILL));
-    story.make_room_in_etcd();
-    (0..4).for_each(|server| story.reboot(server, if server < 2 { Old } else { Kept }));
     (0..3).for_each(|_| story.assert_stands_still());
 }
 
@@ -231,7 +213,7 @@ impl Story {
         });
     }
 
-    fn make_room_in_etcd(&self) {
+    pub(super) fn make_room_in_etcd(&self) {
         let answer = printed(self.etcdctl(&["del", "x", "-w", "fields"]));
         let revision = answer.lines().find_map(|it| it.strip_prefix("\"Revision\" : ")).unwrap();
         for words in [&["compact", "--physical", revision][..], &["defrag"], &["alarm", "disarm"]] {
@@ -294,8 +276,7 @@ fn a_pair_that_lacks_the_login_of_a_new_etcd_leaves_no_old_disks_to_answer() {
         let mut story = Story::begin_with(&["--shards", "1", "--etcd"], "first");
         story.stop(2, SIGKILL);
         story.move_behind_login(&new, true);
-        (0..2).for_each(|server| story.freeze_and_copy(server));
-        (0..2).for_each(|server| signal(story.pids[server].unwrap(), SIGCONT));
+        story.copy_pair();
         story.save("k", "second");
         if !follows {
             (0..2).for_each(|server| story.stop(server, SIGKILL));
@@ -332,8 +313,7 @@ fn a_power_cut_just_after_a_cache_is_added_to_a_new_cluster_stops_no_shard() {
     let folder = oncue_rig::Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &["--servers", "5", "--etcd"]);
     assert!(cluster.nodes.servers.iter().all(|it| !it.data_dir.join("records-lost").exists()));
-    let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
-    let mut story = Story { restarted: Vec::new(), pids, saved: <_>::default(), cluster, folder };
+    let mut story = Story::of(cluster, folder);
     printed(story.run("cache add more --shards 3"));
     (0..5).for_each(|server| story.stop(server, SIGKILL));
     (0..5).for_each(|server| story.reboot(server, Kept));
@@ -355,22 +335,6 @@ fn an_idle_shard_is_recorded_again_when_etcd_has_lost_its_record() {
         delete.args(["del", "--prefix", "/oncue/map/data/reached/"]);
         assert_ne!(printed(delete.output().unwrap()).trim(), "0");
     }
-}
-
-#[test]
-#[ignore = "known bug: three-servers-forget-what-only-two-knew"]
-fn with_nobody_outside_two_old_disks_give_no_answer() {
-    let mut story = save_without_the_third(&["--shards", "1"]);
-    cut_power(&mut story, [Old, Old, Kept]);
-    (0..3).for_each(|_| story.assert_stands_still());
-}
-
-#[test]
-#[ignore = "known bug: three-servers-forget-what-only-two-knew"]
-fn with_nobody_outside_an_old_and_an_empty_disk_give_no_answer() {
-    let mut story = save_without_the_third(&["--shards", "1"]);
-    cut_power(&mut story, [Old, Empty, Kept]);
-    (0..3).for_each(|_| story.assert_stands_still());
 }
 
 /// The frozen processes wake as restored images of their memory would: they never stopped.

@@ -52,7 +52,7 @@ fn a_restarted_etcd_gives_warrants_and_a_restored_one_only_after_a_check() {
 #[test]
 #[ignore = "known bug: a-restored-etcd-warrants-an-overruled-pair"]
 fn an_etcd_on_an_old_copy_of_its_folder_gives_no_warrant() {
-    let Some((mut etcd, map)) = begin(4) else { return };
+    let Some((mut etcd, map)) = begin(3) else { return };
     let [folder, copy] = ["etcd", "copy"].map(|it| etcd.folder.path().join(it));
     let pair = etcd.open(&map);
     etcd.process.kill();
