@@ -6,16 +6,34 @@ use std::time::Duration;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{
-    Checkpoint, Disk, Epoch, Latest, NewEpoch, ReportReceipt, Roster, decode, decode_record, encode,
+    Checkpoint, Disk, Epoch, Latest, NewEpoch, Problem, ReportReceipt, Roster, Withheld, decode, decode_record, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, NOTE_NEW, REACH, RESERVE, RESTORE_EXCESS,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, WARRANT, NOTE_NEW, REACH, RESERVE, RESTORE_EXCESS,
     SET_ASIDE, SLOW_DISK, STATUS, WARRANTORS, call_error, decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
+
+/// What keeps a replica from reads or writes, for programs. It is sent to operators, so add variants
+/// at the end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub enum ReplicaState {
+    /// Its server is of a release that does not tell, or that has more states than this one.
+    #[default]
+    Unknown,
+    /// Nothing does.
+    Serving,
+    /// It has hit an internal error, and does nothing until it is loaded again.
+    Stopped,
+    /// Its server's map is a copy from before the shard was founded.
+    UnfoundedMap,
+    /// This does.
+    Hindered(Problem),
+}
 
 /// How one replica is doing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +96,9 @@ pub struct ReplicaStatus {
     pub is_filling: bool,
     /// What keeps it from reads or writes, and what to do about that.
     pub problem: Option<String>,
+    /// The same as a code. It travels apart, since an earlier release expects no more fields here.
+    #[serde(skip)]
+    pub state: ReplicaState,
 }
 
 impl ReplicaStatus {
@@ -91,9 +112,9 @@ impl ReplicaStatus {
         Latest { roster: self.roster, epoch: self.latest_epoch }
     }
 
-    /// Whether it has hit an internal error, and does nothing until its server is restarted.
+    /// Whether it has hit an internal error, and does nothing until it is loaded again.
     pub fn has_stopped(&self) -> bool {
-        self.problem.as_deref() == Some(crate::server::STOPPED)
+        self.state == ReplicaState::Stopped
     }
 }
 
@@ -280,7 +301,35 @@ async fn ask_status(
     server: SocketAddr,
 ) -> Outcome<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
     let outcome = call(client, server, STATUS, &[]).await;
-    outcome.and_then(|response| decode(&decompress(&response)?).map_err(|_| undecodable()))
+    outcome.and_then(|response| decode_status(&decompress(&response)?).ok_or_else(undecodable))
+}
+
+/// A server's answer to [`status`].
+#[derive(Serialize, Deserialize)]
+struct StatusAnswer {
+    nameplate: Nameplate,
+    replicas: Vec<ReplicaStatus>,
+    capacity: Capacity,
+    /// Each is encoded by itself, so one of a later release spoils no other.
+    #[serde(default)]
+    states: Vec<Vec<u8>>,
+}
+
+pub(crate) fn encode_status(
+    nameplate: Nameplate,
+    replicas: Vec<ReplicaStatus>,
+    capacity: Capacity,
+) -> Vec<u8> {
+    let states = replicas.iter().map(|it| encode(&it.state)).collect();
+    encode(&StatusAnswer { nameplate, replicas, capacity, states })
+}
+
+fn decode_status(bytes: &[u8]) -> Option<(Nameplate, Vec<ReplicaStatus>, Capacity)> {
+    let StatusAnswer { nameplate, mut replicas, capacity, states } = decode_record(bytes).ok()?;
+    for (replica, state) in replicas.iter_mut().zip(states) {
+        replica.state = decode(&state).unwrap_or_default();
+    }
+    Some((nameplate, replicas, capacity))
 }
 
 /// Tells a server of `cluster` how far some shards have moved on, each by
@@ -351,6 +400,40 @@ pub(crate) async fn exchange(
     let request = encode(&((cluster, &server.name), request));
     let outcome = call(client, server.address, COMPARE, &request).await;
     outcome.and_then(|response| decode_record(&response).map_err(|_| undecodable()))
+}
+
+/// A recorder's answer to a question for warrants.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Vouched {
+    /// By shard id, the records that are news to the caller.
+    pub(crate) news: Vec<(u64, ShardRecord)>,
+    /// For each shard, in the order of the question.
+    pub(crate) verdicts: Vec<Result<(), Withheld>>,
+}
+
+/// Asks a recorder for a warrant for each of these shards, for the server with the id `asker`.
+pub(crate) async fn ask_for_warrants(
+    client: &Client,
+    (cluster, server): (&str, &ServerEntry),
+    asker: u32,
+    shards: &[(u64, ShardRecord)],
+) -> Outcome<Vouched> {
+    let request = encode(&((cluster, &server.name), (asker, shards)));
+    let outcome = call(client, server.address, WARRANT, &request).await;
+    outcome.and_then(|response| decode_record(&response).map_err(|_| undecodable()))
+}
+
+/// Tells a server of `cluster` of epochs that are about to begin, by [shard
+/// id](crate::ShardMap::shard_id). From then on it stops each replica of an earlier one that it
+/// hears. Returns whether it has them on its disk yet. Repeat the call until it has.
+pub async fn hand_epochs(
+    client: &Client,
+    (cluster, server): (&str, &ServerEntry),
+    epochs: &[(u64, Epoch)],
+) -> Outcome<bool> {
+    let request = encode(&((cluster, &server.name), epochs));
+    let outcome = call(client, server.address, HAND_EPOCHS, &request).await;
+    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
 /// Has a server of `cluster` call the servers with these names, and returns those that answered it
@@ -448,5 +531,26 @@ pub(crate) async fn call(
     match client.shard(&[server]) {
         Ok(shard) => client.with_top_rank().call(&shard, method, request.into()).await,
         Err(error) => Outcome::Response(Err(call_error(ErrorKind::Service, error))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_status_passes_between_this_release_and_one_without_states() {
+        // All of its fields are 0, false or empty.
+        let replica: ReplicaStatus = decode(&[0; 64]).unwrap();
+        let state = ReplicaState::Hindered(Problem::Unwarranted(vec![2]));
+        let replicas = vec![ReplicaStatus { state, ..replica.clone() }];
+        let (nameplate, capacity) = decode(&[0; 16]).unwrap();
+        let new = encode_status(nameplate, replicas.clone(), capacity);
+        assert_eq!(decode_status(&new).unwrap().1, replicas);
+
+        let old: (Nameplate, Vec<ReplicaStatus>, Capacity) = decode(&new).unwrap();
+        assert_eq!(decode_status(&encode(&old)).unwrap().1, std::slice::from_ref(&replica));
+        let later = encode(&(old, vec![vec![100u8]]));
+        assert_eq!(decode_status(&later).unwrap().1, [replica]);
     }
 }

@@ -46,7 +46,7 @@ mod server;
 mod unique;
 mod wire;
 
-pub use admin::{Capacity, MapSeen, ReplicaStatus};
+pub use admin::{Capacity, MapSeen, ReplicaState, ReplicaStatus};
 pub use client::{
     Batch, Cache, Entry, Found, Item, OVERTAKEN, Portion, Position, Quota, ReadSink, Reader,
     SUPERSEDED, Session,
@@ -59,7 +59,7 @@ pub use map::{
 };
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
-    KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, PROMPT_TIME, REPLICAS_MAX, RETRY_TIME, Reply,
+    KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, PROMPT_TIME, Problem, REPLICAS_MAX, RETRY_TIME, Reply,
     Retry, Roster, Table, Timing, Ttl, VALUE_BYTES_MAX, Value, WARRANT_WAIT, Write,
     key_overhead_bytes, shard_of,
 };

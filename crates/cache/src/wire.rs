@@ -22,6 +22,10 @@ pub(crate) const WARRANTORS: RawMethod = Method::raw_read(STORE_SERVICE, "warran
 pub(crate) const CHECK_ADMIN: RawMethod = Method::raw_read(STORE_SERVICE, "check-admin");
 /// A write too, since a roster or an epoch can put a replica out for good.
 pub(crate) const COMPARE: RawMethod = Method::raw_write(STORE_SERVICE, "compare");
+/// The asker's id and an exchange; its answer, and a verdict for each shard.
+pub(crate) const WARRANT: RawMethod = Method::raw_write(STORE_SERVICE, "warrant");
+/// Shards' ids and epochs; whether its addressee has saved those.
+pub(crate) const HAND_EPOCHS: RawMethod = Method::raw_write(STORE_SERVICE, "hand-epochs");
 pub(crate) const REACH: RawMethod = Method::raw_read(STORE_SERVICE, "reach");
 /// A [`ScanRequest`]; maybe a `ScanPart`.
 pub(crate) const SCAN: RawMethod = Method::raw_read(STORE_SERVICE, "scan");

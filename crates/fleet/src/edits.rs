@@ -8,8 +8,11 @@ use oncue_cache::{CacheEntry, REPLICAS_MAX, ServerEntry, ServerState, ShardMap};
 use crate::{Error, invalid};
 
 /// Adds a server, and has it given its share. One that the map has already is no longer drained.
+/// One that [only records](ServerEntry::recorder_only) stays so, and is active at once.
 pub fn add(map: &mut ShardMap, server: &ServerEntry) -> Result<(), Error> {
-    put(map, ServerEntry { state: ServerState::Filling, ..server.clone() })
+    let recorder_only = server.recorder_only || only_records(map, &server.name);
+    let state = if recorder_only { ServerState::Active } else { ServerState::Filling };
+    put(map, ServerEntry { state, recorder_only, ..server.clone() })
 }
 
 /// Has all of a server's shards moved to others. It need not be running.
@@ -27,7 +30,11 @@ pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), E
     // An heir that the map has already stays where it is.
     let place = map.server_index(&new.name).unwrap_or(map.server_index(old)?);
     let domain = new.domain.clone().or(map.servers[place].domain.clone());
-    put(map, ServerEntry { domain, state: ServerState::Active, ..new.clone() })?;
+    let recorder_only = map.servers[place].recorder_only;
+    if recorder_only && !only_records(map, old) {
+        return Err(invalid(format!("{} is only a recorder; choose another name", new.name)));
+    }
+    put(map, ServerEntry { domain, recorder_only, state: ServerState::Active, ..new.clone() })?;
     vacate(map, old, ServerState::ReplacedBy(new.name.clone()))
 }
 
@@ -89,10 +96,14 @@ pub fn set_quota(map: &mut ShardMap, name: &str, mib: Option<NonZeroU32>) -> Res
 pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> {
     let removed = map.remove_server(index)?;
     if let ServerState::ReplacedBy(heir) = &removed.state {
-        let is_heir = |it: &&mut ServerEntry| it.name == *heir && it.state == ServerState::Active;
+        let is_heir = |it: &&mut ServerEntry| it.name == *heir && it.state == ServerState::Active && !it.recorder_only;
         map.servers.iter_mut().filter(is_heir).for_each(|it| it.state = ServerState::Filling);
     }
     Some(removed)
+}
+
+fn only_records(map: &ShardMap, name: &str) -> bool {
+    map.servers.iter().any(|it| it.name == name && it.recorder_only)
 }
 
 fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
@@ -120,7 +131,7 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
 fn vacate(map: &mut ShardMap, name: &str, state: ServerState) -> Result<(), Error> {
     let index = map.server_index(name)?;
     map.servers[index].state = state;
-    let takers = map.servers.iter().filter(|server| server.state.takes_shards()).count();
+    let takers = map.servers.iter().filter(|server| server.takes_replicas()).count();
     let mut held =
         map.caches.iter().flat_map(|cache| &cache.shards).filter(|it| it.contains(&index));
     if held.clone().any(|servers| servers.len() < REPLICAS_MAX) {

@@ -404,7 +404,10 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     let client = client.with_timeout(ORDER_TIME);
     choices.iter().try_for_each(|choice| choice.copy_from_donor(source, &client))?;
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
-    if map.etcd.is_some() && choices.iter().any(Choice::may_overrule_a_pair)
+    // The pair's map may be from before a drain, and still have a quorum of recorders.
+    let may_have_warrantors =
+        map.etcd.is_some() || map.has_quorum_format() && map.servers.len() > REPLICAS_MAX;
+    if may_have_warrantors && choices.iter().any(Choice::may_overrule_a_pair)
         || map.warrant_need() == oncue_store::WarrantNeed::Always
     {
         fence(source, &map, &client, choices)?;
@@ -492,6 +495,7 @@ mod tests {
                 unheard: Vec::new(),
                 is_filling: false,
                 problem: None,
+                state: Default::default(),
             };
             survey.servers.insert(server.name.clone(), vec![replica]);
         }

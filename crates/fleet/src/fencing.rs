@@ -1,8 +1,7 @@
 //! Making sure that a pair which is frozen or cut off has stopped, before it is overruled.
 //!
-//! Such a pair serves on the word of etcd, of its third replica or of a recorder. So all of those
-//! must know of the new epoch, and the last word that they gave must have run out. A recorder that
-//! restarts without etcd goes by its saved map, so that must have the epoch too.
+//! Such a pair serves on the word of its third replica, of recorders, or in a small cluster of etcd.
+//! So all of those must know of the new epoch, and the last word that they gave must have run out.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;
@@ -13,15 +12,78 @@ use oncue::Client;
 use oncue_cache::{CacheEntry, ServerEntry, ShardMap, admin};
 use oncue_store::{Latest, WARRANT_WAIT};
 
-use crate::{Error, MapSource, invalid};
+use crate::{Error, MapSource, call_all, invalid};
 
-/// How long a recorder has to read and save the map. It may be resting after an outage of etcd.
+/// How long a server has to save an epoch. It may be resting after a save, or an outage of etcd.
 const READING_TIME: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A server that is dead for good is not waited for, and should cost little.
+const CALL_TIME: Duration = Duration::from_millis(500);
+const TOLD_AT_ONCE: usize = 128;
 
-/// `map` is in etcd, and names the new epochs of these shards. Their replicas that answer have been
-/// told to await those.
+/// `map` names the new epochs of these shards. Their replicas that answer have been told to await
+/// those.
 pub(crate) fn outwait_warrants(
+    source: &MapSource,
+    client: &Client,
+    map: &ShardMap,
+    shards: &[(&CacheEntry, usize)],
+) -> Result<(), Error> {
+    match map.has_quorum_format() {
+        true => hand_out_epochs(&client.with_timeout(CALL_TIME), map, shards)?,
+        false => await_saved_maps(source, client, map, shards)?,
+    }
+    sleep(WARRANT_WAIT);
+    Ok(())
+}
+
+/// The pair's map may be of any age, and name any server as a recorder. So every server outside the
+/// shard is told, and each active one must save the epoch.
+fn hand_out_epochs(
+    client: &Client,
+    map: &ShardMap,
+    shards: &[(&CacheEntry, usize)],
+) -> Result<(), Error> {
+    let give_up_at = Instant::now() + READING_TIME;
+    let mut orders = Vec::from_iter(map.servers.iter().enumerate().filter_map(|(index, server)| {
+        let outside = shards.iter().filter(|(cache, shard)| !cache.shards[*shard].contains(&index));
+        let epochs = outside.map(|&(cache, shard)| (map.shard_id(cache, shard), cache.epoch(shard)));
+        Some((server, Vec::from_iter(epochs))).filter(|(_, epochs)| !epochs.is_empty())
+    }));
+    // Twice, since one may meanwhile have lost its disk, and caught up with one that was not told.
+    for _ in 0..2 {
+        let mut pending = Vec::from_iter(&orders);
+        loop {
+            let calls = pending.into_iter().map(async |order @ (server, epochs)| {
+                let outcome = admin::hand_epochs(client, (&map.cluster, server), epochs).await;
+                let is_saved = outcome.into_result().is_ok_and(|is_saved| is_saved);
+                (!is_saved && server.state.takes_shards()).then_some(order)
+            });
+            let answers = block_on(call_all(calls.collect(), TOLD_AT_ONCE));
+            pending = answers.into_iter().flatten().collect();
+            let Some((server, _)) = pending.first() else { break };
+            if Instant::now() >= give_up_at {
+                let remedy = "Start it, make room on its disk, or mend that";
+                return Err(unfenced(server, "saved the new epoch", remedy));
+            }
+            sleep(POLL_INTERVAL);
+        }
+        orders.retain(|(server, _)| server.state.takes_shards());
+    }
+    Ok(())
+}
+
+fn unfenced(server: &ServerEntry, lack: &str, remedy: &str) -> Error {
+    invalid(format!(
+        "{} has not {lack}, so replicas that are cut off could serve on its word. The shard is \
+         still stopped. {remedy}, or stop and drain it, and run this again with --force",
+        server.name
+    ))
+}
+
+/// Before format 13, a recorder learns an epoch only from etcd. One that restarts without etcd goes
+/// by its saved map, so that must have the epoch too.
+fn await_saved_maps(
     source: &MapSource,
     client: &Client,
     map: &ShardMap,
@@ -46,12 +108,7 @@ pub(crate) fn outwait_warrants(
                 break;
             };
             if Instant::now() >= give_up_at {
-                return Err(invalid(format!(
-                    "{} has not {lack}, so replicas that are cut off could serve on its word. The \
-                     shard is still stopped. {remedy}, or stop and drain it, and run this again \
-                     with --force",
-                    server.name
-                )));
+                return Err(unfenced(server, lack, remedy));
             }
             sleep(POLL_INTERVAL);
             // It may have skipped to a later map.
@@ -59,7 +116,6 @@ pub(crate) fn outwait_warrants(
             digests.extend(later.map(|later| later.digest()));
         }
     }
-    sleep(WARRANT_WAIT);
     Ok(())
 }
 

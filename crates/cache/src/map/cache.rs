@@ -73,7 +73,7 @@ impl CacheEntry {
     /// A new, durable cache, [spread](super::ShardMap::spread) over those of a map's `servers` that
     /// take shards.
     pub fn spread(name: &str, servers: &[ServerEntry], shards: usize) -> Self {
-        let takers = servers.iter().cloned().enumerate().filter(|(_, it)| it.state.takes_shards());
+        let takers = servers.iter().cloned().enumerate().filter(|(_, it)| it.takes_replicas());
         let (indices, takers): (Vec<_>, Vec<_>) = takers.unzip();
         let mut shards = spread::spread(&takers, shards);
         shards.iter_mut().flatten().for_each(|server| *server = indices[*server]);

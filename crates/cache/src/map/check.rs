@@ -24,6 +24,7 @@ impl ShardMap {
                 distinct("hash of a server name", self.servers.iter().map(ServerEntry::id))?;
                 distinct("address", self.servers.iter().map(|server| server.address))?;
             }
+            self.check_recorders()?;
             distinct("cache name", self.caches.iter().map(|cache| &cache.name))?;
             // A row that has not changed may name a server or a shard that is no longer there.
             let sound = sound.filter(|sound| sound.servers.len() <= self.servers.len());
@@ -33,6 +34,23 @@ impl ShardMap {
             })
         };
         check().map_err(|problem| Error::Invalid(format!("in the shard map, {problem}")))
+    }
+
+    fn check_recorders(&self) -> Result<(), String> {
+        for (index, server) in self.servers.iter().enumerate().filter(|it| it.1.recorder_only) {
+            let name = &server.name;
+            if !self.has_quorum_format() {
+                return Err(format!(
+                    "{name} is only a recorder, which format {} lacks; run `oncue cluster upgrade` \
+                     first",
+                    self.format()
+                ));
+            }
+            if self.has_replicas(index) {
+                return Err(format!("{name} has shards, so it cannot be only a recorder; drain it"));
+            }
+        }
+        Ok(())
     }
 
     fn check_cache(&self, cache: &CacheEntry, sound: Option<&CacheEntry>) -> Result<(), String> {

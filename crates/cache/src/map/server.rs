@@ -21,6 +21,10 @@ pub struct ServerEntry {
     /// Whether shards should come or go.
     #[serde(default, skip_serializing_if = "ServerState::is_active")]
     pub state: ServerState,
+    /// It holds no shard, and only records how far they have come. That gives a cluster of three
+    /// the safety of a larger one, for a small machine. It needs format 13.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub recorder_only: bool,
     /// How often its address or domain has changed in etcd, by which an old copy is told from an
     /// edit. Leave it as it is.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -53,7 +57,8 @@ impl ServerState {
         *self == Self::Active
     }
 
-    /// Whether shards may be put on it.
+    /// Whether the cluster counts on it. Shards may then be put on it, unless it
+    /// [only records](ServerEntry::takes_replicas).
     pub fn takes_shards(&self) -> bool {
         matches!(self, Self::Active | Self::Filling)
     }
@@ -68,6 +73,7 @@ impl ServerEntry {
             host: None,
             domain: None,
             state: ServerState::Active,
+            recorder_only: false,
             relocations: 0,
         }
     }
@@ -75,6 +81,11 @@ impl ServerEntry {
     /// What rosters call it.
     pub fn id(&self) -> u32 {
         xxh3_64(self.name.as_bytes()) as u32
+    }
+
+    /// Whether shards may be put on it.
+    pub fn takes_replicas(&self) -> bool {
+        self.state.takes_shards() && !self.recorder_only
     }
 
     /// All that a route to it depends on.

@@ -1,20 +1,62 @@
 //! Which servers watch over the others.
 
-use oncue_store::{REPLICAS_MAX, WarrantNeed};
+use oncue_store::{REPLICAS_MAX, Roster, WarrantNeed, warrant_quorum};
 
-use super::ShardMap;
+use super::{ServerEntry, ServerState, ShardMap};
 
 const STEWARDS: usize = 3;
+/// So that every shard has three that do not hold it.
+const RECORDERS: usize = 2 * REPLICAS_MAX;
+/// An earlier release chooses other recorders, and keeps no epoch that it is handed.
+const QUORUM_FORMAT: u32 = 13;
 
 impl ShardMap {
-    /// What its durable shards need. `trust` can tell the recorders only through etcd. And with
-    /// etcd alone, its outage beside one dead server would stop every shard.
+    /// Whether its servers spread the recorders over the failure domains, keep the epochs that they
+    /// are handed, and know of servers that [only record](ServerEntry::recorder_only).
+    pub fn has_quorum_format(&self) -> bool {
+        self.format() >= QUORUM_FORMAT
+    }
+
+    /// Whether a pair takes its warrants only from [a quorum](Self::warrantors) of recorders, and
+    /// never from etcd.
+    ///
+    /// A server that is being filled does not count. It may have been added because another has
+    /// died, and it could then not catch up, so every shard of the first three would stop.
+    pub fn has_recorder_quorum(&self) -> bool {
+        self.has_quorum_format() && self.settled_servers() > REPLICAS_MAX
+    }
+
+    /// Whether one more active server would give it [that](Self::has_recorder_quorum).
+    pub fn is_one_short_of_quorum(&self) -> bool {
+        self.has_quorum_format() && self.settled_servers() == REPLICAS_MAX
+    }
+
+    fn settled_servers(&self) -> usize {
+        self.servers.iter().filter(|it| it.state == ServerState::Active).count()
+    }
+
+    /// What its durable shards need. Before format 13, `trust` can tell the recorders only through
+    /// etcd. And with etcd alone, its outage beside one dead server would stop every shard.
     pub fn warrant_need(&self) -> WarrantNeed {
         let mut active = self.servers.iter().filter(|it| it.state.takes_shards());
         match (self.etcd.is_some(), active.nth(REPLICAS_MAX).is_some()) {
+            _ if self.has_recorder_quorum() => WarrantNeed::Always,
             (true, true) => WarrantNeed::Always,
             (false, false) => WarrantNeed::Never,
             _ => WarrantNeed::AfterPauses,
+        }
+    }
+
+    /// Gives, for a shard's roster, the recorders that can give it a warrant, and how many must.
+    pub fn warrantors<'a>(&'a self) -> impl Fn(&Roster) -> (Vec<&'a ServerEntry>, usize) {
+        let recorders = self.recorders().into_iter().map(|index| &self.servers[index]);
+        let recorders = Vec::from_iter(recorders.filter(|it| it.state.takes_shards()));
+        let counted = if self.has_recorder_quorum() { self.settled_servers() } else { 0 };
+        move |roster| {
+            let mut outside = recorders.clone();
+            outside.retain(|server| roster.members.iter().all(|it| it.server != server.id()));
+            let quorum = warrant_quorum(outside.len(), counted);
+            (outside, quorum)
         }
     }
 
@@ -40,22 +82,82 @@ impl ShardMap {
         chosen
     }
 
-    /// The servers that record the shards which these `stewards` hold themselves: the first others
-    /// that take shards. There are as many, so that every shard has three recorders.
-    pub(crate) fn deputies(&self, stewards: &[usize]) -> Vec<usize> {
-        let others = (0..self.servers.len()).filter(|index| !stewards.contains(index));
-        others.filter(|&index| self.servers[index].state.takes_shards()).take(STEWARDS).collect()
-    }
-
     /// Whether it has too few active servers to give every shard three recorders.
     pub fn is_short_of_recorders(&self) -> bool {
-        self.servers.iter().filter(|it| it.state.takes_shards()).count() < 2 * STEWARDS
+        self.servers.iter().filter(|it| it.state.takes_shards()).count() < RECORDERS
     }
 
     /// The servers that record how far shards have come: the stewards, and then their deputies.
     pub fn recorders(&self) -> Vec<usize> {
-        let mut recorders = self.stewards();
-        recorders.extend(self.deputies(&recorders));
-        recorders
+        let mut chosen = self.stewards();
+        let is_active = |&index: &usize| self.servers[index].state.takes_shards();
+        let mut others = Vec::from_iter((0..self.servers.len()).filter(is_active));
+        others.retain(|index| !chosen.contains(index));
+        if !self.has_quorum_format() {
+            chosen.extend(others.into_iter().take(STEWARDS));
+            return chosen;
+        }
+        chosen.retain(is_active);
+        while chosen.len() < RECORDERS {
+            // One that is being filled may not have started yet.
+            let cost = |&index: &usize| {
+                let server = &self.servers[index];
+                let beside = chosen.iter().filter(|&&it| self.servers[it].shares_domain_with(server));
+                (server.state == ServerState::Filling, beside.count(), !server.recorder_only)
+            };
+            let Some(next) = others.iter().copied().min_by_key(cost) else { break };
+            others.retain(|&it| it != next);
+            chosen.push(next);
+        }
+        chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    /// The servers are listed rack by rack.
+    fn racks(count: u16, size: u16) -> ShardMap {
+        let server = |it: u16| ServerEntry {
+            domain: Some(format!("rack{}", it / size)),
+            ..ServerEntry::new(format!("s{it}"), ([10, 0, 0, 1], 1 + it).into())
+        };
+        ShardMap::spread((0..count * size).map(server).collect(), &["a"], (count * size).into())
+    }
+
+    #[test]
+    fn the_loss_of_any_rack_leaves_every_shard_a_quorum_of_recorders() {
+        for (count, size) in [(3, 2), (3, 4), (3, 8), (4, 6), (5, 5), (25, 40)] {
+            let map = racks(count, size);
+            let (cache, warrantors) = (&map.caches[0], map.warrantors());
+            for (shard, rack) in (0..cache.shards.len()).cartesian_product(0..count) {
+                let (recorders, quorum) = warrantors(&map.roster(cache, shard));
+                let lost = Some(format!("rack{rack}"));
+                assert!(recorders.iter().filter(|it| it.domain != lost).count() >= quorum);
+            }
+        }
+    }
+
+    #[test]
+    fn the_recorders_and_their_quorum_change_only_with_the_format() {
+        let mut map = racks(3, 8);
+        let roster = Roster::default();
+        assert_eq!((map.recorders(), map.warrantors()(&roster).1), (vec![0, 8, 16, 1, 9, 17], 3));
+        map.format = Some(12);
+        assert_eq!((map.recorders(), map.warrantors()(&roster).1), (vec![0, 8, 16, 1, 2, 3], 1));
+        assert_eq!(map.warrant_need(), WarrantNeed::AfterPauses);
+    }
+
+    #[test]
+    fn a_fourth_server_counts_once_it_is_filled_or_if_it_only_records() {
+        let mut map = racks(3, 1);
+        let fourth = ServerEntry::new("r", ([10, 0, 0, 2], 1).into());
+        map.servers.push(ServerEntry { state: ServerState::Filling, ..fourth.clone() });
+        assert!(map.is_one_short_of_quorum() && !map.has_recorder_quorum());
+        map.servers[3] = ServerEntry { recorder_only: true, ..fourth };
+        assert_eq!((map.warrant_need(), map.recorders()), (WarrantNeed::Always, vec![0, 1, 2, 3]));
     }
 }

@@ -7,12 +7,12 @@
 use std::sync::atomic::Ordering;
 
 use oncue::Failure;
-use oncue_store::Checkpoint;
+use oncue_store::{Checkpoint, Epoch, Withheld};
 
 use super::inbox::Input;
 use super::shared::Shared;
 use super::status;
-use crate::admin::{Exchange, Exchanged, ShardRecord};
+use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
 
 /// What a server that starts says of the shards that it holds.
 pub(super) fn own(shared: &Shared) -> Exchange {
@@ -31,8 +31,9 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let slot = shared.slot(shared.find(shard_id)?);
+        let latest = shared.vouching.lock().latest(shard_id, slot.latest());
         let own =
-            records.of_shard(shard_id, slot.latest(), slot.is_held() && status::is_member(&slot));
+            records.of_shard(shard_id, latest, slot.is_held() && status::is_member(&slot));
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
     });
@@ -48,6 +49,32 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
         lost_records: lost_records.collect(),
         unsure_of: Some(unsure_of),
     })
+}
+
+/// The same for a server that asks for warrants.
+pub(super) fn vouch(
+    shared: &Shared,
+    (asker, shards): (u32, Vec<(u64, ShardRecord)>),
+) -> Result<Vouched, Failure> {
+    // The verdicts come first, or an epoch that made it sure could be missing from the news.
+    let is_disk_current = shared.roll_call.has_complete_copy();
+    // No operator waits for a drained server to save an epoch.
+    let map = shared.map.load();
+    let is_active = map.servers.iter().any(|it| it.name == shared.name && it.state.takes_shards());
+    let judge = |&(shard_id, _): &(u64, ShardRecord)| match shared.find(shard_id) {
+        Some(_) if is_active => {
+            shared.vouching.lock().judge(shard_id, asker, is_disk_current, crate::now())
+        }
+        _ => Err(Withheld::Unsure),
+    };
+    let verdicts = shards.iter().map(judge).collect();
+    Ok(Vouched { news: answer(shared, Exchange { shards, ..Exchange::default() })?.news, verdicts })
+}
+
+/// Takes an operator's new epochs. Returns whether the disk has them.
+pub(super) fn take_epochs(shared: &Shared, epochs: &[(u64, Epoch)]) -> bool {
+    let mut vouching = shared.vouching.lock();
+    epochs.iter().filter(|&&(shard_id, epoch)| !vouching.take_epoch(shard_id, epoch)).count() == 0
 }
 
 /// Gives the replicas the news that another server has answered with.

@@ -1,27 +1,40 @@
 //! How a pair that runs without its third finds out whether it has been replaced or overruled.
 //!
 //! The recorders call each server at its present address, and this may be a former one. So a server
-//! that leads a shard with a silent replica calls them. An answer is also a
-//! [warrant](oncue_store::WarrantNeed) to go on, and so is a map that was just read from etcd.
+//! that leads a shard with a silent replica calls them. Their answers also make a
+//! [warrant](oncue_store::WarrantNeed) to go on. In a cluster that has no [quorum of
+//! recorders](ShardMap::has_recorder_quorum), so does a map that was just read from etcd.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_lite::future::block_on;
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use oncue::{Client, Failure};
-use oncue_store::Time;
+use oncue_store::{Time, Withheld};
 
 use super::exchange;
 use super::inbox::Input;
 use super::recorder::{CALL_TIME, ROUND, rest};
 use super::shared::Shared;
 use super::slot::Slot;
-use crate::admin::{self, Exchange, Exchanged, Warrantor};
+use crate::admin::{self, Exchange, Exchanged, Vouched, Warrantor};
 use crate::{ServerEntry, ShardMap};
 
 /// A replica that wakes waits only 300 ms for an answer.
 const PAUSE: Duration = Duration::from_millis(80);
+
+/// By name, the recorders that have given no warrant, with the reason of each that has answered.
+pub(super) type Refusals = BTreeMap<String, Option<Withheld>>;
+
+/// One shard's part in one round of questions.
+struct Tally {
+    refusals: Refusals,
+    /// How many more recorders must give their word.
+    lacking: usize,
+}
 
 /// Blocks until the server stops.
 pub(super) fn keep_asking(shared: &Shared, client: &Client) {
@@ -40,38 +53,67 @@ pub(super) fn keep_asking(shared: &Shared, client: &Client) {
         }
         asked_at = now;
         let slots = shared.held_slots().filter(|slot| wants_warrant(slot) || lacks_a_replica(slot));
-        let (map, slots) = (shared.map.load_full(), &Vec::from_iter(slots));
-        let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
-        let others = recorders.filter(|it| it.name != shared.name);
-        block_on(join_all(others.map(|server| ask(shared, client, server, slots))));
+        block_on(ask_all(shared, client, &Vec::from_iter(slots)));
     }
 }
 
+/// A warrant counts from before the first question, and is given as soon as enough have answered.
+async fn ask_all(shared: &Shared, client: &Client, slots: &[Arc<Slot>]) {
+    let (asked_at, inquired_at) = (crate::now(), shared.inquiry.lock().begin());
+    let map = &*shared.map.load_full();
+    let warrantors = map.warrantors();
+    let mut tallies = Vec::from_iter(slots.iter().map(|slot| {
+        let (recorders, lacking) = warrantors(&slot.roster());
+        Tally { refusals: recorders.iter().map(|it| (it.name.clone(), None)).collect(), lacking }
+    }));
+    let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
+    let others = recorders.filter(|it| it.name != shared.name);
+    let mut answers = FuturesUnordered::from_iter(
+        others.map(async |server| (&server.name, ask(shared, client, (map, server), slots).await)),
+    );
+    while let Some((name, verdicts)) = answers.next().await {
+        let (Some(verdicts), mut shard_ids) = (verdicts, Vec::new()) else { continue };
+        for ((slot, tally), verdict) in slots.iter().zip(&mut tallies).zip(verdicts) {
+            let Some(refusal) = tally.refusals.get_mut(name) else { continue };
+            *refusal = verdict.err();
+            if verdict.is_ok() {
+                tally.refusals.remove(name);
+                tally.lacking = tally.lacking.saturating_sub(1);
+                shard_ids.push(slot.id);
+                if tally.lacking == 0 {
+                    // If its engine is busy, the replica still wants one in the next round.
+                    drop(shared.submit(Input::Warrant { slot: slot.index, asked_at }));
+                }
+            }
+        }
+        let warrantor = Warrantor { recorder: Some(name.clone()), shard_ids };
+        shared.inquiry.lock().note(inquired_at, warrantor);
+    }
+    let refused = slots.iter().zip(tallies).filter(|(_, tally)| tally.lacking > 0);
+    *shared.refusals.lock() = refused.map(|(slot, tally)| (slot.id, tally.refusals)).collect();
+}
+
+/// Returns a server's verdict on each shard, once the replicas have been given its news.
 async fn ask(
     shared: &Shared,
     client: &Client,
-    server: &ServerEntry,
+    (map, server): (&ShardMap, &ServerEntry),
     slots: &[Arc<Slot>],
-) -> Option<()> {
-    let shards = slots.iter().map(|slot| (slot.id, slot.latest().into())).collect();
-    let (request, asked_at) = (Exchange { shards, ..Exchange::default() }, crate::now());
-    let inquired_at = shared.inquiry.lock().begin();
-    let answer = admin::exchange(client, &shared.cluster, server, &request).await;
-    let answer = answer.into_result().ok()?;
-    exchange::take(shared, &answer.news).ok()?;
-    let has_etcd = shared.map.load().etcd.is_some();
-    let would_know = |slot: &&Arc<Slot>| {
-        server.state.takes_shards()
-            && slot.roster().members.iter().all(|it| it.server != server.id())
-            && is_sure(&answer, slot.id, has_etcd)
+) -> Option<Vec<Result<(), Withheld>>> {
+    let shards = Vec::from_iter(slots.iter().map(|slot| (slot.id, slot.latest().into())));
+    let Vouched { news, verdicts } = if map.has_recorder_quorum() {
+        let asker = map.servers[map.server_index(&shared.name).ok()?].id();
+        let outcome = admin::ask_for_warrants(client, (&shared.cluster, server), asker, &shards);
+        outcome.await.into_result().ok()?
+    } else {
+        let request = Exchange { shards, ..Exchange::default() };
+        let answer = admin::exchange(client, &shared.cluster, server, &request).await;
+        let answer = answer.into_result().ok()?;
+        let is_sure = |slot: &Arc<Slot>| is_sure(&answer, slot.id, map.etcd.is_some());
+        let verdicts = slots.iter().map(|it| is_sure(it).then_some(()).ok_or(Withheld::Unsure));
+        Vouched { verdicts: verdicts.collect(), news: answer.news }
     };
-    let shard_ids = slots.iter().filter(would_know).map(|slot| slot.id).collect();
-    shared
-        .inquiry
-        .lock()
-        .note(inquired_at, Warrantor { recorder: Some(server.name.clone()), shard_ids });
-    let warrant = |slot: &Arc<Slot>| shared.submit(Input::Warrant { slot: slot.index, asked_at });
-    slots.iter().filter(would_know).try_for_each(warrant).ok()
+    exchange::take(shared, &news).ok().map(|()| verdicts)
 }
 
 /// An earlier release may have any old map. Without etcd, though, a pair can get no better word.
@@ -86,8 +128,9 @@ pub(super) fn ask_home(
 ) -> Result<(), Failure> {
     let (is_wanted, asked_at) = (shared.held_slots().any(|it| wants_warrant(&it)), crate::now());
     let (inquired_at, mut shard_ids) = (shared.inquiry.lock().begin(), Vec::new());
-    let is_wanted = is_wanted || inquired_at.is_some();
-    let Some(map) = is_wanted.then(read).flatten() else { return Ok(()) };
+    let counts_etcd = |map: &Arc<ShardMap>| !map.has_recorder_quorum();
+    let is_wanted = (is_wanted || inquired_at.is_some()) && counts_etcd(&shared.map.load());
+    let Some(map) = is_wanted.then(read).flatten().filter(counts_etcd) else { return Ok(()) };
     for slot in shared.held_slots() {
         let has_it = |it: &&crate::CacheEntry| map.shard_id(it, slot.shard) == slot.id;
         let Some(cache) = map.cache(slot.cache).ok().filter(has_it) else { continue };

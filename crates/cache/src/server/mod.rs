@@ -34,6 +34,7 @@
 //! | `recorder`, `records` | a steward's memory of how far other servers' shards have come |
 //! | `lookout` | asking outsiders whether a pair may go on without its third |
 //! | `unwitnessed` | the record of a small cluster, which keeps it in etcd |
+//! | `verdict` | whether a replica may serve, and why not |
 //! | `status`, `turned_away`, `inventory` | what an operator is told |
 
 mod allowances;
@@ -77,6 +78,7 @@ mod status;
 mod turned_away;
 mod unwitnessed;
 mod usage;
+mod verdict;
 mod wall_clock;
 mod workers;
 
@@ -92,7 +94,7 @@ use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::prctl::set_thp_disable;
 use nix::unistd::Pid;
 use oncue::{Client, Service};
-use oncue_store::Checkpoint;
+use oncue_store::{Checkpoint, Vouching};
 use parking_lot::Mutex;
 pub use scrub_stats::ScrubStats;
 
@@ -109,7 +111,6 @@ use self::outlets::Queues;
 use self::scrubber::Scrubber;
 use self::shared::Shared;
 use self::slot::Slot;
-pub(crate) use self::status::STOPPED;
 use self::workers::Worker;
 use crate::wire::STORE_SERVICE;
 use crate::{Error, ReplicaStatus, ShardMap};
@@ -147,7 +148,9 @@ impl Server {
         check_routes(&config.map, &held, &client)?;
         let disk = Arc::new(Disk::open(&config)?);
         let change = disk.plan(&config.name, &config.map, &held, None)?;
-        shared.records.store(Arc::new(disk.load_records(&config.map)?));
+        let (records, epochs) = disk.load_records(&config.map)?;
+        shared.records.store(Arc::new(records));
+        *shared.vouching.lock() = Vouching::new(epochs);
         shared.has_lost_records.store(disk.has_lost_records(), Ordering::Release);
         shared.is_loss_noted.store(disk.has_lost_records(), Ordering::Release);
         let had_kept_map = disk.has_last_map_from_etcd();
@@ -389,7 +392,8 @@ impl Server {
 
     /// If a replica needs word that it has not been overruled, calls `read` for the map as etcd has
     /// it now. Call this a few times a second, as `oncue_fleet::MapSource::keep_warranting` does.
-    /// Otherwise only its third replica or a recorder can give that word.
+    /// Otherwise only its third replica or a recorder can give that word, as is always so in a
+    /// cluster with a [quorum of recorders](ShardMap::has_recorder_quorum).
     pub fn renew_warrants(&self, read: impl FnOnce() -> Option<Arc<ShardMap>>) {
         // If an engine is busy, its replicas still want one at the next call.
         let _ = lookout::ask_home(&self.shared, read);

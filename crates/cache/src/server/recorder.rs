@@ -1,6 +1,6 @@
-//! A steward's rounds: it shows each server the records of its shards, and records how far those
-//! have come since. Their deputies do the same for the shards that stewards hold. A drained
-//! server shows what it has recorded once. On every other server both threads only sleep.
+//! A recorder's rounds: it shows each server the records of its shards, and records how far those
+//! have come since. A drained server shows what it has recorded once. On every other server the
+//! rounds only sleep, and nothing is saved but the epochs that an operator hands it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,14 +10,15 @@ use std::time::{Duration, Instant};
 
 use futures_lite::future::{block_on, poll_once};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use oncue::Client;
-use oncue_store::Latest;
+use oncue_store::{Epoch, Latest, Withheld};
 
 use super::disk::Disk;
 use super::records::Records;
 use super::shared::Shared;
-use crate::admin::{self, Exchange};
+use crate::admin::{self, Exchange, Exchanged, ShardRecord};
 use crate::{ServerEntry, ShardMap};
 
 /// A pair that has gone back stops within two seconds, even if one call to it is lost.
@@ -25,6 +26,8 @@ pub(super) const ROUND: Duration = Duration::from_millis(800);
 pub(super) const CALL_TIME: Duration = Duration::from_millis(200);
 /// The files are written whole, so large ones are written less often than once a round.
 const SAVED_BYTES_PER_SECOND: f64 = 512e3;
+/// The most shards on which it catches up with the other recorders in one round.
+const CATCH_UPS_MAX: usize = 1024;
 
 /// A server, and those of its shards that this one records: their ids, and what the map says.
 type Charge = (ServerEntry, Vec<(u64, Latest)>);
@@ -51,38 +54,94 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         let is_on_duty = !duty.is_empty();
         let round = if is_on_duty { &duty } else { &former };
         for ((server, shards), count) in round.iter().zip(1..) {
-            let record = |&(id, latest)| (id, records.of_shard(id, latest, false));
+            let shards = shards.iter().map(|&it| record_of(shared, &records, it)).collect();
             let receipt = is_on_duty.then(|| records.receipt_of(server.id()));
-            let request =
-                Exchange { shards: shards.iter().map(record).collect(), receipt, roll_call: None };
-            let server = server.clone();
+            let (server, request) = (server.clone(), Exchange { shards, receipt, roll_call: None });
             calls.push(async move {
                 let answer = admin::exchange(client, &shared.cluster, &server, &request).await;
-                Some((server.id(), answer.into_result().ok()?.report))
+                Some((server.id(), request.shards, answer.into_result().ok()?))
             });
             // The first look sends the call, and the second finds the answers that came meanwhile.
             for until in [started_at, started_at + ROUND * count / round.len() as u32] {
                 rest(shared, until);
-                while let Some(Some(report)) = block_on(poll_once(calls.next())) {
-                    match report {
-                        Some((server, Some((receipt, logs)))) => {
-                            records.take(server, receipt, &logs);
-                            shown.remove(&server);
-                        }
-                        Some((server, None)) => _ = shown.insert(server),
-                        None => {}
+                while let Some(Some(outcome)) = block_on(poll_once(calls.next())) {
+                    let Some((server, asked, Exchanged { news, report, .. })) = outcome else {
+                        continue;
+                    };
+                    if let Some((receipt, logs)) = report {
+                        records.take(server, receipt, &logs);
+                        note_answer(shared, server, &asked, &news);
+                        shown.remove(&server);
+                    } else {
+                        shown.insert(server);
                     }
                 }
             }
         }
-        if !duty.is_empty() && records != **shared.records.load() {
+        if is_on_duty && records != **shared.records.load() {
             shared.records.store(Arc::new(records.clone()));
+            shared.vouching.lock().note_unsaved(crate::now());
         }
         let mut charged = duty.iter().flat_map(|(_, shards)| shards);
-        if !duty.is_empty() && charged.all(|&(id, _)| records.has(id)) {
+        if is_on_duty && charged.all(|&(id, _)| records.has(id)) {
             shared.has_lost_records.store(false, Ordering::Release);
         }
+        if map.has_recorder_quorum() && !shared.roll_call.has_complete_copy() {
+            catch_up_with_recorders(shared, client, &map, (&duty, &records));
+        }
         rest(shared, started_at + ROUND);
+    }
+}
+
+fn record_of(shared: &Shared, records: &Records, (id, in_map): (u64, Latest)) -> (u64, ShardRecord) {
+    let latest = shared.vouching.lock().latest(id, in_map);
+    (id, records.of_shard(id, latest, false))
+}
+
+/// Whether an answer has no later epoch or roster of a shard than the question had. No map names
+/// the first epoch of an imported shard.
+fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
+    let known = Latest { epoch: asked.latest.epoch.max(Epoch::FIRST), ..asked.latest };
+    let is_later = |it: Latest| it.epoch > known.epoch || it.roster.version > known.roster.version;
+    !news.iter().any(|(id, record)| *id == shard_id && is_later(record.latest))
+}
+
+fn note_answer(
+    shared: &Shared,
+    server: u32,
+    asked: &[(u64, ShardRecord)],
+    news: &[(u64, ShardRecord)],
+) {
+    let (directory, mut vouching) = (shared.directory.load(), shared.vouching.lock());
+    vouching.note_answer(server, crate::now());
+    let is_active = |id: &u32| directory.get(id).is_some_and(|it| it.state.takes_shards());
+    for (shard_id, record) in asked.iter().filter(|it| agrees(it, news)) {
+        let members = record.latest.roster.members.iter().map(|it| it.server);
+        vouching.note_agreement(*shard_id, server, members.filter(is_active));
+    }
+}
+
+/// A shard that has a dead server cannot make this recorder sure of it, but another recorder can.
+fn catch_up_with_recorders(
+    shared: &Shared,
+    client: &Client,
+    map: &ShardMap,
+    (duty, records): (&[Charge], &Records),
+) {
+    let mut unsure = BTreeMap::from_iter(duty.iter().flat_map(|(_, shards)| shards).copied());
+    unsure.retain(|&id, _| !shared.vouching.lock().is_sure_of(id));
+    let unsure = unsure.into_iter().take(CATCH_UPS_MAX);
+    let asked = &Vec::from_iter(unsure.map(|it| record_of(shared, records, it)));
+    let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
+    let others = recorders.filter(|it| it.name != shared.name && !asked.is_empty());
+    // It wants no warrant, so it names no server as the asker.
+    let calls = others.map(|it| admin::ask_for_warrants(client, (&shared.cluster, it), 0, asked));
+    for answer in block_on(join_all(calls)).into_iter().filter_map(|it| it.into_result().ok()) {
+        for (shard, verdict) in asked.iter().zip(answer.verdicts) {
+            if verdict != Err(Withheld::Unsure) && agrees(shard, &answer.news) {
+                shared.vouching.lock().catch_up(shard.0);
+            }
+        }
     }
 }
 
@@ -93,16 +152,27 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
         rest(shared, Instant::now() + std::mem::replace(&mut pause, ROUND / 4));
         // In this order, since a loss ends only after the records that end it are there.
         let has_lost = shared.has_lost_records.load(Ordering::Acquire);
-        let records = shared.records.load_full();
-        if Arc::ptr_eq(&records, &saved) {
+        let mut vouching = shared.vouching.lock();
+        let (records, epochs) = (shared.records.load_full(), vouching.epochs().clone());
+        let has_new_epochs = vouching.has_unsaved_epochs();
+        if Arc::ptr_eq(&records, &saved) && !has_new_epochs {
+            vouching.note_saved(epochs);
+            drop(vouching);
             if !has_lost && shared.is_loss_noted.load(Ordering::Acquire) {
                 disk.forget_loss_of_records();
                 shared.is_loss_noted.store(false, Ordering::Release);
             }
             continue;
         }
-        match disk.save_records(&records) {
+        vouching.note_unsaved(crate::now());
+        drop(vouching);
+        let result = disk.save_records(&records, &epochs).and_then(|bytes| match has_new_epochs {
+            true => disk.outdate_copies().map(|()| bytes),
+            false => Ok(bytes),
+        });
+        match result {
             Ok(bytes) => {
+                shared.vouching.lock().note_saved(epochs);
                 (saved, has_failed) = (records, false);
                 pause = pause.max(Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND));
             }
@@ -132,15 +202,12 @@ pub(super) fn rest(shared: &Shared, until: Instant) {
     }
 }
 
-/// What the server `name` records. It leaves out the shards that it holds itself.
+/// What the server `name` records. Before format 13, a deputy takes only the stewards' shards.
 fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
-    let stewards = map.stewards();
-    let Ok(own) = map.server_index(name) else { return Vec::new() };
-    let is_steward = stewards.contains(&own);
-    if !is_steward && !map.deputies(&stewards).contains(&own) {
-        return Vec::new();
-    }
-    charges_among(map, own, |_, holder| is_steward || stewards.contains(&holder))
+    let own = map.server_index(name).ok().filter(|own| map.recorders().contains(own));
+    let (Some(own), stewards) = (own, map.stewards()) else { return Vec::new() };
+    let records_all = map.has_quorum_format() || stewards.contains(&own);
+    charges_among(map, own, |_, holder| records_all || stewards.contains(&holder))
 }
 
 /// What a drained server has recorded. Old disks may have gone on without waiting for it.
@@ -150,6 +217,7 @@ fn former_charges(map: &ShardMap, name: &str, records: &Records) -> Vec<Charge> 
 }
 
 /// The shards that `own` does not hold, and that it `covers` by their id and one of their holders.
+/// It records none that is moving to it, but it calls their servers, since they need its warrants.
 fn charges_among(map: &ShardMap, own: usize, covers: impl Fn(u64, usize) -> bool) -> Vec<Charge> {
     let mut by_server = BTreeMap::<usize, Vec<_>>::new();
     for cache in &map.caches {
@@ -157,9 +225,11 @@ fn charges_among(map: &ShardMap, own: usize, covers: impl Fn(u64, usize) -> bool
             let holders = members.iter().chain(cache.moves.get(&shard).map(|entry| &entry.to));
             let id = map.shard_id(cache, shard);
             let is_covered = holders.clone().any(|&it| covers(id, it));
-            if is_covered && holders.clone().all(|&it| it != own) {
-                let known = (id, map.latest(cache, shard));
-                holders.for_each(|&server| by_server.entry(server).or_default().push(known));
+            if is_covered && !members.contains(&own) {
+                let is_coming = holders.clone().any(|&it| it == own);
+                let known = (!is_coming).then(|| (id, map.latest(cache, shard)));
+                let others = holders.filter(|&&it| it != own);
+                others.for_each(|&server| by_server.entry(server).or_default().extend(known));
             }
         }
     }
@@ -179,11 +249,12 @@ mod tests {
     #[test]
     fn six_servers_give_every_shard_three_recorders_however_large_the_fleet_is() {
         assert!((0..3).all(|server| charges(&fleet(3), &format!("s{server}")).is_empty()));
-        for map in [4, 5, 6, 1_000].map(fleet) {
+        for (map, format) in itertools::iproduct!([4, 5, 6, 1_000].map(fleet), [12, 13]) {
+            let map = ShardMap { format: Some(format), ..map };
             let duties = Vec::from_iter(map.servers.iter().map(|it| charges(&map, &it.name)));
             assert!(duties.iter().skip(6).all(Vec::is_empty));
             let calls_few = duties[3..].iter().all(|duty| duty.len() <= 7);
-            assert!(calls_few, "a deputy calls only the stewards and their four peers");
+            assert!(calls_few || format > 12, "a deputy calls only the stewards and their four peers");
             let ids = |duty: &Vec<Charge>| {
                 BTreeSet::from_iter(duty.iter().flat_map(|(_, shards)| shards).map(|it| it.0))
             };
@@ -195,6 +266,8 @@ mod tests {
                         (0..recorded.len()).filter(|&it| recorded[it].contains(&id)),
                     );
                     assert!(recorders.len() >= recorded.len() - 3);
+                    let outside = (0..recorded.len()).filter(|it| !members.contains(it));
+                    assert!(format == 12 || outside.eq(recorders.iter().copied()));
                     assert!(recorders.iter().all(|recorder| !members.contains(recorder)));
                 }
             }

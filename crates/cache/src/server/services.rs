@@ -26,7 +26,7 @@ use super::turned_away::Bound;
 use super::{exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, WARRANT, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE,
     RESTORE_EXCESS, SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, WARRANTORS,
     compress, join,
 };
@@ -108,6 +108,7 @@ pub(super) fn store_service(
     let [for_frames, for_status, for_witness, for_epochs, for_stops, for_peers] =
         [(); 6].map(|()| Arc::clone(shared));
     let [for_scans, for_founder, for_slowness, for_inquiry] = [(); 4].map(|()| Arc::clone(shared));
+    let [for_warrants, for_operator] = [(); 2].map(|()| Arc::clone(shared));
     Service::new(STORE_SERVICE)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
@@ -121,12 +122,14 @@ pub(super) fn store_service(
             let capacity = status::capacity(&for_status, memory_limit_bytes);
             let replicas = status::describe_all(&for_status);
             let nameplate = status::nameplate(&for_status, map_hook.as_ref().map(|hook| hook()));
-            Ok(compress(&encode(&(nameplate, replicas, capacity))))
+            Ok(compress(&admin::encode_status(nameplate, replicas, capacity)))
         })
         .handle(COMPARE, move |_, request| {
             let theirs = addressed_here(&for_witness, &request)?;
             Ok(encode(&exchange::answer(&for_witness, theirs)?).into())
         })
+        .handle(WARRANT, move |_, request| vouch(&for_warrants, &request))
+        .handle(HAND_EPOCHS, move |_, request| take_epochs(&for_operator, &request))
         .handle(NOTE_NEW, move |_, request| note_new_cluster(&for_founder, &request))
         .handle(RESERVE, move |_, request| {
             let mut reservation = for_stops.reservation.lock();
@@ -212,6 +215,15 @@ fn times_of(context: &Context) -> (Time, Time) {
 fn addressed_here<T: DeserializeOwned>(shared: &Shared, request: &[u8]) -> Result<T, Failure> {
     let (meant, body): ((&str, &str), T) = decode(request).map_err(malformed)?;
     if meant == (&shared.cluster, &shared.name) { Ok(body) } else { Err(exchange::stranger()) }
+}
+
+fn vouch(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    Ok(encode(&exchange::vouch(shared, addressed_here(shared, request)?)?).into())
+}
+
+fn take_epochs(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
+    let epochs: Vec<_> = addressed_here(shared, request)?;
+    Ok(encode(&exchange::take_epochs(shared, &epochs)).into())
 }
 
 fn note_new_cluster(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {

@@ -1,5 +1,6 @@
 //! What a server's threads and the host's cores share. A core never waits for any of it.
 
+use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -8,7 +9,7 @@ use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 use oncue::{Failure, Times};
 use oncue_store::link::{Arrival, Parcel, Rebuffs};
-use oncue_store::{REPLICAS_MAX, Receipts};
+use oncue_store::{REPLICAS_MAX, Receipts, Vouching};
 use parking_lot::Mutex;
 
 use super::config::ServerConfig;
@@ -17,6 +18,7 @@ use super::driver::Driver;
 use super::holding::Holding;
 use super::inbox::{Heard, Inbox, Input, LinksInbox, Order};
 use super::inquiry::Inquiry;
+use super::lookout::Refusals;
 use super::records::Records;
 use super::reservation::Reservation;
 use super::roll_call::{Clearance, RollCall};
@@ -43,9 +45,12 @@ pub(super) struct Shared {
     pub(super) has_lost_records: AtomicBool,
     /// The data folder still says so.
     pub(super) is_loss_noted: AtomicBool,
+    pub(super) vouching: Mutex<Vouching>,
     /// Of the reports that this process has made to recorders.
     pub(super) receipts: Mutex<Receipts>,
     pub(super) inquiry: Mutex<Inquiry>,
+    /// By shard id, what the recorders said when they last gave it no warrant.
+    pub(super) refusals: Mutex<BTreeMap<u64, Refusals>>,
     /// Nobody waits for this lock, since a later call or turn will do.
     pub(super) rebuffs: Mutex<Rebuffs>,
     pub(super) stopping: AtomicBool,
@@ -89,7 +94,9 @@ impl Shared {
             has_lost_records: AtomicBool::new(false),
             is_loss_noted: AtomicBool::new(false),
             receipts: Receipts::new(crate::unique::unique()).into(),
+            vouching: Mutex::default(),
             inquiry: Mutex::default(),
+            refusals: Mutex::default(),
             rebuffs: Mutex::default(),
             stopping: AtomicBool::new(false),
             is_handing_over: AtomicBool::new(false),

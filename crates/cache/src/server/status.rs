@@ -2,15 +2,16 @@
 
 use std::sync::atomic::Ordering;
 
-use oncue_store::{Problem, Status};
+use oncue_store::{Problem, Status, Withheld};
 
 use super::disk::OTHER_FOUNDING;
 use super::shared::Shared;
 use super::slot::Slot;
+use super::verdict::{self, Circumstances, Verdict};
 use crate::admin::Nameplate;
-use crate::{Capacity, MapSeen, ReplicaStatus};
+use crate::{Capacity, MapSeen, ReplicaState, ReplicaStatus};
 
-pub(crate) const STOPPED: &str = "the replica stopped on an internal error, and is about to be \
+pub(super) const STOPPED: &str = "the replica stopped on an internal error, and is about to be \
     loaded again; see the server's output, and give it an empty data folder if that keeps happening";
 
 const UNFOUNDED_MAP: &str = "this server's map is a copy from before the founding; give it the \
@@ -74,10 +75,17 @@ pub(super) fn is_disk_slow(shared: &Shared) -> bool {
     shared.held_slots().any(|slot| slot.status.load().as_ref().is_some_and(|it| it.is_disk_slow))
 }
 
-/// Answering reads is not enough. A replica whose log is blocked stays up to date for as long as
-/// its shard commits nothing, and the shard may be waiting for that very log.
+fn judge(shared: &Shared, slot: &Slot, status: Option<&Status>) -> Verdict {
+    let circumstances = Circumstances {
+        is_readable: slot.is_readable(),
+        is_log_blocked: shared.is_log_blocked(),
+        awaits_founded_map: slot.awaits_founded_map(),
+    };
+    verdict::judge(status, circumstances)
+}
+
 pub(super) fn is_ready(shared: &Shared, slot: &Slot) -> bool {
-    slot.is_readable() && !shared.is_log_blocked()
+    judge(shared, slot, slot.status.load().as_deref()).may_serve
 }
 
 /// A replica that is moving in or out is nothing to wait for.
@@ -101,13 +109,12 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
     let roster = slot.roster();
     let name = |rank: &usize| name_of(shared, roster.members[*rank].server);
     let published = slot.status.load_full();
-    let problem = match &published {
-        Some(_) if slot.awaits_founded_map() => Some(UNFOUNDED_MAP.into()),
-        Some(status) => {
-            let blocked = shared.is_log_blocked().then_some(&Problem::DiskFull);
-            blocked.or(status.problem.as_ref()).map(|problem| explain(shared, slot, problem, name))
-        }
-        None => Some(STOPPED.into()),
+    let Verdict { may_serve, state } = judge(shared, slot, published.as_deref());
+    let problem = match &state {
+        ReplicaState::Serving | ReplicaState::Unknown => None,
+        ReplicaState::Stopped => Some(STOPPED.into()),
+        ReplicaState::UnfoundedMap => Some(UNFOUNDED_MAP.into()),
+        ReplicaState::Hindered(problem) => Some(explain(shared, slot, problem, name)),
     };
     let status = published.map_or_else(Status::default, |status| (*status).clone());
     ReplicaStatus {
@@ -115,7 +122,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         shard: slot.shard,
         shard_id: slot.id,
         server: shared.name.clone(),
-        ready: is_ready(shared, slot),
+        ready: may_serve,
         leads: status.leads,
         disk: status.disk,
         epoch: status.epoch,
@@ -139,6 +146,7 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         unheard: status.unheard.iter().map(name).collect(),
         is_filling: status.is_filling,
         problem,
+        state,
     }
 }
 
@@ -168,6 +176,25 @@ fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
         ),
     };
     format!("its servers are making sure that the shard has not moved away; {what_next}")
+}
+
+fn explain_lack_of_warrant(shared: &Shared, slot: &Slot, unheard: &str) -> String {
+    let refusals = shared.refusals.lock().get(&slot.id).cloned().unwrap_or_default();
+    let reasons = refusals.into_iter().map(|(recorder, why)| {
+        let why = match why {
+            None => "does not answer",
+            Some(Withheld::Unsure) => "has not heard all of the shard's servers since it started",
+            Some(Withheld::Unheard) => "gets no answer to its own calls to this server",
+            Some(Withheld::Unsaved) => "cannot save its records",
+        };
+        format!("; {recorder} {why}")
+    });
+    format!(
+        "it has no warrant, since it hears neither {unheard} nor enough recorders, which would know \
+         if the shard had gone on without it{}; bring those back, or run `oncue cluster drain NAME \
+         --no-wait --map FILE` for each server that is dead for good",
+        String::from_iter(reasons)
+    )
 }
 
 /// The ranks that a move leaves alone, if the map has one whose end the replica has not heard of.
@@ -238,6 +265,9 @@ fn explain(
              addresses, or accept the loss with {trust}",
             names(ranks)
         ),
+        Problem::Unwarranted(ranks) if shared.map.load().has_recorder_quorum() => {
+            explain_lack_of_warrant(shared, slot, &names(ranks))
+        }
         Problem::Unwarranted(ranks) => format!(
             "it hears neither {}, nor etcd or a recorder, which would know if the shard had gone \
              on without it; bring one of those back",

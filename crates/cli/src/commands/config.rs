@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use oncue::Cores;
 use oncue_cache::{ServerEntry, ShardMap};
 
-use super::cluster::{SERVER_SYNTAX, parse_server};
+use super::cluster::{RecorderFlag, SERVER_SYNTAX, parse_server};
 use super::serve;
 use crate::flags::NewCacheFlags;
 
@@ -28,6 +28,8 @@ pub(crate) enum Command {
         #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_server)]
         servers: Vec<ServerEntry>,
         #[command(flatten)]
+        recorders: RecorderFlag,
+        #[command(flatten)]
         cache: NewCacheFlags,
     },
 }
@@ -35,7 +37,8 @@ pub(crate) enum Command {
 pub(crate) fn run(command: Command) -> Result<()> {
     match command {
         Command::Check { file } => check(&file),
-        Command::Map { file, servers, cache } => {
+        Command::Map { file, mut servers, recorders, cache } => {
+            servers.extend(recorders.entries());
             ensure!(
                 !file.exists(),
                 "{} exists, and data may depend on it; name another",

@@ -101,7 +101,8 @@ pub(crate) struct NewCacheFlags {
 
 impl NewCacheFlags {
     pub(crate) fn entry(&self, name: &str, servers: &[ServerEntry]) -> CacheEntry {
-        self.entry_or(name, servers, servers.len() * ShardMap::SHARDS_A_SERVER)
+        let holders = servers.iter().filter(|it| !it.recorder_only).count();
+        self.entry_or(name, servers, holders * ShardMap::SHARDS_A_SERVER)
     }
 
     /// A command that is run again gets the same shards, though servers have come or gone.

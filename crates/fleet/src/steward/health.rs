@@ -86,7 +86,7 @@ pub async fn reasons_not_to_stop(
             .filter(matters)
             .filter_map(|it| durable_pair(map, &survey, it, stays))
             .collect();
-        reasons = warrants::shards_without_warrants(&client, pairs, stays, time).await;
+        reasons = warrants::shards_without_warrants(&client, map, pairs, stays, time).await;
     }
     if let Some(receipt) = receipt.filter(|_| !reasons.is_empty()) {
         // If this is lost, the reservation ends by itself.
@@ -120,20 +120,21 @@ fn pairs_left<'a>(map: &'a ShardMap, survey: &Survey, name: &str) -> Vec<Pair<'a
     shards_of(map, name).filter(|&shard| !is_new(map, survey, shard)).filter_map(pair).collect()
 }
 
-/// The shard's id and its servers, if it is durable, and only two of three are ready and stay.
+/// The shard's id and roster, and its servers, if it is durable, and only two of three are ready and stay.
 fn durable_pair<'a>(
     map: &'a ShardMap,
     survey: &Survey,
     shard @ (cache, number): (&CacheEntry, usize),
     stays: impl Fn(&str) -> bool,
-) -> Option<(u64, Pair<'a>)> {
+) -> Option<((u64, Roster), Pair<'a>)> {
     let serves = |it: &&ServerEntry| {
         stays(&it.name) && survey.replica(&it.name, &cache.name, number).is_some_and(|it| it.ready)
     };
     let members =
         Some(members(map, survey, shard)).filter(|it| it.len() > 2 && !cache.is_volatile())?;
     let servers = Vec::from_iter(members.into_iter().flatten().filter(serves)).try_into().ok()?;
-    Some((map.shard_id(cache, number), Pair { shard: format!("{}/{number}", cache.name), servers }))
+    let known = (map.shard_id(cache, number), latest_roster(map, survey, shard));
+    Some((known, Pair { shard: format!("{}/{number}", cache.name), servers }))
 }
 
 /// A line for each cache whose adding was left half done, with the next step. No steward can take
@@ -209,13 +210,18 @@ fn members<'a>(
     survey: &Survey,
     (cache, shard): (&CacheEntry, usize),
 ) -> Vec<Option<&'a ServerEntry>> {
+    let roster = latest_roster(map, survey, (cache, shard));
     let servers = || holders(cache, shard).map(|server| &map.servers[server]);
-    let replicas = servers().filter_map(|server| survey.replica(&server.name, &cache.name, shard));
-    // A shard makes a move before the map records it.
-    let later = |one: Roster, other: Roster| if other.version > one.version { other } else { one };
-    let roster = replicas.map(|replica| replica.roster).fold(map.roster(cache, shard), later);
     let members = roster.members[..cache.shards[shard].len()].iter();
     members.map(|member| servers().find(|it| it.id() == member.server)).collect()
+}
+
+/// A shard makes a move before the map records it.
+fn latest_roster(map: &ShardMap, survey: &Survey, (cache, shard): (&CacheEntry, usize)) -> Roster {
+    let replica = |server: usize| survey.replica(&map.servers[server].name, &cache.name, shard);
+    let later = |one: Roster, other: Roster| if other.version > one.version { other } else { one };
+    let rosters = holders(cache, shard).filter_map(replica).map(|it| it.roster);
+    rosters.fold(map.roster(cache, shard), later)
 }
 
 /// `None` if the shard can do without the server `name`. Otherwise, what ails its other replicas.

@@ -178,7 +178,7 @@ impl<'a> Placer<'a> {
                 pairs.for_each(|(&one, &other)| peers.join(one, other));
             }
         }
-        let takers = servers.iter().filter(|server| server.state.takes_shards()).count();
+        let takers = servers.iter().filter(|server| server.takes_replicas()).count();
         let mut firsts = BTreeMap::new();
         let domains = servers.iter().enumerate().map(|(index, server)| {
             server.domain.as_ref().map_or(index, |name| *firsts.entry(name).or_insert(index))
@@ -274,7 +274,7 @@ impl<'a> Placer<'a> {
     }
 
     fn stays(&self, server: usize) -> bool {
-        self.map.servers[server].state.takes_shards()
+        self.map.servers[server].takes_replicas()
     }
 
     fn scatter(&self, stayers: Stayers, server: usize) -> Scatter {
@@ -383,7 +383,8 @@ impl<'a> Placer<'a> {
                 None if is_sated
                     && self.traffic.to(server) == 0
                     && !self.is_shedding(server)
-                    && !self.could_part_a_moving_shard(server) =>
+                    && !self.could_part_a_moving_shard(server)
+                    && super::warrants::awaited_by_a_fourth(self.map, self.survey).is_none() =>
                 {
                     return self.map.servers[server].state = ServerState::Active;
                 }

@@ -43,7 +43,7 @@ pub(super) fn place_again(map: &mut ShardMap, survey: &Survey, deeds: &mut Vec<D
         let (name, mut counts) = (map.caches[index].name.clone(), map.replica_counts());
         for shard in 0..map.caches[index].shards.len() {
             let servers = &map.caches[index].shards[shard];
-            let takes_shards = |it: &usize| map.servers[*it].state.takes_shards();
+            let takes_shards = |it: &usize| map.servers[*it].takes_replicas();
             let rank = servers.iter().position(|it| !takes_shards(it));
             let Some(rank) = rank.filter(|_| servers.len() == REPLICAS_MAX) else { continue };
             let can_hold = |it: &usize| survey.can_hold(&map.servers[*it].name, &name);

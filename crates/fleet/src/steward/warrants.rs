@@ -8,7 +8,7 @@ use futures_channel::mpsc;
 use futures_lite::StreamExt;
 use futures_util::future::join_all;
 use oncue::{Buffer, Client, ErrorKind, Outcome, Sink};
-use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
+use oncue_cache::{ReplicaStatus, Roster, ServerEntry, ServerState, ShardMap, admin};
 
 use super::cuts::Pair;
 use super::survey::Survey;
@@ -35,15 +35,23 @@ pub(super) fn has_every_epoch(map: &ShardMap, survey: &Survey) -> bool {
         && shards.all(|own| own.iter().all(hears) || recorders.iter().any(|it| !own.contains(it)))
 }
 
-/// A line for each pair of which one gets a warrant neither from etcd, nor from a recorder that
-/// `stays`. They are asked themselves, since this caller may reach an etcd that they do not.
+/// A silent server, if a fourth active one would make the shards depend on recorders. That one
+/// could not catch up without it, so the shards of the silent one would stop.
+pub fn awaited_by_a_fourth<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&'a ServerEntry> {
+    let mut active = map.servers.iter().filter(|it| it.state == ServerState::Active);
+    map.is_one_short_of_quorum().then(|| active.find(|it| !survey.hears(&it.name)))?
+}
+
+/// A line for each pair of which one gets a warrant neither from etcd, nor from enough recorders
+/// that `stay`. They are asked themselves, since this caller may reach some that they do not.
 pub(super) async fn shards_without_warrants(
     client: &Client,
-    mut pairs: Vec<(u64, Pair<'_>)>,
-    stays: impl Fn(&str) -> bool,
+    map: &ShardMap,
+    mut pairs: Vec<((u64, Roster), Pair<'_>)>,
+    stay: impl Fn(&str) -> bool,
     time: Duration,
 ) -> Vec<String> {
-    let began_at = Instant::now();
+    let (began_at, warrantors) = (Instant::now(), map.warrantors());
     while !pairs.is_empty() {
         let age = began_at.elapsed();
         let ask = async |server: &ServerEntry| {
@@ -53,10 +61,13 @@ pub(super) async fn shards_without_warrants(
         servers.sort_by_key(|it| &it.name);
         servers.dedup();
         let answers = BTreeMap::from_iter(join_all(servers.into_iter().map(ask)).await);
-        let is_warranted = |server: &ServerEntry, shard_id| match &answers[&server.name] {
-            Outcome::Response(Ok(all)) => all.iter().any(|it| {
-                it.shard_ids.contains(&shard_id) && it.recorder.as_deref().is_none_or(&stays)
-            }),
+        let is_warranted = |server: &ServerEntry, (shard_id, roster)| match &answers[&server.name] {
+            Outcome::Response(Ok(all)) => {
+                let giving = all.iter().filter(|it| {
+                    it.shard_ids.contains(&shard_id) && it.recorder.as_deref().is_none_or(&stay)
+                });
+                giving.count() >= warrantors(&roster).1
+            }
             // An earlier release needs none.
             Outcome::Response(Err(error)) => error.kind == ErrorKind::UnknownMethod,
             _ => false,
@@ -67,12 +78,12 @@ pub(super) async fn shards_without_warrants(
         }
         pause(client).await;
     }
-    let explain = |(_, Pair { shard, servers: [one, other] }): (u64, Pair<'_>)| {
-        format!(
-            "{shard} would stop: {} and {} would get no warrant; bring back etcd, or another \
-             server",
-            one.name, other.name
-        )
+    let remedy = match map.has_recorder_quorum() {
+        true => "bring back its third server or its recorders, or drain those that are dead for good",
+        false => "bring back etcd, or another server",
+    };
+    let explain = |(_, Pair { shard, servers: [one, other] }): (_, Pair<'_>)| {
+        format!("{shard} would stop: {} and {} would get no warrant; {remedy}", one.name, other.name)
     };
     pairs.into_iter().map(explain).collect()
 }

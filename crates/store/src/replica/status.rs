@@ -1,5 +1,7 @@
 //! How a replica is doing, and what stands in its way.
 
+use serde::{Deserialize, Serialize};
+
 use super::recovery_election::is_in_doubt;
 use super::{Disk, Replica, raft_id};
 use crate::{Epoch, Roster, Time};
@@ -65,8 +67,8 @@ impl Status {
     }
 }
 
-/// What keeps a replica from reads or writes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What keeps a replica from reads or writes. It is sent to operators, so add variants at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Problem {
     /// It is to take over a rank, and is filled before the shard agrees.
     Joining,

@@ -1,7 +1,7 @@
 //! How long a pair may serve without its third replica.
 //!
 //! An operator may trust that third while the pair is frozen or cut off. Whoever would know of that
-//! can give the pair a *warrant*: the third itself, or an outsider that the host asks. It counts
+//! can give the pair a *warrant*: the third itself, or outsiders that the host asks. It counts
 //! from when the question was sent. The operator tells them all first, and then waits
 //! [`WARRANT_WAIT`], so the pair has stopped before the new epoch begins.
 //!
@@ -47,14 +47,15 @@ pub(super) struct Warrants {
 impl Replica {
     /// A host that sets any but the default must serve [`Status::wants_warrant`](super::Status).
     pub fn set_warrant_need(&mut self, need: WarrantNeed) {
+        let had_warrant = !self.lacks_warrant();
         let before = std::mem::replace(&mut self.warrants.need, need);
-        if (before, need) == (WarrantNeed::AfterPauses, WarrantNeed::Always) {
-            // The map that says so has just come from etcd.
+        if had_warrant && (before, need) == (WarrantNeed::AfterPauses, WarrantNeed::Always) {
+            // Without this map it would have served on, so it may while it first asks.
             self.take_warrant(self.now);
         }
     }
 
-    /// Takes the word of an outsider that was asked at this time. Its news must come first.
+    /// Takes the word of enough outsiders, who were asked at this time. Their news must come first.
     pub fn take_warrant(&mut self, asked_at: Time) {
         self.warrants.from_outside = self.warrants.from_outside.max(Some(asked_at));
     }

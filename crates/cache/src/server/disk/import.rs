@@ -57,7 +57,7 @@ pub fn import(
         Stamp::open(path)?
             .0
             .save(Stamped { flushes: log.flushes(), is_open: false })
-            .and_then(|()| records::save(path, &Records::default()))
+            .and_then(|()| records::save(path, &Records::default(), &Default::default()))
             .and_then(|_| super::folder::flush(path))
             .map_err(Error::at(path))
     })

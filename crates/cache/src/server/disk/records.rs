@@ -1,4 +1,5 @@
-//! The files in which a recorder keeps its records of other servers' shards.
+//! The files in which a server keeps its records of other servers' shards, and the epochs that it
+//! has been handed.
 //!
 //! There are two copies, and an empty file that says that both were lost at some time. The lack of
 //! a record then says nothing of a shard.
@@ -7,9 +8,11 @@ use std::io::Write;
 use std::path::Path;
 use std::{fs, io};
 
-use oncue_store::{decode_record, encode};
+use oncue_store::{HandedEpochs, decode_record, encode};
+use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::folder;
 use super::open::Disk;
 use crate::server::records::Records;
 use crate::{Error, ShardMap};
@@ -21,7 +24,7 @@ const LOST_FILE: &str = "records-lost";
 
 impl Disk {
     /// Also notes a loss, so it comes before the log is given its identity.
-    pub(in crate::server) fn load_records(&self, map: &ShardMap) -> Result<Records, Error> {
+    pub(in crate::server) fn load_records(&self, map: &ShardMap) -> Result<(Records, HandedEpochs), Error> {
         let paths = COPIES.map(|name| self.folder.join(name));
         if let Some(records) = paths.iter().find_map(|path| parse(&fs::read(path).ok()?)) {
             return Ok(records);
@@ -33,14 +36,22 @@ impl Disk {
         let is_empty = self.log.identity().is_none() && !is_imported;
         let path = self.folder.join(LOST_FILE);
         if (is_empty || paths.iter().any(|path| may_exist(path))) && !path.exists() {
+            // An epoch may have gone with them, so it must catch up as after a reboot.
+            folder::forget_completeness(&self.folder).map_err(Error::at(&self.folder))?;
             oncue_files::replace(&path, |_| Ok(())).map_err(Error::at(&path))?;
         }
-        Ok(Records::default())
+        Ok(Default::default())
     }
 
     /// Returns the bytes that it has written, once they are flushed.
-    pub(in crate::server) fn save_records(&self, records: &Records) -> io::Result<usize> {
-        save(&self.folder, records)
+    pub(in crate::server) fn save_records(&self, records: &Records, epochs: &HandedEpochs) -> io::Result<usize> {
+        save(&self.folder, records, epochs)
+    }
+
+    /// Moves the proof on, so that no copy of the folder from before now passes for current. The
+    /// log of a server without replicas is not flushed otherwise.
+    pub(in crate::server) fn outdate_copies(&self) -> io::Result<()> {
+        self.log.sync()
     }
 
     pub(in crate::server) fn has_lost_records(&self) -> bool {
@@ -54,8 +65,12 @@ impl Disk {
     }
 }
 
-pub(super) fn save(folder: &Path, records: &Records) -> io::Result<usize> {
+pub(super) fn save(folder: &Path, records: &Records, epochs: &HandedEpochs) -> io::Result<usize> {
     let mut bytes = encode(records);
+    // Only a cluster of format 13 has any.
+    if !epochs.is_empty() {
+        bytes.extend(encode(epochs));
+    }
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     for name in COPIES {
         oncue_files::replace(&folder.join(name), |file| file.write_all(&bytes))?;
@@ -68,9 +83,14 @@ fn may_exist(path: &Path) -> bool {
     path.try_exists().unwrap_or(true)
 }
 
-fn parse(bytes: &[u8]) -> Option<Records> {
+fn parse(bytes: &[u8]) -> Option<(Records, HandedEpochs)> {
+    #[derive(Deserialize)]
+    struct Content(Records, #[serde(default)] HandedEpochs);
+
     let (content, &checksum) = bytes.split_last_chunk()?;
-    (xxh3_64(content) == u64::from_le_bytes(checksum)).then(|| decode_record(content).ok())?
+    let is_sound = xxh3_64(content) == u64::from_le_bytes(checksum);
+    let Content(records, epochs) = is_sound.then(|| decode_record(content).ok())??;
+    Some((records, epochs))
 }
 
 #[cfg(test)]
@@ -81,7 +101,7 @@ mod tests {
     fn a_save_by_an_earlier_release_leaves_no_stale_copy() {
         let folder = tempfile::tempdir().unwrap();
         let exist = || COPIES.map(|name| folder.path().join(name).exists());
-        save(folder.path(), &Records::default()).unwrap();
+        save(folder.path(), &Records::default(), &HandedEpochs::new()).unwrap();
         assert_eq!(exist(), [true, true]);
         oncue_files::replace(&folder.path().join("records"), |_| Ok(())).unwrap();
         assert_eq!(exist(), [true, false]);

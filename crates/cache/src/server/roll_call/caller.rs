@@ -135,7 +135,7 @@ impl Caller<'_> {
             *self.shared.roll_call.silent.lock() = call.roll.silent().cloned().collect();
             *self.shared.roll_call.unrecorded.lock() = call.roll.unrecorded().collect();
             if call.roll.is_unanimous()
-                && let Err(error) = self.disk.mark_map_complete(call.digest)
+                && let Err(error) = self.mark_complete(call)
             {
                 tracing::debug!("cannot record that the copy of the map is complete: {error}");
             }
@@ -152,6 +152,15 @@ impl Caller<'_> {
             self.told = clearance;
             call.cleared.add(&cleared);
         }
+    }
+
+    /// The mark outlasts a restart only with a proof, which a server without replicas would lack.
+    /// All agree with its map, so it is no stand-in for a disk that has some.
+    fn mark_complete(&self, call: &Call) -> Result<(), Box<dyn std::error::Error>> {
+        if call.roll.holds_nothing() {
+            self.disk.begin_proof()?;
+        }
+        Ok(self.disk.mark_map_complete(call.digest)?)
     }
 
     /// Returns the pause before the next. While too many are pending for one round, it asks the

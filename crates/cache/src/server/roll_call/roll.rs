@@ -106,6 +106,10 @@ impl Roll {
         self.absences_max = map.absences_max();
     }
 
+    pub(super) fn holds_nothing(&self) -> bool {
+        self.held.is_empty()
+    }
+
     pub(super) fn stewards(&self) -> &[ServerEntry] {
         &self.stewards
     }

@@ -11,10 +11,10 @@ use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use oncue::Config;
 use oncue_cache::{ServerEntry, ShardMap};
-use oncue_fleet::steward::Survey;
+use oncue_fleet::steward::{self, Survey};
 use oncue_fleet::{MapSource, edits};
 
 use self::progress::Goal;
@@ -37,8 +37,11 @@ pub(crate) enum Command {
     /// Adds servers, and moves their share of the shards to them. Start them once this has begun.
     Add {
         /// Each one's name, where it takes calls, and its failure domain, such as its rack.
-        #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server, required = true)]
+        #[arg(value_name = SERVER_SYNTAX, value_parser = parse_server)]
+        #[arg(required_unless_present = "recorder")]
         servers: Vec<ServerEntry>,
+        #[command(flatten)]
+        recorders: RecorderFlag,
         #[command(flatten)]
         change: Change,
     },
@@ -96,6 +99,20 @@ pub(crate) struct Change {
     no_wait: bool,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct RecorderFlag {
+    /// A server that holds no data, and only records how far the shards have come. Beside three
+    /// servers, one gives the safety of four. It may be given more than once.
+    #[arg(long, value_name = SERVER_SYNTAX, value_parser = parse_server)]
+    recorder: Vec<ServerEntry>,
+}
+
+impl RecorderFlag {
+    pub(crate) fn entries(self) -> impl Iterator<Item = ServerEntry> {
+        self.recorder.into_iter().map(|it| ServerEntry { recorder_only: true, ..it })
+    }
+}
+
 pub(crate) fn parse_server(text: &str) -> Result<ServerEntry> {
     let (name, place) = text.split_once('=').context("write one such as s0=10.0.0.1:7400@rack1")?;
     let (address, domain) = place.split_once('@').map_or((place, None), |(it, at)| (it, Some(at)));
@@ -110,10 +127,9 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Found(arguments) => return found::run(&arguments),
         Command::Status(arguments) => return status::run(&arguments),
         Command::CanStop(arguments) => can_stop::run(&arguments)?,
-        Command::Add { servers, change } => {
-            let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
-            let add = |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::add(map, it));
-            change.make(&names, Goal::Added, |source| source.edit(add))?
+        Command::Add { mut servers, recorders, change } => {
+            servers.extend(recorders.entries());
+            add(&servers, &change)?
         }
         Command::Drain { servers, change } => {
             let drain =
@@ -147,6 +163,23 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::UseEtcd(arguments) => use_etcd::run(arguments)?,
     };
     Ok(writeln!(std::io::stdout(), "{done}")?)
+}
+
+fn add(servers: &[ServerEntry], change: &Change) -> Result<String> {
+    let add_all = |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::add(map, it));
+    let before = change.map.open(None)?.latest();
+    let mut after = ShardMap::clone(&before);
+    if add_all(&mut after).is_ok() && after.has_recorder_quorum() && !before.has_recorder_quorum() {
+        let survey = survey(&change.map, &before);
+        if let Some(ServerEntry { name, .. }) = steward::awaited_by_a_fourth(&before, &survey) {
+            bail!(
+                "{name} does not answer, so a new recorder could not catch up, and the shards of \
+                 {name} would stop; start or replace {name} first. Nothing was changed"
+            );
+        }
+    }
+    let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
+    change.make(&names, Goal::Added, |source| source.edit(add_all))
 }
 
 /// Fails if the servers that answer would pass over a change of this map.

@@ -74,6 +74,9 @@ fn describe(map: &ShardMap, server: &str, goal: Goal) -> Stage {
     let under_way =
         Stage::UnderWay(format!("replicas on {server}: {count}; moves under way: {moves}"));
     match (goal, &map.servers[index].state) {
+        (Goal::Added, ServerState::Active) if map.servers[index].recorder_only => Stage::Done(
+            format!("{server} is a recorder; start it now, since shards may depend on it"),
+        ),
         (Goal::Added, ServerState::Active) => {
             Stage::Done(format!("{server} is active, with {count} replicas"))
         }

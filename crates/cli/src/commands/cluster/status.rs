@@ -1,5 +1,6 @@
 //! `oncue cluster status`.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::time::Duration;
 
@@ -55,7 +56,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     };
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
-    lines.extend(source.unchecked_refill());
+    lines.push(describe_warrants(&map));
+    lines.extend(source.unchecked_refill().filter(|_| !map.has_recorder_quorum()));
     match freshness {
         Ok(_) => lines.extend(source.unrecorded()),
         Err(error) => lines.push(format!("shards cannot move: {error}")),
@@ -105,8 +107,18 @@ pub(super) fn describe_repair(map: &ShardMap) -> String {
     }
 }
 
+fn describe_warrants(map: &ShardMap) -> String {
+    let advice = match (map.has_recorder_quorum(), map.has_quorum_format()) {
+        (true, _) => return "warrants: from recorders".into(),
+        (false, true) => "that takes four active servers, of which one may be a `--recorder`",
+        (false, false) => "that takes `oncue cluster upgrade`, and four active servers",
+    };
+    format!("warrants: not from recorders alone; {advice}")
+}
+
 fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
     let (counts, stewards) = (map.replica_counts(), steward::stewards(map));
+    let recorders = map.recorders();
     let header =
         ["SERVER", "ADDRESS", "DOMAIN", "STATE", "REPLICAS", "READY", "LEADS", "MIB", "LIMIT", ""];
     let mut rows = Vec::new();
@@ -124,7 +136,11 @@ fn server_table(map: &ShardMap, survey: &Survey) -> Vec<String> {
             replicas.map_or("-".into(), |all| (all.iter().map(of).sum::<u64>() / unit).to_string())
         };
         let capacity = survey.capacities.get(&server.name);
-        let duty = if stewards.contains(&index) { "steward" } else { "" };
+        let duty = match (stewards.contains(&index), recorders.contains(&index)) {
+            (true, _) => "steward",
+            (false, true) => "recorder",
+            (false, false) => "",
+        };
         let absence = if survey.denials.contains_key(&server.name) { "denies" } else { "silent" };
         rows.push([
             server.name.clone(),
@@ -167,6 +183,12 @@ fn examine(
     if ready < servers.len() {
         remarks.push(format!("has {ready} of {} replicas ready", servers.len()));
     }
+    let mut reasons = BTreeMap::<_, Vec<_>>::new();
+    for replica in servers.iter().filter_map(|&it| replica(it)).filter(|it| !it.ready) {
+        replica.problem.iter().for_each(|it| reasons.entry(it).or_default().push(&*replica.server));
+    }
+    let explain = |(why, names): (_, Vec<_>)| format!("is not served by {}: {why}", names.join(" and "));
+    remarks.extend(reasons.into_iter().map(explain));
     let clashes = |rank| steward::clashes(map, servers[rank], servers[..rank].iter().copied());
     if (0..servers.len()).any(|rank| clashes(rank) > 0) {
         remarks.push("has two replicas in one failure domain; add a server in another".into());

@@ -111,6 +111,7 @@ impl Fleet {
                         latest_epoch: oncue_cache::Epoch::FIRST,
                         is_map_founded: true,
                         needs_operator: false,
+                        state: Default::default(),
                         has_diverged: self.have_diverged
                             && self.unready.contains_key(&name(server)),
                         log_end: (1, 1),

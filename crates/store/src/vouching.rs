@@ -1,0 +1,209 @@
+//! When a recorder may tell a pair of replicas that nobody has overruled it.
+//!
+//! That word is a [warrant](crate::WarrantNeed), and it has to mean two things:
+//!
+//! - **No operator has begun a later epoch.** The operator hands a new epoch to every active
+//!   server, and waits until each has saved it. A server may come back with an old or empty disk,
+//!   though, so after a start it is *sure* of a shard only once it has caught up.
+//! - **What the pair saves is being recorded.** So the recorder must hear the asker in its own
+//!   rounds, and its disk must take its records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Latest, Time};
+
+/// Two rounds may be lost in this time.
+const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
+/// A large fleet's records are saved every seven seconds.
+const UNSAVED_AGE_MAX: Duration = Duration::from_secs(10);
+/// A smaller cluster waits for every recorder after a power cut, so any one of them is enough.
+const SERVERS_FOR_MAJORITY: usize = 20;
+
+/// How many of a shard's `recorders` make a warrant, in a cluster of so many active servers.
+pub fn warrant_quorum(recorders: usize, active_servers: usize) -> usize {
+    if active_servers < SERVERS_FOR_MAJORITY { 1 } else { recorders.div_ceil(2).max(1) }
+}
+
+/// Why a recorder gives no warrant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Withheld {
+    /// It may have missed or forgotten an epoch. The other reasons say that it has not.
+    Unsure,
+    /// The asker has not answered its rounds of late.
+    Unheard,
+    /// Its disk does not take its records.
+    Unsaved,
+}
+
+/// By shard id, the latest epoch that an operator has handed to a server.
+pub type HandedEpochs = BTreeMap<u64, Epoch>;
+
+/// What one process knows that bears on its warrants.
+#[derive(Clone, Debug, Default)]
+pub struct Vouching {
+    epochs: HandedEpochs,
+    saved_epochs: HandedEpochs,
+    /// The shards on which it has caught up since it started.
+    sure_of: BTreeSet<u64>,
+    /// For the other shards, the servers that have had no news of them.
+    agreeing: BTreeMap<u64, BTreeSet<u32>>,
+    /// By server, when it last answered a round.
+    answered_at: BTreeMap<u32, Time>,
+    unsaved_since: Option<Time>,
+}
+
+impl Vouching {
+    /// Starts from what the disk has.
+    pub fn new(epochs: HandedEpochs) -> Self {
+        Self { saved_epochs: epochs.clone(), epochs, ..Self::default() }
+    }
+
+    /// Takes an epoch that an operator is about to begin. Returns whether the disk has it.
+    pub fn take_epoch(&mut self, shard_id: u64, epoch: Epoch) -> bool {
+        let known = self.epochs.entry(shard_id).or_default();
+        if epoch > *known || epoch.is_foreign_to(*known) {
+            *known = epoch;
+        }
+        let is_saved = self.saved_epochs.get(&shard_id) == Some(known);
+        self.catch_up(shard_id);
+        is_saved
+    }
+
+    /// Adds the epoch that it was handed to what its server otherwise knows of a shard.
+    pub fn latest(&self, shard_id: u64, known: Latest) -> Latest {
+        let handed = |&epoch| known.merge(Latest { epoch, ..Latest::default() });
+        self.epochs.get(&shard_id).map_or(known, handed)
+    }
+
+    /// What must be saved with the records.
+    pub fn epochs(&self) -> &HandedEpochs {
+        &self.epochs
+    }
+
+    /// Whether the disk lacks one of those.
+    pub fn has_unsaved_epochs(&self) -> bool {
+        self.epochs != self.saved_epochs
+    }
+
+    /// Notes that the disk lacks some record or epoch.
+    pub fn note_unsaved(&mut self, now: Time) {
+        self.unsaved_since.get_or_insert(now);
+    }
+
+    /// Notes that the disk has these epochs, and the records. If more have come since the save
+    /// began, it must be [told so](Self::note_unsaved) again.
+    pub fn note_saved(&mut self, epochs: HandedEpochs) {
+        (self.saved_epochs, self.unsaved_since) = (epochs, None);
+    }
+
+    /// Notes that a server has answered a round.
+    pub fn note_answer(&mut self, server: u32, now: Time) {
+        self.answered_at.retain(|_, at| now <= *at + ANSWER_AGE_MAX);
+        self.answered_at.insert(server, now);
+    }
+
+    /// Notes that a server knows no later epoch or roster of a shard than this one. A forced epoch
+    /// is on the disk of its chosen replica, so that is enough once all the `active_members` agree.
+    pub fn note_agreement(
+        &mut self,
+        shard_id: u64,
+        server: u32,
+        mut active_members: impl Iterator<Item = u32>,
+    ) {
+        if !self.is_sure_of(shard_id) {
+            let agreeing = self.agreeing.entry(shard_id).or_default();
+            agreeing.insert(server);
+            if active_members.all(|it| agreeing.contains(&it)) {
+                self.catch_up(shard_id);
+            }
+        }
+    }
+
+    /// Notes that a recorder which is sure of a shard knows no more of it than this one.
+    pub fn catch_up(&mut self, shard_id: u64) {
+        self.agreeing.remove(&shard_id);
+        self.sure_of.insert(shard_id);
+    }
+
+    /// Whether it has caught up on a shard since it started.
+    pub fn is_sure_of(&self, shard_id: u64) -> bool {
+        self.sure_of.contains(&shard_id)
+    }
+
+    /// Whether it gives the server `asker` a warrant. Its news of the shard must go with that. With
+    /// `is_disk_current`, it has caught up on all shards, and has had the same disk ever since.
+    pub fn judge(
+        &self,
+        shard_id: u64,
+        asker: u32,
+        is_disk_current: bool,
+        now: Time,
+    ) -> Result<(), Withheld> {
+        if !is_disk_current && !self.is_sure_of(shard_id) {
+            Err(Withheld::Unsure)
+        } else if self.answered_at.get(&asker).is_none_or(|&at| at + ANSWER_AGE_MAX < now) {
+            Err(Withheld::Unheard)
+        } else if self.unsaved_since.is_some_and(|since| since + UNSAVED_AGE_MAX < now) {
+            Err(Withheld::Unsaved)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn every_quorum_meets_the_recorders_that_remain_when_all_but_one_of_a_quorum_are_absent() {
+        assert_eq!([1, 2, 3].map(|recorders| warrant_quorum(recorders, 19)), [1; 3]);
+        assert_eq!([3, 4, 5, 6].map(|recorders| warrant_quorum(recorders, 20)), [2, 2, 3, 3]);
+    }
+
+    #[test]
+    fn a_recorder_that_starts_gives_no_warrant_until_every_active_member_has_agreed() {
+        let mut vouching = Vouching::default();
+        vouching.note_answer(0, SECOND);
+        for (member, verdict) in [(0, Err(Withheld::Unsure)), (1, Err(Withheld::Unsure)), (2, Ok(()))] {
+            vouching.note_agreement(7, member, 0..3);
+            assert_eq!(vouching.judge(7, 0, false, SECOND), verdict);
+        }
+        assert_eq!(vouching.judge(8, 0, false, SECOND), Err(Withheld::Unsure));
+        assert_eq!(vouching.judge(8, 0, true, SECOND), Ok(()));
+    }
+
+    #[test]
+    fn a_recorder_that_does_not_record_gives_no_warrant() {
+        let mut vouching = Vouching::default();
+        vouching.note_unsaved(SECOND);
+        vouching.note_answer(0, 8 * SECOND);
+        assert_eq!(vouching.judge(7, 0, true, 10 * SECOND), Ok(()));
+        assert_eq!(vouching.judge(7, 1, true, 10 * SECOND), Err(Withheld::Unheard));
+        assert_eq!(vouching.judge(7, 0, true, 11 * SECOND), Err(Withheld::Unheard));
+        vouching.note_unsaved(11 * SECOND);
+        vouching.note_answer(0, 12 * SECOND);
+        assert_eq!(vouching.judge(7, 0, true, 12 * SECOND), Err(Withheld::Unsaved));
+        vouching.note_saved(HandedEpochs::new());
+        assert_eq!(vouching.judge(7, 0, true, 12 * SECOND), Ok(()));
+    }
+
+    #[test]
+    fn a_handed_epoch_is_told_at_once_and_counts_as_saved_only_when_it_is() {
+        let (mut vouching, second) = (Vouching::default(), Epoch::FIRST.next(1).unwrap());
+        assert!(!vouching.take_epoch(7, Epoch::FIRST));
+        let first_save = vouching.epochs().clone();
+        assert!(!vouching.take_epoch(7, second));
+        assert_eq!(vouching.latest(7, Latest::default()).epoch, second);
+        vouching.note_saved(first_save);
+        assert!(!vouching.take_epoch(7, second));
+        let mut restarted = Vouching::new(vouching.epochs().clone());
+        assert!(restarted.take_epoch(7, Epoch::FIRST));
+        assert_eq!(restarted.latest(7, Latest::default()).epoch, second);
+    }
+}
