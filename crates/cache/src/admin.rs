@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use oncue::{Buffer, Client, ErrorKind, Outcome, RawMethod};
 use oncue_store::{
-    Checkpoint, Disk, Epoch, Latest, NewEpoch, Problem, ReportReceipt, Roster, Withheld, decode, decode_record, encode,
+    Checkpoint, Disk, Epoch, Latest, NewEpoch, Problem, ReportReceipt, Roster, Withheld, decode,
+    decode_record, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, WARRANT, NOTE_NEW, REACH, RESERVE, RESTORE_EXCESS,
-    SET_ASIDE, SLOW_DISK, STATUS, WARRANTORS, call_error, decompress, undecodable,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, RESERVE,
+    RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error, decompress,
+    undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 

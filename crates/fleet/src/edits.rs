@@ -96,7 +96,9 @@ pub fn set_quota(map: &mut ShardMap, name: &str, mib: Option<NonZeroU32>) -> Res
 pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> {
     let removed = map.remove_server(index)?;
     if let ServerState::ReplacedBy(heir) = &removed.state {
-        let is_heir = |it: &&mut ServerEntry| it.name == *heir && it.state == ServerState::Active && !it.recorder_only;
+        let is_heir = |it: &&mut ServerEntry| {
+            it.name == *heir && it.state == ServerState::Active && !it.recorder_only
+        };
         map.servers.iter_mut().filter(is_heir).for_each(|it| it.state = ServerState::Filling);
     }
     Some(removed)

@@ -406,7 +406,7 @@ pub fn begin(source: &MapSource, client: &Client, choices: &[Choice]) -> Result<
     let map = source.edit(|map| choices.iter().try_for_each(|choice| choice.record(map)))?;
     // The pair's map may be from before a drain, and still have a quorum of recorders.
     let may_have_warrantors =
-        map.etcd.is_some() || map.has_quorum_format() && map.servers.len() > REPLICAS_MAX;
+        map.etcd.is_some() || map.has_format_13() && map.servers.len() > REPLICAS_MAX;
     if may_have_warrantors && choices.iter().any(Choice::may_overrule_a_pair)
         || map.warrant_need() == oncue_store::WarrantNeed::Always
     {

@@ -29,7 +29,7 @@ pub(crate) fn outwait_warrants(
     map: &ShardMap,
     shards: &[(&CacheEntry, usize)],
 ) -> Result<(), Error> {
-    match map.has_quorum_format() {
+    match map.has_format_13() {
         true => hand_out_epochs(&client.with_timeout(CALL_TIME), map, shards)?,
         false => await_saved_maps(source, client, map, shards)?,
     }
@@ -45,11 +45,14 @@ fn hand_out_epochs(
     shards: &[(&CacheEntry, usize)],
 ) -> Result<(), Error> {
     let give_up_at = Instant::now() + READING_TIME;
-    let mut orders = Vec::from_iter(map.servers.iter().enumerate().filter_map(|(index, server)| {
-        let outside = shards.iter().filter(|(cache, shard)| !cache.shards[*shard].contains(&index));
-        let epochs = outside.map(|&(cache, shard)| (map.shard_id(cache, shard), cache.epoch(shard)));
-        Some((server, Vec::from_iter(epochs))).filter(|(_, epochs)| !epochs.is_empty())
-    }));
+    let mut orders =
+        Vec::from_iter(map.servers.iter().enumerate().filter_map(|(index, server)| {
+            let outside =
+                shards.iter().filter(|(cache, shard)| !cache.shards[*shard].contains(&index));
+            let epochs =
+                outside.map(|&(cache, shard)| (map.shard_id(cache, shard), cache.epoch(shard)));
+            Some((server, Vec::from_iter(epochs))).filter(|(_, epochs)| !epochs.is_empty())
+        }));
     // Twice, since one may meanwhile have lost its disk, and caught up with one that was not told.
     for _ in 0..2 {
         let mut pending = Vec::from_iter(&orders);

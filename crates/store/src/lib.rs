@@ -51,7 +51,9 @@ pub use roster::{Latest, Member, Move, Roster};
 pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
 pub use usage::{Footprint, Usage};
-pub use vouching::{HandedEpochs, Vouching, Withheld, warrant_quorum};
+pub use vouching::{
+    HandedEpochs, RECORDS_REST_MAX, RecordsSave, Vouching, Withheld, warrant_quorum,
+};
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,
 };

@@ -17,8 +17,10 @@ use crate::{Epoch, Latest, Time};
 
 /// Two rounds may be lost in this time.
 const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
-/// A large fleet's records are saved every seven seconds.
-const UNSAVED_AGE_MAX: Duration = Duration::from_secs(10);
+/// The longest that a host may rest between two saves of its records.
+pub const RECORDS_REST_MAX: Duration = Duration::from_secs(7);
+/// That rest, two rounds, and a slow save.
+const SAVED_ANSWER_AGE_MAX: Duration = Duration::from_secs(12);
 /// A smaller cluster waits for every recorder after a power cut, so any one of them is enough.
 const SERVERS_FOR_MAJORITY: usize = 20;
 
@@ -34,40 +36,50 @@ pub enum Withheld {
     Unsure,
     /// The asker has not answered its rounds of late.
     Unheard,
-    /// Its disk does not take its records.
+    /// Its disk has no recent answer of the asker.
     Unsaved,
 }
 
 /// By shard id, the latest epoch that an operator has handed to a server.
 pub type HandedEpochs = BTreeMap<u64, Epoch>;
 
+/// What a save holds besides the records.
+#[derive(Clone, Debug, Default)]
+pub struct RecordsSave {
+    /// The host writes these.
+    pub epochs: HandedEpochs,
+    /// By server, the time of its last answer whose report is among the records.
+    answered_at: BTreeMap<u32, Time>,
+}
+
 /// What one process knows that bears on its warrants.
 #[derive(Clone, Debug, Default)]
 pub struct Vouching {
-    epochs: HandedEpochs,
-    saved_epochs: HandedEpochs,
+    /// What the next save will hold.
+    ready: RecordsSave,
+    saved: RecordsSave,
     /// The shards on which it has caught up since it started.
     sure_of: BTreeSet<u64>,
     /// For the other shards, the servers that have had no news of them.
     agreeing: BTreeMap<u64, BTreeSet<u32>>,
     /// By server, when it last answered a round.
     answered_at: BTreeMap<u32, Time>,
-    unsaved_since: Option<Time>,
 }
 
 impl Vouching {
     /// Starts from what the disk has.
     pub fn new(epochs: HandedEpochs) -> Self {
-        Self { saved_epochs: epochs.clone(), epochs, ..Self::default() }
+        let saved = RecordsSave { epochs, ..RecordsSave::default() };
+        Self { ready: saved.clone(), saved, ..Self::default() }
     }
 
     /// Takes an epoch that an operator is about to begin. Returns whether the disk has it.
     pub fn take_epoch(&mut self, shard_id: u64, epoch: Epoch) -> bool {
-        let known = self.epochs.entry(shard_id).or_default();
+        let known = self.ready.epochs.entry(shard_id).or_default();
         if epoch > *known || epoch.is_foreign_to(*known) {
             *known = epoch;
         }
-        let is_saved = self.saved_epochs.get(&shard_id) == Some(known);
+        let is_saved = self.saved.epochs.get(&shard_id) == Some(known);
         self.catch_up(shard_id);
         is_saved
     }
@@ -75,34 +87,33 @@ impl Vouching {
     /// Adds the epoch that it was handed to what its server otherwise knows of a shard.
     pub fn latest(&self, shard_id: u64, known: Latest) -> Latest {
         let handed = |&epoch| known.merge(Latest { epoch, ..Latest::default() });
-        self.epochs.get(&shard_id).map_or(known, handed)
+        self.ready.epochs.get(&shard_id).map_or(known, handed)
     }
 
-    /// What must be saved with the records.
-    pub fn epochs(&self) -> &HandedEpochs {
-        &self.epochs
-    }
-
-    /// Whether the disk lacks one of those.
+    /// Whether the disk lacks an epoch that it was handed.
     pub fn has_unsaved_epochs(&self) -> bool {
-        self.epochs != self.saved_epochs
-    }
-
-    /// Notes that the disk lacks some record or epoch.
-    pub fn note_unsaved(&mut self, now: Time) {
-        self.unsaved_since.get_or_insert(now);
-    }
-
-    /// Notes that the disk has these epochs, and the records. If more have come since the save
-    /// began, it must be [told so](Self::note_unsaved) again.
-    pub fn note_saved(&mut self, epochs: HandedEpochs) {
-        (self.saved_epochs, self.unsaved_since) = (epochs, None);
+        self.ready.epochs != self.saved.epochs
     }
 
     /// Notes that a server has answered a round.
     pub fn note_answer(&mut self, server: u32, now: Time) {
-        self.answered_at.retain(|_, at| now <= *at + ANSWER_AGE_MAX);
         self.answered_at.insert(server, now);
+    }
+
+    /// Notes that the next save will have the reports of all the answers so far.
+    pub fn end_round(&mut self, now: Time) {
+        self.answered_at.retain(|_, at| now <= *at + SAVED_ANSWER_AGE_MAX);
+        self.ready.answered_at.clone_from(&self.answered_at);
+    }
+
+    /// Comes before the host takes the records that it is to save.
+    pub fn begin_save(&self) -> RecordsSave {
+        self.ready.clone()
+    }
+
+    /// Notes that the disk has those records and epochs, if only because they had not changed.
+    pub fn end_save(&mut self, save: RecordsSave) {
+        self.saved = save;
     }
 
     /// Notes that a server knows no later epoch or roster of a shard than this one. A forced epoch
@@ -142,11 +153,14 @@ impl Vouching {
         is_disk_current: bool,
         now: Time,
     ) -> Result<(), Withheld> {
+        let is_recent = |times: &BTreeMap<u32, Time>, age_max| {
+            times.get(&asker).is_some_and(|&at| now <= at + age_max)
+        };
         if !is_disk_current && !self.is_sure_of(shard_id) {
             Err(Withheld::Unsure)
-        } else if self.answered_at.get(&asker).is_none_or(|&at| at + ANSWER_AGE_MAX < now) {
+        } else if !is_recent(&self.answered_at, ANSWER_AGE_MAX) {
             Err(Withheld::Unheard)
-        } else if self.unsaved_since.is_some_and(|since| since + UNSAVED_AGE_MAX < now) {
+        } else if !is_recent(&self.saved.answered_at, SAVED_ANSWER_AGE_MAX) {
             Err(Withheld::Unsaved)
         } else {
             Ok(())
@@ -160,6 +174,12 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    fn record(vouching: &mut Vouching, server: u32, now: Time) {
+        vouching.note_answer(server, now);
+        vouching.end_round(now);
+        vouching.end_save(vouching.begin_save());
+    }
+
     #[test]
     fn every_quorum_meets_the_recorders_that_remain_when_all_but_one_of_a_quorum_are_absent() {
         assert_eq!([1, 2, 3].map(|recorders| warrant_quorum(recorders, 19)), [1; 3]);
@@ -169,8 +189,10 @@ mod tests {
     #[test]
     fn a_recorder_that_starts_gives_no_warrant_until_every_active_member_has_agreed() {
         let mut vouching = Vouching::default();
-        vouching.note_answer(0, SECOND);
-        for (member, verdict) in [(0, Err(Withheld::Unsure)), (1, Err(Withheld::Unsure)), (2, Ok(()))] {
+        record(&mut vouching, 0, SECOND);
+        for (member, verdict) in
+            [(0, Err(Withheld::Unsure)), (1, Err(Withheld::Unsure)), (2, Ok(()))]
+        {
             vouching.note_agreement(7, member, 0..3);
             assert_eq!(vouching.judge(7, 0, false, SECOND), verdict);
         }
@@ -181,28 +203,28 @@ mod tests {
     #[test]
     fn a_recorder_that_does_not_record_gives_no_warrant() {
         let mut vouching = Vouching::default();
-        vouching.note_unsaved(SECOND);
-        vouching.note_answer(0, 8 * SECOND);
-        assert_eq!(vouching.judge(7, 0, true, 10 * SECOND), Ok(()));
-        assert_eq!(vouching.judge(7, 1, true, 10 * SECOND), Err(Withheld::Unheard));
-        assert_eq!(vouching.judge(7, 0, true, 11 * SECOND), Err(Withheld::Unheard));
-        vouching.note_unsaved(11 * SECOND);
-        vouching.note_answer(0, 12 * SECOND);
-        assert_eq!(vouching.judge(7, 0, true, 12 * SECOND), Err(Withheld::Unsaved));
-        vouching.note_saved(HandedEpochs::new());
-        assert_eq!(vouching.judge(7, 0, true, 12 * SECOND), Ok(()));
+        vouching.note_answer(0, SECOND);
+        assert_eq!(vouching.judge(7, 0, true, SECOND), Err(Withheld::Unsaved));
+        record(&mut vouching, 0, SECOND);
+        assert_eq!(vouching.judge(7, 0, true, 3 * SECOND), Ok(()));
+        assert_eq!(vouching.judge(7, 1, true, 3 * SECOND), Err(Withheld::Unheard));
+        assert_eq!(vouching.judge(7, 0, true, 4 * SECOND), Err(Withheld::Unheard));
+        vouching.note_answer(0, 13 * SECOND);
+        vouching.end_round(13 * SECOND);
+        assert_eq!(vouching.judge(7, 0, true, 13 * SECOND), Ok(()));
+        assert_eq!(vouching.judge(7, 0, true, 14 * SECOND), Err(Withheld::Unsaved));
     }
 
     #[test]
     fn a_handed_epoch_is_told_at_once_and_counts_as_saved_only_when_it_is() {
         let (mut vouching, second) = (Vouching::default(), Epoch::FIRST.next(1).unwrap());
         assert!(!vouching.take_epoch(7, Epoch::FIRST));
-        let first_save = vouching.epochs().clone();
+        let first_save = vouching.begin_save();
         assert!(!vouching.take_epoch(7, second));
         assert_eq!(vouching.latest(7, Latest::default()).epoch, second);
-        vouching.note_saved(first_save);
+        vouching.end_save(first_save);
         assert!(!vouching.take_epoch(7, second));
-        let mut restarted = Vouching::new(vouching.epochs().clone());
+        let mut restarted = Vouching::new(vouching.begin_save().epochs);
         assert!(restarted.take_epoch(7, Epoch::FIRST));
         assert_eq!(restarted.latest(7, Latest::default()).epoch, second);
     }

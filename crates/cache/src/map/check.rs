@@ -39,7 +39,7 @@ impl ShardMap {
     fn check_recorders(&self) -> Result<(), String> {
         for (index, server) in self.servers.iter().enumerate().filter(|it| it.1.recorder_only) {
             let name = &server.name;
-            if !self.has_quorum_format() {
+            if !self.has_format_13() {
                 return Err(format!(
                     "{name} is only a recorder, which format {} lacks; run `oncue cluster upgrade` \
                      first",
@@ -47,7 +47,9 @@ impl ShardMap {
                 ));
             }
             if self.has_replicas(index) {
-                return Err(format!("{name} has shards, so it cannot be only a recorder; drain it"));
+                return Err(format!(
+                    "{name} has shards, so it cannot be only a recorder; drain it"
+                ));
             }
         }
         Ok(())

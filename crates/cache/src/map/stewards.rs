@@ -7,28 +7,20 @@ use super::{ServerEntry, ServerState, ShardMap};
 const STEWARDS: usize = 3;
 /// So that every shard has three that do not hold it.
 const RECORDERS: usize = 2 * REPLICAS_MAX;
-/// An earlier release chooses other recorders, and keeps no epoch that it is handed.
-const QUORUM_FORMAT: u32 = 13;
 
 impl ShardMap {
-    /// Whether its servers spread the recorders over the failure domains, keep the epochs that they
-    /// are handed, and know of servers that [only record](ServerEntry::recorder_only).
-    pub fn has_quorum_format(&self) -> bool {
-        self.format() >= QUORUM_FORMAT
-    }
-
     /// Whether a pair takes its warrants only from [a quorum](Self::warrantors) of recorders, and
     /// never from etcd.
     ///
     /// A server that is being filled does not count. It may have been added because another has
     /// died, and it could then not catch up, so every shard of the first three would stop.
     pub fn has_recorder_quorum(&self) -> bool {
-        self.has_quorum_format() && self.settled_servers() > REPLICAS_MAX
+        self.has_format_13() && self.settled_servers() > REPLICAS_MAX
     }
 
     /// Whether one more active server would give it [that](Self::has_recorder_quorum).
     pub fn is_one_short_of_quorum(&self) -> bool {
-        self.has_quorum_format() && self.settled_servers() == REPLICAS_MAX
+        self.has_format_13() && self.settled_servers() == REPLICAS_MAX
     }
 
     fn settled_servers(&self) -> usize {
@@ -88,12 +80,13 @@ impl ShardMap {
     }
 
     /// The servers that record how far shards have come: the stewards, and then their deputies.
+    /// From format 13 they are spread over the failure domains.
     pub fn recorders(&self) -> Vec<usize> {
         let mut chosen = self.stewards();
         let is_active = |&index: &usize| self.servers[index].state.takes_shards();
         let mut others = Vec::from_iter((0..self.servers.len()).filter(is_active));
         others.retain(|index| !chosen.contains(index));
-        if !self.has_quorum_format() {
+        if !self.has_format_13() {
             chosen.extend(others.into_iter().take(STEWARDS));
             return chosen;
         }
@@ -102,7 +95,8 @@ impl ShardMap {
             // One that is being filled may not have started yet.
             let cost = |&index: &usize| {
                 let server = &self.servers[index];
-                let beside = chosen.iter().filter(|&&it| self.servers[it].shares_domain_with(server));
+                let beside =
+                    chosen.iter().filter(|&&it| self.servers[it].shares_domain_with(server));
                 (server.state == ServerState::Filling, beside.count(), !server.recorder_only)
             };
             let Some(next) = others.iter().copied().min_by_key(cost) else { break };

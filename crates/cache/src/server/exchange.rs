@@ -4,10 +4,11 @@
 //! Even the map's home may have been set back. But each of those is a fact, so one server's word is
 //! enough. A server that starts begins the exchange, and so does a steward in each round.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use oncue::Failure;
-use oncue_store::{Checkpoint, Epoch, Withheld};
+use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
 
 use super::inbox::Input;
 use super::shared::Shared;
@@ -32,8 +33,7 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
         let slot = shared.slot(shared.find(shard_id)?);
         let latest = shared.vouching.lock().latest(shard_id, slot.latest());
-        let own =
-            records.of_shard(shard_id, latest, slot.is_held() && status::is_member(&slot));
+        let own = records.of_shard(shard_id, latest, slot.is_held() && status::is_member(&slot));
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
     });
@@ -72,9 +72,17 @@ pub(super) fn vouch(
 }
 
 /// Takes an operator's new epochs. Returns whether the disk has them.
-pub(super) fn take_epochs(shared: &Shared, epochs: &[(u64, Epoch)]) -> bool {
-    let mut vouching = shared.vouching.lock();
-    epochs.iter().filter(|&&(shard_id, epoch)| !vouching.take_epoch(shard_id, epoch)).count() == 0
+///
+/// The newcomer of a move that the epoch cancels has a replica, whose word would be a peer's.
+pub(super) fn take_epochs(shared: &Shared, epochs: &[(u64, Epoch)]) -> Result<bool, Failure> {
+    let mut are_saved = true;
+    for &(shard_id, epoch) in epochs {
+        are_saved &= shared.vouching.lock().take_epoch(shard_id, epoch);
+        if let Some(slot) = shared.find(shard_id) {
+            shared.submit(Input::Latest { slot, latest: Latest { epoch, ..Latest::default() } })?;
+        }
+    }
+    Ok(are_saved)
 }
 
 /// Gives the replicas the news that another server has answered with.
@@ -82,7 +90,7 @@ pub(super) fn take(shared: &Shared, news: &[(u64, ShardRecord)]) -> Result<(), F
     check(shared, news, false).map(drop)
 }
 
-/// Returns the last entry of each replica that is ready, and whose log continues the record. Such a
+/// Returns the last entry of each replica that is ready but for a warrant, and whose log continues the record. Such a
 /// replica is not disturbed. The engine is told of any other record, and judges it.
 fn check(
     shared: &Shared,
@@ -105,7 +113,11 @@ fn check(
         }
         // In this order: a view is published before the time that allows it to be read.
         let (is_readable, view) = (slot.is_readable(), slot.view.load());
-        let view = view.as_ref().filter(|_| is_readable);
+        // Otherwise a pair could be recorded only after its warrant, and serve on if it never is.
+        let lacks_warrant = |it: &Arc<Status>| matches!(it.problem, Some(Problem::Unwarranted(_)));
+        let view = view
+            .as_ref()
+            .filter(|_| is_readable || slot.status.load().as_ref().is_some_and(lacks_warrant));
         match (
             view.filter(|it| committed.is_none_or(|at| it.continues(at, is_restored))),
             committed,

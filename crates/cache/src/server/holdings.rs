@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use oncue_store::{Limits, Replica, Settings, Table, Usage};
+use oncue_store::{Latest, Limits, Replica, Settings, Table, Usage};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -77,18 +77,27 @@ fn lacks_a_cache(map: &ShardMap, shared: &Shared) -> bool {
 }
 
 /// Reads a replica from the disk, which may have nothing of it.
-fn load(disk: &Disk, holding: Holding) -> Result<Order, Error> {
+fn load(disk: &Disk, shared: &Shared, holding: Holding) -> Result<Order, Error> {
     let Holding { shard_id, rank, replicas, member, roster, limits, .. } = holding;
     // A follower names the keys that are read by their hashes. The id is as secret as the map.
     let initial = Table::new(if limits.is_volatile { shard_id } else { rand::random() });
     let settings = Settings { rank, replicas, member, roster, initial, limits };
-    let replica = Replica::new(disk.recover(shard_id, settings)?, unique(), crate::now());
+    let mut replica = Replica::new(disk.recover(shard_id, settings)?, unique(), crate::now());
+    let in_map = Latest { epoch: holding.epoch, ..Latest::default() };
+    let latest = shared.vouching.lock().latest(shard_id, in_map);
+    if latest != in_map {
+        replica.hear_of(latest);
+    }
     Ok(Order::Join(holding, Box::new(replica)))
 }
 
 /// Reads all the replicas of a start at once.
 pub(super) fn load_all(disk: &Disk, held: &[Holding], shared: &Shared) -> Result<(), Error> {
-    in_background(held, |&it| load(disk, it), |loaded| loaded.map(|join| shared.order(join)))
+    in_background(
+        held,
+        |&it| load(disk, shared, it),
+        |loaded| loaded.map(|join| shared.order(join)),
+    )
 }
 
 /// Gives each item a thread, and takes the results in order. So many threads would otherwise keep
@@ -170,7 +179,7 @@ impl Keeper {
             false => self.saver.save_soon(unsaved),
         }
         for holding in coming {
-            self.shared.order(load(&self.disk, holding.capped(self.ceiling_bytes))?);
+            self.shared.order(load(&self.disk, &self.shared, holding.capped(self.ceiling_bytes))?);
             self.held.push(holding);
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
@@ -247,7 +256,11 @@ impl Keeper {
                 self.shared.order(Order::Leave { slot: holding.slot, done });
                 all_done.iter().for_each(drop);
                 if !self.shared.is_stopping() {
-                    self.shared.order(load(&self.disk, holding.capped(self.ceiling_bytes))?);
+                    self.shared.order(load(
+                        &self.disk,
+                        &self.shared,
+                        holding.capped(self.ceiling_bytes),
+                    )?);
                 }
             }
         }

@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use oncue::Client;
-use oncue_store::{Epoch, Latest, Withheld};
+use oncue_store::{Epoch, Latest, RECORDS_REST_MAX, Withheld};
 
 use super::disk::Disk;
 use super::records::Records;
@@ -80,8 +80,8 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         }
         if is_on_duty && records != **shared.records.load() {
             shared.records.store(Arc::new(records.clone()));
-            shared.vouching.lock().note_unsaved(crate::now());
         }
+        shared.vouching.lock().end_round(crate::now());
         let mut charged = duty.iter().flat_map(|(_, shards)| shards);
         if is_on_duty && charged.all(|&(id, _)| records.has(id)) {
             shared.has_lost_records.store(false, Ordering::Release);
@@ -93,7 +93,11 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     }
 }
 
-fn record_of(shared: &Shared, records: &Records, (id, in_map): (u64, Latest)) -> (u64, ShardRecord) {
+fn record_of(
+    shared: &Shared,
+    records: &Records,
+    (id, in_map): (u64, Latest),
+) -> (u64, ShardRecord) {
     let latest = shared.vouching.lock().latest(id, in_map);
     (id, records.of_shard(id, latest, false))
 }
@@ -152,29 +156,30 @@ pub(super) fn keep_saving(shared: &Shared, disk: &Disk) {
         rest(shared, Instant::now() + std::mem::replace(&mut pause, ROUND / 4));
         // In this order, since a loss ends only after the records that end it are there.
         let has_lost = shared.has_lost_records.load(Ordering::Acquire);
-        let mut vouching = shared.vouching.lock();
-        let (records, epochs) = (shared.records.load_full(), vouching.epochs().clone());
-        let has_new_epochs = vouching.has_unsaved_epochs();
+        let (save, has_new_epochs) = {
+            let vouching = shared.vouching.lock();
+            (vouching.begin_save(), vouching.has_unsaved_epochs())
+        };
+        let records = shared.records.load_full();
         if Arc::ptr_eq(&records, &saved) && !has_new_epochs {
-            vouching.note_saved(epochs);
-            drop(vouching);
+            shared.vouching.lock().end_save(save);
             if !has_lost && shared.is_loss_noted.load(Ordering::Acquire) {
                 disk.forget_loss_of_records();
                 shared.is_loss_noted.store(false, Ordering::Release);
             }
             continue;
         }
-        vouching.note_unsaved(crate::now());
-        drop(vouching);
-        let result = disk.save_records(&records, &epochs).and_then(|bytes| match has_new_epochs {
-            true => disk.outdate_copies().map(|()| bytes),
-            false => Ok(bytes),
-        });
+        let result =
+            disk.save_records(&records, &save.epochs).and_then(|bytes| match has_new_epochs {
+                true => disk.outdate_copies().map(|()| bytes),
+                false => Ok(bytes),
+            });
         match result {
             Ok(bytes) => {
-                shared.vouching.lock().note_saved(epochs);
+                shared.vouching.lock().end_save(save);
                 (saved, has_failed) = (records, false);
-                pause = pause.max(Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND));
+                let share = Duration::from_secs_f64(bytes as f64 / SAVED_BYTES_PER_SECOND);
+                pause = share.clamp(pause, RECORDS_REST_MAX);
             }
             Err(error) if !std::mem::replace(&mut has_failed, true) => {
                 tracing::warn!(
@@ -206,7 +211,7 @@ pub(super) fn rest(shared: &Shared, until: Instant) {
 fn charges(map: &ShardMap, name: &str) -> Vec<Charge> {
     let own = map.server_index(name).ok().filter(|own| map.recorders().contains(own));
     let (Some(own), stewards) = (own, map.stewards()) else { return Vec::new() };
-    let records_all = map.has_quorum_format() || stewards.contains(&own);
+    let records_all = map.has_format_13() || stewards.contains(&own);
     charges_among(map, own, |_, holder| records_all || stewards.contains(&holder))
 }
 
@@ -254,7 +259,10 @@ mod tests {
             let duties = Vec::from_iter(map.servers.iter().map(|it| charges(&map, &it.name)));
             assert!(duties.iter().skip(6).all(Vec::is_empty));
             let calls_few = duties[3..].iter().all(|duty| duty.len() <= 7);
-            assert!(calls_few || format > 12, "a deputy calls only the stewards and their four peers");
+            assert!(
+                calls_few || format > 12,
+                "a deputy calls only the stewards and their four peers"
+            );
             let ids = |duty: &Vec<Charge>| {
                 BTreeSet::from_iter(duty.iter().flat_map(|(_, shards)| shards).map(|it| it.0))
             };

@@ -26,9 +26,9 @@ use super::turned_away::Bound;
 use super::{exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, WARRANT, Methods, NOTE_NEW, REACH, REPLICATE, RESERVE,
-    RESTORE_EXCESS, SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest, WARRANTORS,
-    compress, join,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, Methods, NOTE_NEW, REACH, REPLICATE,
+    RESERVE, RESTORE_EXCESS, SCAN, SET_ASIDE, SLOW_DISK, STATUS, STORE_SERVICE, ScanRequest,
+    WARRANT, WARRANTORS, compress, join,
 };
 
 /// More than the end of the largest request.
@@ -223,7 +223,7 @@ fn vouch(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
 
 fn take_epochs(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {
     let epochs: Vec<_> = addressed_here(shared, request)?;
-    Ok(encode(&exchange::take_epochs(shared, &epochs)).into())
+    Ok(encode(&exchange::take_epochs(shared, &epochs)?).into())
 }
 
 fn note_new_cluster(shared: &Shared, request: &[u8]) -> Result<Buffer, Failure> {

@@ -179,6 +179,12 @@ fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {
 }
 
 fn explain_lack_of_warrant(shared: &Shared, slot: &Slot, unheard: &str) -> String {
+    if !shared.map.load().has_recorder_quorum() {
+        return format!(
+            "it hears neither {unheard}, nor etcd or a recorder, which would know if the shard had \
+             gone on without it; bring one of those back"
+        );
+    }
     let refusals = shared.refusals.lock().get(&slot.id).cloned().unwrap_or_default();
     let reasons = refusals.into_iter().map(|(recorder, why)| {
         let why = match why {
@@ -190,8 +196,8 @@ fn explain_lack_of_warrant(shared: &Shared, slot: &Slot, unheard: &str) -> Strin
         format!("; {recorder} {why}")
     });
     format!(
-        "it has no warrant, since it hears neither {unheard} nor enough recorders, which would know \
-         if the shard had gone on without it{}; bring those back, or run `oncue cluster drain NAME \
+        "it has no warrant, since {unheard} is silent or does not save, and too few recorders say \
+         that the shard has not gone on without it{}; bring those back, or run `oncue cluster drain NAME \
          --no-wait --map FILE` for each server that is dead for good",
         String::from_iter(reasons)
     )
@@ -265,14 +271,7 @@ fn explain(
              addresses, or accept the loss with {trust}",
             names(ranks)
         ),
-        Problem::Unwarranted(ranks) if shared.map.load().has_recorder_quorum() => {
-            explain_lack_of_warrant(shared, slot, &names(ranks))
-        }
-        Problem::Unwarranted(ranks) => format!(
-            "it hears neither {}, nor etcd or a recorder, which would know if the shard had gone \
-             on without it; bring one of those back",
-            names(ranks)
-        ),
+        Problem::Unwarranted(ranks) => explain_lack_of_warrant(shared, slot, &names(ranks)),
         Problem::WaitingForEpoch => LACKS_DATA.into(),
         Problem::MapLacksEpoch => "the shard has a later epoch, which this server's map does not \
             name; give this server the latest map"

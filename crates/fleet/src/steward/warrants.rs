@@ -79,11 +79,16 @@ pub(super) async fn shards_without_warrants(
         pause(client).await;
     }
     let remedy = match map.has_recorder_quorum() {
-        true => "bring back its third server or its recorders, or drain those that are dead for good",
+        true => {
+            "bring back its third server or its recorders, or drain those that are dead for good"
+        }
         false => "bring back etcd, or another server",
     };
     let explain = |(_, Pair { shard, servers: [one, other] }): (_, Pair<'_>)| {
-        format!("{shard} would stop: {} and {} would get no warrant; {remedy}", one.name, other.name)
+        format!(
+            "{shard} would stop: {} and {} would get no warrant; {remedy}",
+            one.name, other.name
+        )
     };
     pairs.into_iter().map(explain).collect()
 }

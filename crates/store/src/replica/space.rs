@@ -47,6 +47,11 @@ impl Space {
         !self.is_full && !self.is_stalled && self.intake == Intake::All
     }
 
+    /// Whether it is full or hangs. One whose snapshots are behind soon takes entries again.
+    pub(super) fn is_stuck(self) -> bool {
+        self.is_full || self.is_stalled || self.intake == Intake::Needed
+    }
+
     fn takes_deletes(self) -> bool {
         !self.is_stalled && self.intake != Intake::Nothing
     }

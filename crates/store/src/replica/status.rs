@@ -92,8 +92,8 @@ pub enum Problem {
     /// It or a peer has just started, and the replicas of these ranks, which would know if
     /// the shard had gone on without them, have not answered.
     Unconfirmed(Vec<usize>),
-    /// It hears neither the replicas of these ranks, nor anyone else who would know if an operator
-    /// had trusted one of them.
+    /// The replicas of these ranks are silent or do not save, and it hears too few outsiders, who
+    /// would know if an operator had trusted one of them.
     Unwarranted(Vec<usize>),
     /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map
     /// is confirmed.
@@ -226,8 +226,8 @@ impl Replica {
             Some(Problem::BehindRecord)
         } else if !ready && self.is_peer_unconfirmed(&attendance) {
             Some(Problem::Unconfirmed(absent.collect()))
-        } else if !ready && attendance.len() < self.settings.replicas && self.lacks_warrant() {
-            Some(Problem::Unwarranted(absent.collect()))
+        } else if !ready && !self.ranks_that_give_no_warrant(&attendance).is_empty() {
+            Some(Problem::Unwarranted(self.ranks_that_give_no_warrant(&attendance)))
         } else if self.are_snapshots_behind() {
             Some(Problem::SnapshotsBehind)
         } else if !ready && self.is_shard_too_large() {

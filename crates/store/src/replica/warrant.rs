@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::message::Standing;
+use super::recovery_election::Attendance;
 use super::settings::{BEAT, STALENESS_MAX};
 use crate::{REPLICAS_MAX, Time};
 
@@ -61,8 +62,15 @@ impl Replica {
     }
 
     /// Takes the standing of a peer of this epoch. One that awaits a later one is not confirmed.
+    ///
+    /// One whose disk misses saved writes is no witness of them, so recorders must stand in for it.
     pub(super) fn take_warrant_of(&mut self, rank: usize, sender: &Standing, echo: u64) {
-        if let Some(last) = self.warrants.from_peers.get_mut(rank).filter(|_| sender.confirmed) {
+        let misses_writes = self.has_format_13()
+            && self.warrants.need == WarrantNeed::Always
+            && sender.space.is_stuck()
+            && sender.applied < self.node.raft.raft_log.committed;
+        let counts = sender.confirmed && !misses_writes;
+        if let Some(last) = self.warrants.from_peers.get_mut(rank).filter(|_| counts) {
             *last = self.send_times.sent_at(echo).max(*last);
         }
     }
@@ -89,6 +97,12 @@ impl Replica {
     /// While it does, it gives up the lead and counts no vote.
     pub(super) fn lacks_warrant(&self) -> bool {
         self.needs_warrant_within(WARRANT)
+    }
+
+    /// If it lacks a warrant, the peers that are absent, and those whose disks are stuck.
+    pub(super) fn ranks_that_give_no_warrant(&self, attendance: &Attendance) -> Vec<usize> {
+        let saves = |rank| attendance.iter().any(|it| it.0 == rank && !it.1.space.is_stuck());
+        self.peer_ranks().filter(|&rank| self.lacks_warrant() && !saves(rank)).collect()
     }
 
     /// One that is waking goes on without an answer, but asks first.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use oncue_store::{
-    Change, Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster, Save,
-    Settings, Snapshot, Table, Time, View, decode, encode,
+    Change, Epoch, HostClocks, Latest, Limits, Member, Move, Output, Receipts, Replica, Roster,
+    Save, Settings, Snapshot, Table, Time, View, WarrantNeed, decode, encode,
 };
 use rand::prelude::*;
 
@@ -46,6 +46,9 @@ pub(crate) struct Server {
     pub(crate) epoch: Epoch,
     /// Likewise.
     pub(crate) format: u32,
+    /// The latest that an operator has handed to the server, and that it has saved.
+    pub(crate) handed_epoch: Epoch,
+    pub(crate) warrant_need: WarrantNeed,
     /// The next start can prove that the disk is as the last process left it.
     pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
@@ -85,6 +88,8 @@ impl Server {
             map: (roster, None),
             epoch: Epoch::default(),
             format: 13,
+            handed_epoch: Epoch::default(),
+            warrant_need: WarrantNeed::default(),
             has_proof: false,
             process: None,
             disk,
@@ -121,6 +126,11 @@ impl Server {
         }
     }
 
+    pub(crate) fn need_warrants(&mut self, need: WarrantNeed) {
+        self.warrant_need = need;
+        self.process.iter_mut().for_each(|it| it.replica.set_warrant_need(need));
+    }
+
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
         let boot = random.random_range(0..1 << 40);
         if !self.has_proof {
@@ -135,6 +145,8 @@ impl Server {
         let mut replica =
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         replica.set_quota(self.quota_bytes.unwrap_or(u64::MAX));
+        replica.set_warrant_need(self.warrant_need);
+        replica.hear_of(Latest { epoch: self.handed_epoch, ..Latest::default() });
         let (inbox, unflushed) = Default::default();
         let receipts = Receipts::new(boot);
         self.process =

@@ -202,11 +202,11 @@ impl Trial {
     }
 
     /// Demands progress, and checks the record.
-    pub(crate) fn finish(mut self) -> [u64; 2] {
+    pub(crate) fn finish(&mut self) -> [u64; 2] {
         let (saved, hits) = (self.saved, self.hits);
         self.run_ms(1_000);
         assert!(self.saved > saved && self.hits > hits, "the shard does not serve");
-        let findings = check_volatile(self.records);
+        let findings = check_volatile(std::mem::take(&mut self.records));
         assert!(findings.is_clean(), "{findings}");
         let volatile = self.world.servers.iter().filter(|it| it.quota_bytes.is_some());
         let mut disks = volatile.map(|server| &server.disk);

@@ -9,6 +9,7 @@ use rand::prelude::*;
 use crate::clients::Clients;
 use crate::disk::Disk;
 use crate::network::{Network, Packet};
+use crate::recorders::Recorders;
 use crate::rules::Rules;
 use crate::server::Server;
 use crate::steward::Steward;
@@ -23,6 +24,8 @@ pub(crate) struct World {
     pub(crate) rules: Option<Rules>,
     /// Those that can reach the shard.
     pub(crate) stewards: Vec<Steward>,
+    /// With them, the replicas need warrants.
+    pub(crate) recorders: Option<Recorders>,
     /// The one in the map.
     pub(crate) roster: Roster,
     /// The share of crashes that end only the process, so that the next can prove its disk current.
@@ -73,6 +76,7 @@ impl World {
             clients,
             rules: Some(Rules::default()),
             stewards: Vec::new(),
+            recorders: None,
             roster,
             proof_odds: 0.0,
             nonce,
@@ -174,6 +178,7 @@ impl World {
                 }
             }
             self.stewards.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
+            self.recorders.iter_mut().for_each(|it| it.step(&mut self.servers, self.now));
             for index in 0..self.servers.len() {
                 self.servers[index].step(self.now, &mut self.network, &mut self.random);
                 self.rules.iter_mut().for_each(|rules| rules.check(&self.servers, index));

@@ -24,7 +24,10 @@ const LOST_FILE: &str = "records-lost";
 
 impl Disk {
     /// Also notes a loss, so it comes before the log is given its identity.
-    pub(in crate::server) fn load_records(&self, map: &ShardMap) -> Result<(Records, HandedEpochs), Error> {
+    pub(in crate::server) fn load_records(
+        &self,
+        map: &ShardMap,
+    ) -> Result<(Records, HandedEpochs), Error> {
         let paths = COPIES.map(|name| self.folder.join(name));
         if let Some(records) = paths.iter().find_map(|path| parse(&fs::read(path).ok()?)) {
             return Ok(records);
@@ -44,7 +47,11 @@ impl Disk {
     }
 
     /// Returns the bytes that it has written, once they are flushed.
-    pub(in crate::server) fn save_records(&self, records: &Records, epochs: &HandedEpochs) -> io::Result<usize> {
+    pub(in crate::server) fn save_records(
+        &self,
+        records: &Records,
+        epochs: &HandedEpochs,
+    ) -> io::Result<usize> {
         save(&self.folder, records, epochs)
     }
 

@@ -108,7 +108,7 @@ pub(super) fn describe_repair(map: &ShardMap) -> String {
 }
 
 fn describe_warrants(map: &ShardMap) -> String {
-    let advice = match (map.has_recorder_quorum(), map.has_quorum_format()) {
+    let advice = match (map.has_recorder_quorum(), map.has_format_13()) {
         (true, _) => return "warrants: from recorders".into(),
         (false, true) => "that takes four active servers, of which one may be a `--recorder`",
         (false, false) => "that takes `oncue cluster upgrade`, and four active servers",
@@ -187,7 +187,8 @@ fn examine(
     for replica in servers.iter().filter_map(|&it| replica(it)).filter(|it| !it.ready) {
         replica.problem.iter().for_each(|it| reasons.entry(it).or_default().push(&*replica.server));
     }
-    let explain = |(why, names): (_, Vec<_>)| format!("is not served by {}: {why}", names.join(" and "));
+    let explain =
+        |(why, names): (_, Vec<_>)| format!("is not served by {}: {why}", names.join(" and "));
     remarks.extend(reasons.into_iter().map(explain));
     let clashes = |rank| steward::clashes(map, servers[rank], servers[..rank].iter().copied());
     if (0..servers.len()).any(|rank| clashes(rank) > 0) {

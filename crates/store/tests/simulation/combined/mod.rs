@@ -4,6 +4,7 @@
 //! all faults at once a shard would hardly ever serve, and so would have little to lose.
 
 mod callers;
+pub(crate) mod fencing;
 mod hot;
 mod plan;
 mod strikes;
@@ -30,15 +31,8 @@ struct Run {
 
 pub(crate) fn run(seed: u64) -> [u64; 8] {
     let mut run = Run::new(Plan::draw(seed));
-    while run.trial.world.now.as_secs() < run.plan.seconds {
-        run.striker.strike(&mut run.trial.world, &run.plan);
-        let gap_ms = run.trial.world.random.random_range(0..run.plan.gap_ms_max);
-        for _ in 0..gap_ms {
-            run.callers.run_1_ms(&mut run.trial, &run.plan);
-            run.striker.aim(&mut run.trial.world, &run.plan);
-        }
-    }
-    run.finish()
+    run.strike_until_the_end(|_| {});
+    run.finish().0
 }
 
 impl Run {
@@ -61,8 +55,20 @@ impl Run {
         run
     }
 
+    fn strike_until_the_end(&mut self, mut strike_outside: impl FnMut(&mut World)) {
+        while self.trial.world.now.as_secs() < self.plan.seconds {
+            self.striker.strike(&mut self.trial.world, &self.plan);
+            strike_outside(&mut self.trial.world);
+            let gap_ms = self.trial.world.random.random_range(0..self.plan.gap_ms_max);
+            for _ in 0..gap_ms {
+                self.callers.run_1_ms(&mut self.trial, &self.plan);
+                self.striker.aim(&mut self.trial.world, &self.plan);
+            }
+        }
+    }
+
     /// Ends the faults, demands progress, and has each kind of client check its record.
-    fn finish(self) -> [u64; 8] {
+    fn finish(self) -> ([u64; 8], World) {
         let Self { plan, mut trial, mut striker, mut callers } = self;
         striker.heal(&mut trial.world);
         (0..1_000).for_each(|_| callers.run_1_ms(&mut trial, &plan));
@@ -73,6 +79,6 @@ impl Run {
         }
         let appends = trial.world.saved_since(0) as u64;
         let [sets, hits] = trial.finish();
-        [appends, sets, hits, late, flushes, expired, shared, commands]
+        ([appends, sets, hits, late, flushes, expired, shared, commands], trial.world)
     }
 }

@@ -165,7 +165,7 @@ impl Striker {
 
     /// The best log has every saved write if at most one server is away or has a bad disk.
     fn trust_if_safe(&mut self, world: &mut World) {
-        (0..world.servers.len()).for_each(|index| self.mover.record(world, index));
+        self.record_moves(world);
         let ((roster, wish), replicas) = (self.mover.map(), world.servers[0].replicas);
         let all = roster.members[..replicas].iter().copied().chain(wish.map(|it| it.to));
         let is_good = |&it: &usize| world.status(it).is_some() && self.mover.bad_disk != Some(it);
@@ -185,6 +185,12 @@ impl Striker {
         self.epochs += 1;
     }
 
+    /// Brings the map up to date, and returns the newcomer of the move that is still under way.
+    pub(super) fn record_moves(&mut self, world: &mut World) -> Option<usize> {
+        (0..world.servers.len()).for_each(|index| self.mover.record(world, index));
+        self.mover.map().1.map(|wish| wish.to.server as usize)
+    }
+
     pub(super) fn heal(&mut self, world: &mut World) {
         self.mover.heal(world);
         relieve(world);
@@ -196,7 +202,7 @@ impl Striker {
         self.trace(world, format_args!("healed"));
         expect_no_fork(world);
         // An epoch whose chosen replica crashed before the others had joined must be begun again.
-        (0..world.servers.len()).for_each(|index| self.mover.record(world, index));
+        self.record_moves(world);
         let problem = |index| world.status(index).and_then(|it| it.problem);
         if self.epochs > 0
             && members(world).all(|it| problem(it).is_some_and(|it| it.needs_operator()))
