@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use oncue::Client;
 use oncue_cache::{CacheEntry, ServerEntry, ShardMap, admin};
-use oncue_store::{Latest, WARRANT_WAIT};
+use oncue_store::{Epoch, Latest, WARRANT_WAIT};
 
 use crate::{Error, MapSource, call_all, invalid};
 
@@ -20,6 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A server that is dead for good is not waited for, and should cost little.
 const CALL_TIME: Duration = Duration::from_millis(500);
 const TOLD_AT_ONCE: usize = 128;
+const WAITS_MAX: usize = 3;
 
 /// `map` names the new epochs of these shards. Their replicas that answer have been told to await
 /// those.
@@ -29,51 +30,71 @@ pub(crate) fn outwait_warrants(
     map: &ShardMap,
     shards: &[(&CacheEntry, usize)],
 ) -> Result<(), Error> {
-    match map.has_format_13() {
-        true => hand_out_epochs(&client.with_timeout(CALL_TIME), map, shards)?,
-        false => await_saved_maps(source, client, map, shards)?,
+    if !map.has_format_13() {
+        await_saved_maps(source, client, map, shards)?;
+        sleep(WARRANT_WAIT);
+        return Ok(());
     }
-    sleep(WARRANT_WAIT);
-    Ok(())
+    let client = &client.with_timeout(CALL_TIME);
+    let mut orders = orders(map, shards);
+    hand_out(client, map, &orders)?;
+    orders.retain(|(server, _)| server.state.takes_shards());
+    let mut waits = 0;
+    loop {
+        sleep(WARRANT_WAIT);
+        waits += 1;
+        // One that has lost its disk meanwhile may have caught up with one that was not told yet.
+        match hand_out(client, map, &orders)? {
+            None => return Ok(()),
+            Some(server) if waits == WAITS_MAX => {
+                return Err(unfenced(server, "kept the new epoch", "Mend its disk"));
+            }
+            Some(_) => {}
+        }
+    }
 }
 
-/// The pair's map may be of any age, and name any server as a recorder. So every server outside the
-/// shard is told, and each active one must save the epoch.
-fn hand_out_epochs(
+/// A server, and by shard id the epochs that it is to be handed.
+type Order<'a> = (&'a ServerEntry, Vec<(u64, Epoch)>);
+
+/// The pair's map may be of any age, and name any server as a recorder. So every server outside a
+/// shard is told.
+fn orders<'a>(map: &'a ShardMap, shards: &[(&CacheEntry, usize)]) -> Vec<Order<'a>> {
+    let order = |(index, server)| {
+        let outside = shards.iter().filter(|(cache, shard)| !cache.shards[*shard].contains(&index));
+        let epochs =
+            outside.map(|&(cache, shard)| (map.shard_id(cache, shard), cache.epoch(shard)));
+        (server, Vec::from_iter(epochs))
+    };
+    map.servers.iter().enumerate().map(order).filter(|(_, epochs)| !epochs.is_empty()).collect()
+}
+
+/// Returns once each active server has saved its epochs, with one that did not have them at first.
+fn hand_out<'a>(
     client: &Client,
     map: &ShardMap,
-    shards: &[(&CacheEntry, usize)],
-) -> Result<(), Error> {
+    orders: &[Order<'a>],
+) -> Result<Option<&'a ServerEntry>, Error> {
     let give_up_at = Instant::now() + READING_TIME;
-    let mut orders =
-        Vec::from_iter(map.servers.iter().enumerate().filter_map(|(index, server)| {
-            let outside =
-                shards.iter().filter(|(cache, shard)| !cache.shards[*shard].contains(&index));
-            let epochs =
-                outside.map(|&(cache, shard)| (map.shard_id(cache, shard), cache.epoch(shard)));
-            Some((server, Vec::from_iter(epochs))).filter(|(_, epochs)| !epochs.is_empty())
-        }));
-    // Twice, since one may meanwhile have lost its disk, and caught up with one that was not told.
-    for _ in 0..2 {
-        let mut pending = Vec::from_iter(&orders);
-        loop {
-            let calls = pending.into_iter().map(async |order @ (server, epochs)| {
-                let outcome = admin::hand_epochs(client, (&map.cluster, server), epochs).await;
-                let is_saved = outcome.into_result().is_ok_and(|is_saved| is_saved);
-                (!is_saved && server.state.takes_shards()).then_some(order)
-            });
-            let answers = block_on(call_all(calls.collect(), TOLD_AT_ONCE));
-            pending = answers.into_iter().flatten().collect();
-            let Some((server, _)) = pending.first() else { break };
-            if Instant::now() >= give_up_at {
-                let remedy = "Start it, make room on its disk, or mend that";
-                return Err(unfenced(server, "saved the new epoch", remedy));
+    let (mut pending, mut late) = (Vec::from_iter(orders), None);
+    loop {
+        let calls = pending.drain(..).map(async |order @ (server, epochs)| {
+            let outcome = admin::hand_epochs(client, (&map.cluster, server), epochs).await;
+            (order, outcome.into_result().ok())
+        });
+        for (order @ &(server, _), is_saved) in block_on(call_all(calls.collect(), TOLD_AT_ONCE)) {
+            if is_saved != Some(true) && server.state.takes_shards() {
+                pending.push(order);
+                late = late.or(is_saved.map(|_| server));
             }
-            sleep(POLL_INTERVAL);
         }
-        orders.retain(|(server, _)| server.state.takes_shards());
+        let Some((server, _)) = pending.first() else { return Ok(late) };
+        if Instant::now() >= give_up_at {
+            let remedy = "Start it, make room on its disk, or mend that";
+            return Err(unfenced(server, "saved the new epoch", remedy));
+        }
+        sleep(POLL_INTERVAL);
     }
-    Ok(())
 }
 
 fn unfenced(server: &ServerEntry, lack: &str, remedy: &str) -> Error {

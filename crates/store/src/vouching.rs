@@ -58,10 +58,10 @@ pub struct Vouching {
     /// What the next save will hold.
     ready: RecordsSave,
     saved: RecordsSave,
-    /// The shards on which it has caught up since it started.
-    sure_of: BTreeSet<u64>,
-    /// For the other shards, the servers that have had no news of them.
-    agreeing: BTreeMap<u64, BTreeSet<u32>>,
+    /// The shards on which it has caught up since it started, each with the epoch that it then knew.
+    sure_of: BTreeMap<u64, Epoch>,
+    /// While it catches up on a shard, the servers that have known no later epoch than this.
+    agreeing: BTreeMap<u64, (Epoch, BTreeSet<u32>)>,
     /// By server, when it last answered a round.
     answered_at: BTreeMap<u32, Time>,
 }
@@ -79,8 +79,8 @@ impl Vouching {
         if epoch > *known || epoch.is_foreign_to(*known) {
             *known = epoch;
         }
-        let is_saved = self.saved.epochs.get(&shard_id) == Some(known);
-        self.catch_up(shard_id);
+        let (is_saved, known) = (self.saved.epochs.get(&shard_id) == Some(known), *known);
+        self.catch_up((shard_id, known));
         is_saved
     }
 
@@ -117,38 +117,42 @@ impl Vouching {
     }
 
     /// Notes that a server knows no later epoch or roster of a shard than this one. A forced epoch
-    /// is on the disk of its chosen replica, so that is enough once all the `active_members` agree.
+    /// is on the disk of its chosen replica, so that is enough once all the `members` agree.
     pub fn note_agreement(
         &mut self,
-        shard_id: u64,
+        shard: (u64, Epoch),
         server: u32,
-        mut active_members: impl Iterator<Item = u32>,
+        mut members: impl Iterator<Item = u32>,
     ) {
-        if !self.is_sure_of(shard_id) {
-            let agreeing = self.agreeing.entry(shard_id).or_default();
+        if self.sure_of.get(&shard.0).is_none_or(|&epoch| epoch != shard.1) {
+            let (epoch, agreeing) = self.agreeing.entry(shard.0).or_default();
+            if std::mem::replace(epoch, shard.1) != shard.1 {
+                agreeing.clear();
+            }
             agreeing.insert(server);
-            if active_members.all(|it| agreeing.contains(&it)) {
-                self.catch_up(shard_id);
+            if members.all(|it| agreeing.contains(&it)) {
+                self.catch_up(shard);
             }
         }
     }
 
-    /// Notes that a recorder which is sure of a shard knows no more of it than this one.
-    pub fn catch_up(&mut self, shard_id: u64) {
+    /// Notes that a recorder which is sure of a shard knows no later epoch of it than this.
+    pub fn catch_up(&mut self, (shard_id, epoch): (u64, Epoch)) {
         self.agreeing.remove(&shard_id);
-        self.sure_of.insert(shard_id);
+        self.sure_of.insert(shard_id, epoch);
     }
 
-    /// Whether it has caught up on a shard since it started.
-    pub fn is_sure_of(&self, shard_id: u64) -> bool {
-        self.sure_of.contains(&shard_id)
+    /// Whether it has caught up on a shard since it started. It is given the epoch that the server
+    /// knows now, since a map that was set back may have made it forget one.
+    pub fn is_sure_of(&self, (shard_id, known): (u64, Epoch)) -> bool {
+        self.sure_of.get(&shard_id).is_some_and(|&epoch| epoch <= known)
     }
 
     /// Whether it gives the server `asker` a warrant. Its news of the shard must go with that. With
     /// `is_disk_current`, it has caught up on all shards, and has had the same disk ever since.
     pub fn judge(
         &self,
-        shard_id: u64,
+        shard: (u64, Epoch),
         asker: u32,
         is_disk_current: bool,
         now: Time,
@@ -156,7 +160,7 @@ impl Vouching {
         let is_recent = |times: &BTreeMap<u32, Time>, age_max| {
             times.get(&asker).is_some_and(|&at| now <= at + age_max)
         };
-        if !is_disk_current && !self.is_sure_of(shard_id) {
+        if !is_disk_current && !self.is_sure_of(shard) {
             Err(Withheld::Unsure)
         } else if !is_recent(&self.answered_at, ANSWER_AGE_MAX) {
             Err(Withheld::Unheard)
@@ -172,6 +176,7 @@ impl Vouching {
 mod tests {
     use super::*;
 
+    const SHARD: (u64, Epoch) = (7, Epoch::FIRST);
     const SECOND: Duration = Duration::from_secs(1);
 
     fn record(vouching: &mut Vouching, server: u32, now: Time) {
@@ -187,32 +192,34 @@ mod tests {
     }
 
     #[test]
-    fn a_recorder_that_starts_gives_no_warrant_until_every_active_member_has_agreed() {
+    fn a_recorder_that_starts_gives_no_warrant_until_every_member_has_agreed() {
         let mut vouching = Vouching::default();
         record(&mut vouching, 0, SECOND);
         for (member, verdict) in
             [(0, Err(Withheld::Unsure)), (1, Err(Withheld::Unsure)), (2, Ok(()))]
         {
-            vouching.note_agreement(7, member, 0..3);
-            assert_eq!(vouching.judge(7, 0, false, SECOND), verdict);
+            vouching.note_agreement(SHARD, member, 0..3);
+            assert_eq!(vouching.judge(SHARD, 0, false, SECOND), verdict);
         }
-        assert_eq!(vouching.judge(8, 0, false, SECOND), Err(Withheld::Unsure));
-        assert_eq!(vouching.judge(8, 0, true, SECOND), Ok(()));
+        let set_back = (7, Epoch::default());
+        assert_eq!(vouching.judge(set_back, 0, false, SECOND), Err(Withheld::Unsure));
+        assert_eq!(vouching.judge((8, Epoch::FIRST), 0, false, SECOND), Err(Withheld::Unsure));
+        assert_eq!(vouching.judge((8, Epoch::FIRST), 0, true, SECOND), Ok(()));
     }
 
     #[test]
     fn a_recorder_that_does_not_record_gives_no_warrant() {
         let mut vouching = Vouching::default();
         vouching.note_answer(0, SECOND);
-        assert_eq!(vouching.judge(7, 0, true, SECOND), Err(Withheld::Unsaved));
+        assert_eq!(vouching.judge(SHARD, 0, true, SECOND), Err(Withheld::Unsaved));
         record(&mut vouching, 0, SECOND);
-        assert_eq!(vouching.judge(7, 0, true, 3 * SECOND), Ok(()));
-        assert_eq!(vouching.judge(7, 1, true, 3 * SECOND), Err(Withheld::Unheard));
-        assert_eq!(vouching.judge(7, 0, true, 4 * SECOND), Err(Withheld::Unheard));
+        assert_eq!(vouching.judge(SHARD, 0, true, 3 * SECOND), Ok(()));
+        assert_eq!(vouching.judge(SHARD, 1, true, 3 * SECOND), Err(Withheld::Unheard));
+        assert_eq!(vouching.judge(SHARD, 0, true, 4 * SECOND), Err(Withheld::Unheard));
         vouching.note_answer(0, 13 * SECOND);
         vouching.end_round(13 * SECOND);
-        assert_eq!(vouching.judge(7, 0, true, 13 * SECOND), Ok(()));
-        assert_eq!(vouching.judge(7, 0, true, 14 * SECOND), Err(Withheld::Unsaved));
+        assert_eq!(vouching.judge(SHARD, 0, true, 13 * SECOND), Ok(()));
+        assert_eq!(vouching.judge(SHARD, 0, true, 14 * SECOND), Err(Withheld::Unsaved));
     }
 
     #[test]

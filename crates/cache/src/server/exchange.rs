@@ -11,6 +11,7 @@ use oncue::Failure;
 use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
 
 use super::inbox::Input;
+use super::recorder::record_of;
 use super::shared::Shared;
 use super::status;
 use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
@@ -57,15 +58,15 @@ pub(super) fn vouch(
     (asker, shards): (u32, Vec<(u64, ShardRecord)>),
 ) -> Result<Vouched, Failure> {
     // The verdicts come first, or an epoch that made it sure could be missing from the news.
-    let is_disk_current = shared.roll_call.has_complete_copy();
+    let (map, records) = (shared.map.load(), shared.records.load());
+    let is_disk_current = shared.roll_call.has_complete_copy_within(&map);
     // No operator waits for a drained server to save an epoch.
-    let map = shared.map.load();
     let is_active = map.servers.iter().any(|it| it.name == shared.name && it.state.takes_shards());
-    let judge = |&(shard_id, _): &(u64, ShardRecord)| match shared.find(shard_id) {
-        Some(_) if is_active => {
-            shared.vouching.lock().judge(shard_id, asker, is_disk_current, crate::now())
-        }
-        _ => Err(Withheld::Unsure),
+    let judge = |&(shard_id, _): &(u64, ShardRecord)| {
+        let slot = shared.find(shard_id).filter(|_| is_active).ok_or(Withheld::Unsure)?;
+        let (_, known) = record_of(shared, &records, (shard_id, shared.slot(slot).latest()));
+        let shard = (shard_id, known.latest.epoch);
+        shared.vouching.lock().judge(shard, asker, is_disk_current, crate::now())
     };
     let verdicts = shards.iter().map(judge).collect();
     Ok(Vouched { news: answer(shared, Exchange { shards, ..Exchange::default() })?.news, verdicts })

@@ -93,7 +93,8 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     }
 }
 
-fn record_of(
+/// All that this server knows of a shard that it does not hold.
+pub(super) fn record_of(
     shared: &Shared,
     records: &Records,
     (id, in_map): (u64, Latest),
@@ -118,10 +119,15 @@ fn note_answer(
 ) {
     let (directory, mut vouching) = (shared.directory.load(), shared.vouching.lock());
     vouching.note_answer(server, crate::now());
-    let is_active = |id: &u32| directory.get(id).is_some_and(|it| it.state.takes_shards());
+    // A shard may have fewer than three.
+    let is_server = |id: &u32| directory.contains_key(id);
     for (shard_id, record) in asked.iter().filter(|it| agrees(it, news)) {
         let members = record.latest.roster.members.iter().map(|it| it.server);
-        vouching.note_agreement(*shard_id, server, members.filter(is_active));
+        vouching.note_agreement(
+            (*shard_id, record.latest.epoch),
+            server,
+            members.filter(is_server),
+        );
     }
 }
 
@@ -132,10 +138,11 @@ fn catch_up_with_recorders(
     map: &ShardMap,
     (duty, records): (&[Charge], &Records),
 ) {
-    let mut unsure = BTreeMap::from_iter(duty.iter().flat_map(|(_, shards)| shards).copied());
-    unsure.retain(|&id, _| !shared.vouching.lock().is_sure_of(id));
-    let unsure = unsure.into_iter().take(CATCH_UPS_MAX);
-    let asked = &Vec::from_iter(unsure.map(|it| record_of(shared, records, it)));
+    let shards = BTreeMap::from_iter(duty.iter().flat_map(|(_, shards)| shards).copied());
+    let unsure = shards.into_iter().map(|it| record_of(shared, records, it));
+    let unsure =
+        unsure.filter(|(id, it)| !shared.vouching.lock().is_sure_of((*id, it.latest.epoch)));
+    let asked = &Vec::from_iter(unsure.take(CATCH_UPS_MAX));
     let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
     let others = recorders.filter(|it| it.name != shared.name && !asked.is_empty());
     // It wants no warrant, so it names no server as the asker.
@@ -143,7 +150,7 @@ fn catch_up_with_recorders(
     for answer in block_on(join_all(calls)).into_iter().filter_map(|it| it.into_result().ok()) {
         for (shard, verdict) in asked.iter().zip(answer.verdicts) {
             if verdict != Err(Withheld::Unsure) && agrees(shard, &answer.news) {
-                shared.vouching.lock().catch_up(shard.0);
+                shared.vouching.lock().catch_up((shard.0, shard.1.latest.epoch));
             }
         }
     }

@@ -17,3 +17,4 @@ mod space;
 mod stopping;
 mod undone_flushes;
 mod volatile;
+mod warrants;

@@ -40,7 +40,10 @@ impl Story {
     }
 
     fn begin_with(flags: &[&str], value: &str) -> Self {
-        let folder = Scratch::new().unwrap();
+        Self::begin_in(Scratch::new().unwrap(), flags, value)
+    }
+
+    fn begin_in(folder: Scratch, flags: &[&str], value: &str) -> Self {
         let cluster = Cluster::start(folder.path(), flags);
         let pids = cluster.nodes.servers.iter().map(|server| Some(server.pid)).collect();
         let mut story =

@@ -59,18 +59,20 @@ pub(crate) struct Recorders {
 }
 
 impl Outsider {
-    pub(crate) fn start(&mut self) {
+    fn start(&mut self) {
         let Folder { steward, epochs, .. } = self.folder.clone();
         self.process.get_or_insert((steward, Vouching::new(epochs)));
     }
 
-    pub(crate) fn runs(&self) -> bool {
-        self.process.is_some()
+    /// Starts it, and makes room on its disk.
+    pub(crate) fn revive(&mut self) {
+        self.is_disk_full = false;
+        self.start();
     }
 
-    /// Returns whether its disk has the epoch.
-    pub(crate) fn take_epoch(&mut self, epoch: Epoch) -> bool {
-        self.process.as_mut().is_some_and(|(_, vouching)| vouching.take_epoch(0, epoch))
+    /// Returns whether its disk has the epoch, if it runs.
+    pub(crate) fn take_epoch(&mut self, epoch: Epoch) -> Option<bool> {
+        Some(self.process.as_mut()?.1.take_epoch(0, epoch))
     }
 
     fn latest(&self) -> Option<Latest> {
@@ -81,7 +83,9 @@ impl Outsider {
 
     fn reaches(&self, server: &Server, now: Time) -> bool {
         let is_awake = server.process.is_some() && now >= server.paused_until;
-        self.runs() && is_awake && !self.cut_from.contains(&(server.member.server as usize))
+        self.process.is_some()
+            && is_awake
+            && !self.cut_from.contains(&(server.member.server as usize))
     }
 
     fn make_round(&mut self, servers: &mut [Server], now: Time) {
@@ -101,7 +105,7 @@ impl Outsider {
             steward.call(server, now);
             vouching.note_answer(id, now);
             if !theirs.is_news_to(known) {
-                vouching.note_agreement(0, id, members.clone());
+                vouching.note_agreement((0, known.epoch), id, members.clone());
             }
             agreeing += usize::from(theirs == self.folder.in_map);
         }
@@ -118,7 +122,12 @@ impl Outsider {
     }
 
     fn judge(&self, asker: u32, now: Time) -> Option<Result<(), Withheld>> {
-        Some(self.process.as_ref()?.1.judge(0, asker, self.is_complete, now))
+        Some(self.process.as_ref()?.1.judge(
+            (0, self.latest()?.epoch),
+            asker,
+            self.is_complete,
+            now,
+        ))
     }
 
     /// Reboots it on a folder, and a map, from any earlier time.
@@ -206,8 +215,8 @@ impl Recorders {
     /// Starts all, gives them room, and makes them reach every server. Their maps stay.
     pub(crate) fn mend(&mut self) {
         for outsider in &mut self.outsiders {
-            (outsider.cut_from, outsider.is_disk_full) = Default::default();
-            outsider.start();
+            outsider.cut_from.clear();
+            outsider.revive();
         }
     }
 
@@ -251,7 +260,7 @@ impl Recorders {
             other.judge(u32::MAX, now).is_some_and(|it| it != Err(Withheld::Unsure))
                 && other.latest().is_some_and(|it| !it.is_news_to(known))
         }) {
-            self.outsiders[index].process.as_mut().unwrap().1.catch_up(0);
+            self.outsiders[index].process.as_mut().unwrap().1.catch_up((0, known.epoch));
         }
     }
 

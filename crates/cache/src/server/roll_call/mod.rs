@@ -124,6 +124,12 @@ impl RollCall {
         self.examined.load().as_ref().is_some_and(|it| it.saved.is_complete)
     }
 
+    /// The same, and `map` has all of that copy. The thread is a moment late to see one set back.
+    pub(super) fn has_complete_copy_within(&self, map: &Arc<ShardMap>) -> bool {
+        let is_within = |it: &Examined| Arc::ptr_eq(map, &it.map) || !map.is_behind(&it.map);
+        self.examined.load().as_ref().is_some_and(|it| it.saved.is_complete && is_within(it))
+    }
+
     /// The digest of the map that this server would come back with from a power cut.
     pub(super) fn saved_digest(&self) -> Option<u64> {
         self.examined.load().as_ref()?.saved.digest

@@ -4,8 +4,9 @@ use std::fs;
 use std::time::Instant;
 
 use nix::sys::signal::Signal::{self, SIGCONT, SIGKILL, SIGSTOP};
-use oncue_cache::WARRANT_WAIT;
+use oncue_cache::{ServerEntry, ShardMap, WARRANT_WAIT};
 use oncue_rig::DiskState::{Empty, Kept};
+use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
 
 use super::Story;
@@ -13,10 +14,18 @@ use crate::support::signal;
 
 const UNWARRANTED: &str = "it hears neither s2, nor etcd or a recorder";
 
-/// The only shard is on s0, s1 and s2.
+/// The only shard is on s0, s1 and s2. From four servers, etcd gives warrants only until the cluster
+/// is upgraded, so a larger one has format 12.
 fn begin(servers: &str) -> Option<Story> {
+    let (folder, count) = (Scratch::new().unwrap(), servers.parse().unwrap());
+    let entry = |it: u16| ServerEntry::new(format!("s{it}"), ([127, 0, 0, 1], 1 + it).into());
+    let map = ShardMap::spread((0..count).map(entry).collect(), &["default"], 1);
+    if count > 3 {
+        let map = ShardMap { format: Some(12), repair_after_seconds: Some(300), ..map };
+        map.save(&folder.path().join("map.toml")).unwrap();
+    }
     let flags = ["--shards", "1", "--etcd", "--servers", servers];
-    require(Need::Etcd).then(|| Story::begin_with(&flags, "first"))
+    require(Need::Etcd).then(|| Story::begin_in(folder, &flags, "first"))
 }
 
 impl Story {
@@ -164,4 +173,22 @@ fn a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard(
     wait_until("it is checked", || !head().contains("is_unchecked"));
     story.stop(3, SIGKILL);
     story.outlast_warrants();
+}
+
+#[test]
+fn the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed() {
+    let Some(mut story) = begin("4") else { return };
+    crate::support::printed(story.run("cluster upgrade"));
+    story.stop(2, SIGKILL);
+    story.outlast_warrants();
+    story.await_refusal("cluster can-stop s3", "get no warrant");
+    story.stop(3, SIGKILL);
+    std::thread::sleep(WARRANT_WAIT);
+    story.assert_stands_still_for(story.cluster.connect(0));
+    let status = String::from_utf8(story.run("cluster status").stdout).unwrap();
+    assert!(status.contains("default/0 is not served by s0 and s1: it has no warrant"), "{status}");
+    assert!(status.contains("s3 does not answer"), "{status}");
+    crate::support::printed(story.run("cluster drain s3 --no-wait"));
+    story.outlast_warrants();
+    story.await_refusal("cluster add --recorder r=127.0.0.1:9", "s2 does not answer");
 }

@@ -5,7 +5,7 @@ use rand::prelude::*;
 
 use super::Run;
 use super::plan::{Cache, Plan};
-use crate::recorders::{OUTSIDERS, Recorders};
+use crate::recorders::{OUTSIDERS, Outsider, Recorders};
 use crate::world::World;
 
 pub(crate) const COUNTED: &str = "warrants, seconds beside a dead rack, seconds overruled";
@@ -118,18 +118,40 @@ fn fence(
         world.servers[newcomer].handed_epoch = epoch;
         world.replica(newcomer).hear_of(Latest { epoch, ..Latest::default() });
     }
-    for _ in 0..2 {
-        let mut pending = Vec::from_iter(0..OUTSIDERS);
-        while !pending.is_empty() {
-            let outsiders = &mut world.recorders.as_mut().unwrap().outsiders;
-            // Half of the calls are lost.
-            pending.retain(|&it| random.random() || !outsiders[it].take_epoch(epoch));
-            strike_outside(world, random);
-            world.run_ms(100);
+    hand_out(world, epoch, random);
+    loop {
+        for _ in 0..WARRANT_WAIT.as_millis().div_ceil(100) {
+            strike_outside_at_times(world, random);
+        }
+        if hand_out(world, epoch, random) {
+            return epoch;
         }
     }
-    world.run_ms(WARRANT_WAIT.as_millis() as u64);
-    epoch
+}
+
+/// Returns whether each had the epoch on its disk when it first answered. Half the calls are lost.
+fn hand_out(world: &mut World, epoch: Epoch, random: &mut StdRng) -> bool {
+    let (mut pending, mut had_all) = (Vec::from_iter(0..OUTSIDERS), true);
+    while !pending.is_empty() {
+        let outsiders = &mut world.recorders.as_mut().unwrap().outsiders;
+        pending.retain(|&it| {
+            let answer = random.random::<bool>().then(|| outsiders[it].take_epoch(epoch)).flatten();
+            had_all &= answer != Some(false);
+            answer != Some(true)
+        });
+        strike_outside_at_times(world, random);
+        if random.random_bool(0.1) {
+            world.recorders.iter_mut().flat_map(|it| &mut it.outsiders).for_each(Outsider::revive);
+        }
+    }
+    had_all
+}
+
+fn strike_outside_at_times(world: &mut World, random: &mut StdRng) {
+    if random.random_bool(0.1) {
+        strike_outside(world, random);
+    }
+    world.run_ms(100);
 }
 
 fn strike_outside(world: &mut World, random: &mut StdRng) {

@@ -1,0 +1,126 @@
+//! A pair that depends on its recorders, with a map that is only a file.
+
+use std::fs;
+
+use futures_lite::future::block_on;
+use oncue_cache::{Problem, ReplicaState, ServerState, WARRANT_WAIT, Write, admin};
+use oncue_testing::wait_until;
+
+use crate::harness::{Cluster, write};
+
+/// The only shard is on s0, s1 and s2, and the others only record.
+fn beside_recorders(count: usize) -> Cluster {
+    let mut cluster = Cluster::stopped(3 + count, 1, |_| {});
+    cluster.map.servers[3..].iter_mut().for_each(|it| it.recorder_only = true);
+    cluster.start_all();
+    let is_complete = |server| cluster.folder(server).join("complete").exists();
+    wait_until("each has heard all", || (0..3 + count).all(is_complete));
+    cluster
+}
+
+fn assert_serves_on(cluster: &Cluster) {
+    std::thread::sleep(WARRANT_WAIT);
+    write(&cluster.session(), Write::set("key", "value"));
+}
+
+fn await_stop(cluster: &Cluster, reason: &str) {
+    cluster.await_problem(0, reason);
+    let state = cluster.server(0).status().remove(0).state;
+    assert_eq!(state, ReplicaState::Hindered(Problem::Unwarranted(vec![2])));
+}
+
+#[test]
+fn a_server_without_data_gives_warrants_after_a_restart_but_not_after_a_reboot() {
+    let mut cluster = beside_recorders(1);
+    cluster.stop(2);
+    cluster.stop_process(3);
+    cluster.try_start(3).unwrap();
+    assert_serves_on(&cluster);
+    cluster.stop(3);
+    cluster.try_start(3).unwrap();
+    await_stop(&cluster, "s3 has not heard all of the shard's servers");
+    cluster.start_all();
+    cluster.stop(2);
+    assert_serves_on(&cluster);
+}
+
+#[test]
+fn a_recorder_that_reboots_beside_a_dead_server_catches_up_with_another() {
+    let mut cluster = beside_recorders(2);
+    cluster.stop(2);
+    cluster.stop(3);
+    cluster.try_start(3).unwrap();
+    wait_until("s3 is enough", || cluster.reasons_not_to_stop(4).is_empty());
+    cluster.stop(4);
+    assert_serves_on(&cluster);
+}
+
+#[test]
+fn a_recorder_that_cannot_save_gives_no_warrant() {
+    let mut cluster = beside_recorders(1);
+    let obstacle = cluster.folder(3).join("records");
+    wait_until("no save is under way", || {
+        fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).is_ok()
+    });
+    cluster.stop(2);
+    write(&cluster.session(), Write::set("key", "value"));
+    await_stop(&cluster, "s3 cannot save its records");
+    fs::remove_dir(&obstacle).unwrap();
+    assert_serves_on(&cluster);
+}
+
+#[test]
+fn a_third_replica_whose_disk_is_full_gives_no_warrant() {
+    let mut cluster = beside_recorders(1);
+    cluster.stop_process(2);
+    write(&cluster.session(), Write::set("key", "value"));
+    cluster.configure = |config| config.disk_reserve_bytes = 1 << 60;
+    cluster.try_start(2).unwrap();
+    assert_serves_on(&cluster);
+    cluster.stop(3);
+    await_stop(&cluster, "s2 is silent or does not save");
+}
+
+#[test]
+fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspect() {
+    for is_put_back in [false, true] {
+        let mut cluster = beside_recorders(1);
+        (0..4).for_each(|server| cluster.stop_process(server));
+        let copy = tempfile::tempdir().unwrap();
+        let copy_folder = |from: &std::path::Path, to: &std::path::Path| {
+            let mut command = std::process::Command::new("cp");
+            assert!(command.arg("-aT").args([from, to]).status().unwrap().success());
+        };
+        copy_folder(&cluster.folder(3), copy.path());
+        cluster.try_start(3).unwrap();
+        let (map, client) = (cluster.map.clone(), cluster.client());
+        let epochs = [(map.shard_id(&map.caches[0], 0), map.caches[0].epoch(0).next(1).unwrap())];
+        let hand =
+            || block_on(admin::hand_epochs(&client, (&map.cluster, &map.servers[3]), &epochs));
+        wait_until("it is saved", || hand().into_result().is_ok_and(|is_saved| is_saved));
+        cluster.stop_process(3);
+        if is_put_back {
+            fs::remove_dir_all(cluster.folder(3)).unwrap();
+            copy_folder(copy.path(), &cluster.folder(3));
+        }
+        cluster.try_start(3).unwrap();
+        assert_eq!(cluster.folder(3).join("complete").exists(), !is_put_back);
+        assert_eq!(hand().into_result().ok(), Some(!is_put_back));
+    }
+}
+
+#[test]
+fn only_an_upgraded_map_has_a_recorder_without_data_and_none_gives_it_a_shard() {
+    let mut map = Cluster::stopped(4, 4, |_| {}).map;
+    map.servers[3].recorder_only = true;
+    assert!(map.check().unwrap_err().to_string().contains("s3 has shards"));
+    map.caches = vec![oncue_cache::CacheEntry::spread("a", &map.servers, 8)];
+    assert_eq!(map.replica_counts(), [8, 8, 8, 0]);
+    assert!(oncue_fleet::edits::drain(&mut map.clone(), "s0").is_err());
+    map.servers[3].state = ServerState::Draining;
+    let again = oncue_cache::ServerEntry::new("s3", map.servers[3].address);
+    oncue_fleet::edits::add(&mut map, &again).unwrap();
+    assert!(map.has_recorder_quorum() && map.servers[3].recorder_only);
+    map.format = Some(12);
+    assert!(map.check().unwrap_err().to_string().contains("oncue cluster upgrade"));
+}
