@@ -48,7 +48,10 @@ impl Story {
     }
 
     fn begin_with(flags: &[&str], value: &str) -> Self {
-        let folder = Scratch::new().unwrap();
+        Self::begin_in(Scratch::new().unwrap(), flags, value)
+    }
+
+    fn begin_in(folder: Scratch, flags: &[&str], value: &str) -> Self {
         let mut story = Self::of(Cluster::start(folder.path(), flags), folder);
         story.save("k", value);
         // A replica that is ready after a restart has flushed all that came before.

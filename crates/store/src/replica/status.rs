@@ -1,5 +1,7 @@
 //! How a replica is doing, and what stands in its way.
 
+use serde::{Deserialize, Serialize};
+
 use super::recovery_election::is_in_doubt;
 use super::{Disk, Replica, raft_id};
 use crate::{Epoch, Roster, Time};
@@ -65,8 +67,8 @@ impl Status {
     }
 }
 
-/// What keeps a replica from reads or writes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What keeps a replica from reads or writes. It is sent to operators, so add variants at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Problem {
     /// It is to take over a rank, and is filled before the shard agrees.
     Joining,
@@ -90,8 +92,8 @@ pub enum Problem {
     /// It or a peer has just started, and the replicas of these ranks, which would know if
     /// the shard had gone on without them, have not answered.
     Unconfirmed(Vec<usize>),
-    /// It hears neither the replicas of these ranks, nor anyone else who would know if an operator
-    /// had trusted one of them.
+    /// The replicas of these ranks are silent or do not save, and it hears too few outsiders, who
+    /// would know if an operator had trusted one of them.
     Unwarranted(Vec<usize>),
     /// Too few are trusted, and it or a peer cannot tell that the shard is still here until its map
     /// is confirmed.
@@ -224,8 +226,8 @@ impl Replica {
             Some(Problem::BehindRecord)
         } else if !ready && self.is_peer_unconfirmed(&attendance) {
             Some(Problem::Unconfirmed(absent.collect()))
-        } else if !ready && attendance.len() < self.settings.replicas && self.lacks_warrant() {
-            Some(Problem::Unwarranted(absent.collect()))
+        } else if !ready && !self.ranks_that_give_no_warrant(&attendance).is_empty() {
+            Some(Problem::Unwarranted(self.ranks_that_give_no_warrant(&attendance)))
         } else if self.are_snapshots_behind() {
             Some(Problem::SnapshotsBehind)
         } else if !ready && self.is_shard_too_large() {

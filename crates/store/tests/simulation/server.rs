@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use oncue_store::{
-    Change, Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster, Save,
-    Settings, Snapshot, Table, Time, View, decode, encode,
+    Change, Epoch, HostClocks, Latest, Limits, Member, Move, Output, Receipts, Replica, Roster,
+    Save, Settings, Snapshot, Table, Time, View, WarrantNeed, decode, encode,
 };
 use rand::prelude::*;
 
@@ -44,6 +44,11 @@ pub(crate) struct Server {
     pub(crate) map: Map,
     /// The one that its map names.
     pub(crate) epoch: Epoch,
+    /// Likewise.
+    pub(crate) format: u32,
+    /// The latest that an operator has handed to the server, and that it has saved.
+    pub(crate) handed_epoch: Epoch,
+    pub(crate) warrant_need: WarrantNeed,
     /// The next start can prove that the disk is as the last process left it.
     pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
@@ -82,6 +87,9 @@ impl Server {
             member: roster.members[rank],
             map: (roster, None),
             epoch: Epoch::default(),
+            format: 13,
+            handed_epoch: Epoch::default(),
+            warrant_need: WarrantNeed::default(),
             has_proof: false,
             process: None,
             disk,
@@ -112,9 +120,15 @@ impl Server {
     pub(crate) fn take_map(&mut self, map: Map) {
         self.map = map;
         if let Some(Process { replica, .. }) = &mut self.process {
+            replica.set_format(self.format);
             replica.handle_map(map.0, map.1);
             replica.handle_epoch(self.epoch);
         }
+    }
+
+    pub(crate) fn need_warrants(&mut self, need: WarrantNeed) {
+        self.warrant_need = need;
+        self.process.iter_mut().for_each(|it| it.replica.set_warrant_need(need));
     }
 
     pub(crate) fn start(&mut self, now: Time, random: &mut StdRng) {
@@ -131,6 +145,8 @@ impl Server {
         let mut replica =
             Replica::new(self.disk.recover(settings), random.random(), now + self.clock_offset);
         replica.set_quota(self.quota_bytes.unwrap_or(u64::MAX));
+        replica.set_warrant_need(self.warrant_need);
+        replica.hear_of(Latest { epoch: self.handed_epoch, ..Latest::default() });
         let (inbox, unflushed) = Default::default();
         let receipts = Receipts::new(boot);
         self.process =

@@ -24,7 +24,7 @@ const CAPACITY: Capacity = Capacity {
     is_stopping: false,
     is_reserved: false,
     saved_map_digest: None,
-    newest_format: 12,
+    newest_format: 13,
 };
 
 struct Fleet {
@@ -111,6 +111,7 @@ impl Fleet {
                         latest_epoch: oncue_cache::Epoch::FIRST,
                         is_map_founded: true,
                         needs_operator: false,
+                        state: Default::default(),
                         has_diverged: self.have_diverged
                             && self.unready.contains_key(&name(server)),
                         log_end: (1, 1),
