@@ -1,10 +1,12 @@
 //! What becomes of `noreply` writes that have reached the gateway, and have not started.
 
+mod failed_reads;
+
 use std::io::Write as _;
 
 use bytes::Bytes;
 use oncue::Outcome;
-use oncue_cache::{Reply, Timing, Write, shard_of};
+use oncue_cache::{Portion, Reply, Timing, Write, shard_of};
 use oncue_sync::plain::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
@@ -19,7 +21,7 @@ use crate::memory::{Account, Charge};
 
 const MS: Duration = Duration::from_millis(1);
 
-/// A write to it is given up at once.
+/// A write to it is given up at once, and a read of it fails.
 const FAILING_KEY: &str = "failing";
 
 /// A write to it is not stored, which even a quiet one reports.
@@ -63,8 +65,13 @@ impl Store for Recorder {
         Self { timing: Some(timing), ..self.clone() }
     }
 
-    fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
-        Box::pin(futures_lite::stream::pending())
+    fn read_by(&self, _: Time, keys: Vec<Bytes>) -> Portions {
+        let portion = |(index, key)| {
+            let miss = Outcome::Response(Ok(vec![None]));
+            let outcome = if key == FAILING_KEY { Outcome::Timeout } else { miss };
+            Portion { indexes: vec![index], outcome }
+        };
+        Box::pin(futures_lite::stream::iter(keys.into_iter().enumerate().map(portion)))
     }
 }
 
@@ -75,9 +82,13 @@ struct Rig {
 
 impl Rig {
     fn new(tls: Option<TlsAcceptor>) -> Self {
+        Self::with(|shared| Shared { tls, ..shared })
+    }
+
+    fn with(change: impl FnOnce(Shared) -> Shared) -> Self {
         let (store, limits) =
             (Recorder::default(), Limits { timeout: 2000 * MS, ..Limits::default() });
-        Self { shared: Arc::new(Shared { tls, ..Shared::new(limits, store.clone()) }), store }
+        Self { shared: Arc::new(change(Shared::new(limits, store.clone()))), store }
     }
 
     async fn connect(&self) -> (TcpStream, JoinHandle<io::Result<()>>) {
@@ -231,7 +242,7 @@ async fn a_value_that_lies_unread_lives_for_the_touch_that_was_sent_in_time() {
     let (filler, touch) = (set(0, 0).repeat(20), format!("touch {} 600 noreply\r\n", key(1)));
     send(&mut client, format!("{filler}{}{filler}{touch}", set(1, 1))).await;
     sleep(1500 * MS).await;
-    let freed_at = oncue::now();
+    let freed_at = clock::now();
     drop(others);
     rig.await_writes(50).await;
     // The store has not seen the touch when it takes the wait from the value's second.
@@ -251,7 +262,7 @@ async fn a_time_to_live_counts_from_when_its_write_came_to_a_socket_that_is_left
         for _ in 0..6 {
             sleep(60 * MS).await;
         }
-        sent_at.push(oncue::now());
+        sent_at.push(clock::now());
         send(&mut client, set(1, seconds)).await;
     }
     drop((client, others));
@@ -273,7 +284,7 @@ async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_sho
     let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
     let requests = set(0, 0).repeat(30) + &set(1, 4) + "quit\r\n";
     client.write_all(requests.as_bytes()).await.unwrap();
-    let (stream, store, now) = (socket::in_memory(stream), rig.store.clone(), oncue::now());
+    let (stream, store, now) = (socket::in_memory(stream), rig.store.clone(), clock::now());
     let served = Connection::serve(stream, now, store, &rig.shared, Progress::default());
     let recovery = async {
         sleep(1000 * MS).await;
@@ -286,7 +297,7 @@ async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_sho
 
 #[tokio::test]
 async fn a_reset_counts_against_a_stop_though_a_reply_meets_it_first() {
-    // Only the replies to quiet writes are withheld.
+    // Quiet writes that wait have no replies of their own.
     let cases = ["", "verbosity 1\r\n"].map(|first| [(first, true), (first, false)]);
     for (first, is_reset) in cases.concat() {
         let rig = Rig::new(None);
@@ -313,7 +324,7 @@ async fn a_stop_sends_no_close_notify_to_a_client_that_may_have_closed_behind_qu
         let requests = quiet_set(1, 1) + if is_fenced { "mn\r\n" } else { "" };
         client.write_all(requests.as_bytes()).await.unwrap();
         rig.await_writes(1).await;
-        rig.shared.stopping_since.get_or_init(oncue::now);
+        rig.shared.stopping_since.get_or_init(clock::now);
         let end = client.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind());
         assert_eq!(end, if is_fenced { Ok(4) } else { Err(io::ErrorKind::UnexpectedEof) });
     }
@@ -334,8 +345,7 @@ async fn a_client_that_closes_before_any_reply_loses_no_quiet_write() {
 }
 
 #[tokio::test]
-#[ignore = "known bug: a-late-reply-resets-a-closed-client"]
-async fn a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_replies() {
+async fn a_closed_client_loses_no_quiet_write_though_memory_is_short() {
     let rig = Rig::new(None);
     let (mut client, served, others) = rig.connect_without_room().await;
     let mut hoard = Charge::new(&Account::new(Arc::clone(&rig.shared.pool)));
@@ -348,23 +358,45 @@ async fn a_closed_client_loses_no_quiet_write_though_there_is_no_room_for_its_re
 }
 
 #[tokio::test]
-async fn a_client_that_reads_gets_every_withheld_reply_in_order() {
-    for (fence, last, ends) in [("mn\r\n", "MN\r\n", false), ("", "", true), ("", "", false)] {
-        let rig = Rig::new(None);
-        let _stalled = Share::new(&rig.shared.background).admit(0, 0, Time::ZERO);
-        let mut client = rig.connect().await.0;
-        // An error does not name its request, so a reply that does follows each.
-        let pair = |number| format!("{}ms {TAKEN_KEY} 1 q ME O{number}\r\nv\r\n", quiet_set(0, 1));
-        send(&mut client, String::from_iter((0..4000).map(pair)) + fence).await;
-        if ends {
-            client.shutdown().await.unwrap();
-        }
-        let pair = |number| format!("SERVER_ERROR timeout\r\nNS O{number}\r\n");
-        let expected = String::from_iter((0..4000).map(pair)) + last;
-        let mut replies = vec![0; expected.len()];
-        timeout(20_000 * MS, client.read_exact(&mut replies)).await.unwrap().unwrap();
-        assert!(replies == expected.as_bytes());
+async fn quiet_writes_that_wait_get_no_reply_and_the_results_of_others_come_in_order() {
+    let rig = Rig::new(None);
+    let _stalled = Share::new(&rig.shared.background).admit(0, 0, Time::ZERO);
+    let mut client = rig.connect().await.0;
+    let pair = |number| format!("{}ms {TAKEN_KEY} 1 q ME O{number}\r\nv\r\n", quiet_set(0, 1));
+    let (mut input, mut output) = client.split();
+    let (requests, mut replies) =
+        (String::from_iter((0..4000).map(pair)) + "mn\r\n", String::new());
+    tokio::try_join!(output.write_all(requests.as_bytes()), input.read_to_string(&mut replies))
+        .unwrap();
+    assert!(
+        replies == String::from_iter((0..4000).map(|it| format!("NS O{it}\r\n"))),
+        "{replies:.99}"
+    );
+}
+
+#[tokio::test]
+async fn no_reply_passes_for_the_success_of_a_quiet_write_that_waits() {
+    let stored = "STORED\r\n";
+    let (meta, classic) = (quiet_set(1, 1).replace(" q", ""), set(1, 0).replace(" noreply", ""));
+    for (waiting, awaited, expected) in [
+        (quiet_set(0, 1), &meta, "SERVER_ERROR timeout\r\nHD\r\n".to_owned()),
+        (quiet_set(0, 1), &classic, format!("SERVER_ERROR timeout\r\n{stored}")),
+        // No client takes a later reply for the outcome of this one.
+        (set(0, 0), &classic, stored.repeat(2)),
+    ] {
+        let (mut client, mut replies) = (Rig::new(None).connect().await.0, String::new());
+        send(&mut client, waiting + &awaited.repeat(2) + "quit\r\n").await;
+        client.read_to_string(&mut replies).await.unwrap();
+        assert_eq!(replies, expected);
     }
+}
+
+#[tokio::test]
+async fn a_quiet_write_whose_result_comes_too_late_to_be_told_ends_its_connection() {
+    let (mut client, mut replies) = (Rig::new(None).connect().await.0, String::new());
+    send(&mut client, format!("ms {SLOW_KEY} 1 q ME\r\nv\r\n")).await;
+    client.read_to_string(&mut replies).await.unwrap();
+    assert_eq!(replies, "");
 }
 
 #[tokio::test]
@@ -389,7 +421,7 @@ async fn quiet_tls_writes_that_begin_after_a_hang_up_are_taken_or_fail() {
     let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
     client.write_all((quiet_set(1, 1) + "mn\r\n").as_bytes()).await.unwrap();
     client.read_exact(&mut [0; 4]).await.unwrap();
-    rig.shared.stopping_since.get_or_init(oncue::now);
+    rig.shared.stopping_since.get_or_init(clock::now);
     client.get_ref().0.peek(&mut [0]).await.unwrap();
     let load = quiet_set(0, 1).repeat(30) + &quiet_set(1, 1000).repeat(300);
     let is_sent = client.write_all(load.as_bytes()).await.and(client.flush().await).is_ok();
@@ -406,20 +438,10 @@ async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
     send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(20))).await;
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     sleep(4000 * MS).await;
-    rig.shared.stopping_since.get_or_init(oncue::now);
+    rig.shared.stopping_since.get_or_init(clock::now);
     drop(others);
     timeout(7000 * MS, served).await.expect("it waits twice as long again").unwrap().unwrap();
     assert_eq!((rig.store.started.lock().len(), rig.shared.cut_short.load(Relaxed)), (28, 0));
-}
-
-#[test]
-fn withheld_replies_leave_a_small_pool_room_for_requests() {
-    let account = Account::new(Pool::new(1 << 20));
-    let mut socket = socket::Socket::new(socket::in_memory(tokio::io::empty()), &account);
-    for (bytes, fits) in [(4 << 10, true), (256 << 10, false)] {
-        socket.output = vec![0; bytes];
-        assert_eq!(socket.can_keep_output(), fits);
-    }
 }
 
 /// The window is shut for 2 s after a hang-up, and the last write comes this long after it opens.
@@ -452,34 +474,10 @@ async fn a_write_is_taken_after_a_hang_up_however_long_its_path_was_down() {
 }
 
 #[tokio::test]
-async fn no_reply_leaves_while_a_little_of_a_long_quiet_pipeline_lies_unread() {
-    let rig = Rig::new(None);
-    let mut client = rig.connect().await.0;
-    let load = quiet_set(0, 1).repeat(300);
-    send(&mut client, format!("ms {TAKEN_KEY} 1 q ME\r\nv\r\n{load}")).await;
-    if timeout(1500 * MS, client.peek(&mut [0])).await.is_ok() {
-        assert_eq!(rig.store.started.lock().len(), 301);
-    }
-}
-
-#[tokio::test]
-async fn withheld_replies_do_not_make_the_next_pipeline_a_long_one() {
-    let Rig { shared, store } = Rig::new(None);
-    let account = Account::new(Arc::clone(&shared.pool));
-    let (mut pipeline, now) = (pipeline::Pipeline::new(store, &shared, &account), oncue::now());
-    for _ in 0..2 {
-        pipeline.note_read(20 << 10, now);
-        assert!(!pipeline.is_long());
-        pipeline.note_drained(true, now);
-    }
-    assert!(pipeline.is_long_with_withheld());
-}
-
-#[tokio::test]
 async fn a_stop_does_not_count_its_own_waits_for_room_against_a_client() {
     let rig = Rig::new(None);
     let (mut client, served, mut others) = rig.connect_without_room().await;
-    rig.shared.stopping_since.get_or_init(oncue::now);
+    rig.shared.stopping_since.get_or_init(clock::now);
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     for round in 1..=15 {
         send(&mut client, set(0, 0).repeat(20)).await;
