@@ -2,6 +2,8 @@
 //!
 //! With one shard, that is on s0, s1 and s2, and s3 records it.
 
+use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::time::Instant;
 
@@ -13,7 +15,7 @@ use oncue_testing::{Need, require, wait_until};
 
 use super::recorded::{BEHIND, ONE_SHARD, cut_power, leave_a_pair_with_a_full_etcd};
 use super::{STANDSTILL, Story, read};
-use crate::support::{Cluster, oncue, printed};
+use crate::support::{Cluster, SmallDisk, oncue, printed};
 
 impl Story {
     /// s2 and s3 are dead. The pair is copied, and offered writes once its last warrant is over.
@@ -73,6 +75,53 @@ fn an_etcd_that_goes_back_with_two_disks_loses_no_write() {
     let _etcds = (story.continue_etcd_elsewhere(), story.start_first_etcd());
     story.offer_unrecorded_writes();
     story.assert_old_disks_do_no_harm();
+}
+
+/// The third replica answers, but keeps no trace of the writes.
+#[test]
+fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    let folder = story.cluster.nodes.servers[2].data_dir.clone();
+    story.stop(2, SIGKILL);
+    let disk = SmallDisk(&folder);
+    disk.mount("size=200m,mode=700");
+    story.restart(2, Kept);
+    story.await_ready(2);
+    story.save("k", "first");
+    let mut ballast = File::create(folder.join("ballast")).unwrap();
+    wait_until("s2 saves nothing more", || {
+        io::copy(&mut io::repeat(0), &mut ballast).unwrap_err();
+        story.cluster.http(2, "/ready").contains("full")
+    });
+    // Until it has missed a write, it is as good a witness as any.
+    story.save("missed", "first");
+    story.stop(3, SIGKILL);
+    story.offer_unrecorded_writes();
+    story.stop(2, SIGKILL);
+    disk.mount("remount,size=400m");
+    story.assert_old_disks_do_no_harm();
+    story.stop(2, SIGKILL);
+}
+
+#[test]
+fn a_recorder_that_cannot_save_gives_no_warrant_even_after_a_restart() {
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    story.save_until_recorded_by(3, "first");
+    // No record can be saved while a folder has its name.
+    let obstacle = story.disk(3).path().join("records");
+    wait_until("no save is under way", || {
+        fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).is_ok()
+    });
+    story.save("k", "second");
+    story.stop(2, SIGKILL);
+    story.await_page(0, "it has no warrant");
+    story.restart(3, Kept);
+    story.assert_pair_has_stopped();
+    fs::remove_dir(&obstacle).unwrap();
+    story.assert_all_are_read();
 }
 
 fn begin_with_etcd() -> Option<Story> {
