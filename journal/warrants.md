@@ -1,5 +1,7 @@
 # Warrants
 
+From four upgraded servers, [a quorum of recorders](recorder-quorum.md) has replaced these rules.
+
 ## The problem
 
 An operator trusts a shard's third replica while the other two are frozen or cut off. If those then reach nobody, they acknowledge writes that are lost: [30 of 30](bugs/a-pair-that-reaches-nobody-serves-on.md) on real processes.

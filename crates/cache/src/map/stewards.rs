@@ -123,14 +123,14 @@ mod tests {
     }
 
     #[test]
-    fn the_loss_of_any_rack_leaves_every_shard_a_quorum_of_recorders() {
+    fn the_loss_of_any_rack_leaves_each_of_its_shards_a_quorum_of_recorders() {
         for (count, size) in [(3, 2), (3, 4), (3, 8), (4, 6), (5, 5), (25, 40)] {
             let map = racks(count, size);
             let (cache, warrantors) = (&map.caches[0], map.warrantors());
-            for (shard, rack) in (0..cache.shards.len()).cartesian_product(0..count) {
+            for (shard, rank) in (0..cache.shards.len()).cartesian_product(0..REPLICAS_MAX) {
                 let (recorders, quorum) = warrantors(&map.roster(cache, shard));
-                let lost = Some(format!("rack{rack}"));
-                assert!(recorders.iter().filter(|it| it.domain != lost).count() >= quorum);
+                let lost = &map.servers[cache.shards[shard][rank]].domain;
+                assert!(recorders.iter().filter(|it| it.domain != *lost).count() >= quorum);
             }
         }
     }

@@ -13,7 +13,6 @@ use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
 use super::inbox::Input;
 use super::recorder::record_of;
 use super::shared::Shared;
-use super::status;
 use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
 
 /// What a server that starts says of the shards that it holds.
@@ -32,9 +31,8 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let records = shared.records.load();
     let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
-        let slot = shared.slot(shared.find(shard_id)?);
-        let latest = shared.vouching.lock().latest(shard_id, slot.latest());
-        let own = records.of_shard(shard_id, latest, slot.is_held() && status::is_member(&slot));
+        let latest = shared.slot(shared.find(shard_id)?).latest();
+        let (_, own) = record_of(shared, &records, (shard_id, latest));
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
     });
@@ -60,11 +58,14 @@ pub(super) fn vouch(
     // The verdicts come first, or an epoch that made it sure could be missing from the news.
     let (map, records) = (shared.map.load(), shared.records.load());
     let is_disk_current = shared.roll_call.has_complete_copy_within(&map);
-    // No operator waits for a drained server to save an epoch.
-    let is_active = map.servers.iter().any(|it| it.name == shared.name && it.state.takes_shards());
+    // No operator waits for a drained server to save an epoch, or for one of the shard's own.
+    let own = map.servers.iter().find(|it| it.name == shared.name && it.state.takes_shards());
     let judge = |&(shard_id, _): &(u64, ShardRecord)| {
-        let slot = shared.find(shard_id).filter(|_| is_active).ok_or(Withheld::Unsure)?;
+        let (own, slot) = own.zip(shared.find(shard_id)).ok_or(Withheld::Unsure)?;
         let (_, known) = record_of(shared, &records, (shard_id, shared.slot(slot).latest()));
+        if known.latest.roster.members.iter().any(|it| it.server == own.id()) {
+            return Err(Withheld::Unsure);
+        }
         let shard = (shard_id, known.latest.epoch);
         shared.vouching.lock().judge(shard, asker, is_disk_current, crate::now())
     };

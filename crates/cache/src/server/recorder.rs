@@ -13,11 +13,12 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use oncue::Client;
-use oncue_store::{Epoch, Latest, RECORDS_REST_MAX, Withheld};
+use oncue_store::{Epoch, HandedEpochs, Latest, RECORDS_REST_MAX, Withheld};
 
 use super::disk::Disk;
 use super::records::Records;
 use super::shared::Shared;
+use super::status;
 use crate::admin::{self, Exchange, Exchanged, ShardRecord};
 use crate::{ServerEntry, ShardMap};
 
@@ -42,13 +43,19 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     let mut former = former_charges(&map, &shared.name, &records);
     // The servers that have answered since this one was drained.
     let mut shown = BTreeSet::new();
-    let mut calls = FuturesUnordered::new();
+    let (mut calls, mut handed) = (FuturesUnordered::new(), None);
     while !shared.is_stopping() {
         let started_at = Instant::now();
-        if !Arc::ptr_eq(&map, &shared.map.load()) {
+        let (is_new_map, now_handed) =
+            (!Arc::ptr_eq(&map, &shared.map.load()), shared.vouching.lock().begin_save().epochs);
+        if is_new_map {
             map = shared.map.load_full();
             duty = charges(&map, &shared.name);
             former = former_charges(&map, &shared.name, &records);
+        }
+        let is_settled = shared.map_has_handed_epochs.load(Ordering::Acquire) && !is_new_map;
+        if !is_settled || handed.as_ref() != Some(&now_handed) {
+            compare_with_map(shared, handed.insert(now_handed));
         }
         former.retain(|(server, _)| !shown.contains(&server.id()));
         let is_on_duty = !duty.is_empty();
@@ -82,8 +89,8 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             shared.records.store(Arc::new(records.clone()));
         }
         shared.vouching.lock().end_round(crate::now());
-        let mut charged = duty.iter().flat_map(|(_, shards)| shards);
-        if is_on_duty && charged.all(|&(id, _)| records.has(id)) {
+        let charged = duty.iter().flat_map(|(_, shards)| shards);
+        if charged.map(|&(id, _)| records.has(id)).min() == Some(true) {
             shared.has_lost_records.store(false, Ordering::Release);
         }
         if map.has_recorder_quorum() && !shared.roll_call.has_complete_copy() {
@@ -93,14 +100,25 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     }
 }
 
-/// All that this server knows of a shard that it does not hold.
+/// A server must not agree with another's map while that lacks an epoch which it was handed.
+fn compare_with_map(shared: &Shared, handed: &HandedEpochs) {
+    let is_in_map = |(&shard_id, &epoch): (&u64, &Epoch)| {
+        let in_map = shared.slots.with_shard(shard_id, |slot| slot.in_map.load().epoch);
+        in_map.is_none_or(|it| epoch <= it || epoch.is_foreign_to(it))
+    };
+    shared.map_has_handed_epochs.store(handed.iter().all(is_in_map), Ordering::Release);
+}
+
+/// All that this server tells of a shard, of which its map or its replica knows the `latest`.
 pub(super) fn record_of(
     shared: &Shared,
     records: &Records,
-    (id, in_map): (u64, Latest),
+    (id, latest): (u64, Latest),
 ) -> (u64, ShardRecord) {
-    let latest = shared.vouching.lock().latest(id, in_map);
-    (id, records.of_shard(id, latest, false))
+    let latest = shared.vouching.lock().latest(id, latest);
+    // A newcomer becomes a member before the map says so.
+    let is_member = shared.slots.held(id).is_some_and(|slot| status::is_member(&slot));
+    (id, records.of_shard(id, latest, is_member))
 }
 
 /// Whether an answer has no later epoch or roster of a shard than the question had. No map names
@@ -229,7 +247,7 @@ fn former_charges(map: &ShardMap, name: &str, records: &Records) -> Vec<Charge> 
 }
 
 /// The shards that `own` does not hold, and that it `covers` by their id and one of their holders.
-/// It records none that is moving to it, but it calls their servers, since they need its warrants.
+/// One that is moving to it is among them, since that may need its warrants.
 fn charges_among(map: &ShardMap, own: usize, covers: impl Fn(u64, usize) -> bool) -> Vec<Charge> {
     let mut by_server = BTreeMap::<usize, Vec<_>>::new();
     for cache in &map.caches {
@@ -238,10 +256,9 @@ fn charges_among(map: &ShardMap, own: usize, covers: impl Fn(u64, usize) -> bool
             let id = map.shard_id(cache, shard);
             let is_covered = holders.clone().any(|&it| covers(id, it));
             if is_covered && !members.contains(&own) {
-                let is_coming = holders.clone().any(|&it| it == own);
-                let known = (!is_coming).then(|| (id, map.latest(cache, shard)));
+                let known = (id, map.latest(cache, shard));
                 let others = holders.filter(|&&it| it != own);
-                others.for_each(|&server| by_server.entry(server).or_default().extend(known));
+                others.for_each(|&server| by_server.entry(server).or_default().push(known));
             }
         }
     }

@@ -46,6 +46,8 @@ pub(super) struct Shared {
     /// The data folder still says so.
     pub(super) is_loss_noted: AtomicBool,
     pub(super) vouching: Mutex<Vouching>,
+    /// As of the recorder's last round.
+    pub(super) map_has_handed_epochs: AtomicBool,
     /// Of the reports that this process has made to recorders.
     pub(super) receipts: Mutex<Receipts>,
     pub(super) inquiry: Mutex<Inquiry>,
@@ -95,6 +97,7 @@ impl Shared {
             is_loss_noted: AtomicBool::new(false),
             receipts: Receipts::new(crate::unique::unique()).into(),
             vouching: Mutex::default(),
+            map_has_handed_epochs: AtomicBool::new(false),
             inquiry: Mutex::default(),
             refusals: Mutex::default(),
             rebuffs: Mutex::default(),

@@ -111,6 +111,11 @@ impl Slots {
         }))
     }
 
+    /// The slot of the shard with this id, if it has a replica here.
+    pub(super) fn held(&self, id: u64) -> Option<Arc<Slot>> {
+        self.kept.load().by_id.get(&id).filter(|slot| slot.is_held()).cloned()
+    }
+
     /// In the map's order.
     pub(super) fn held_slots(&self) -> impl Iterator<Item = Arc<Slot>> + use<> {
         let kept = self.kept.load();

@@ -2,11 +2,10 @@
 
 use std::fs;
 
-use futures_lite::future::block_on;
 use oncue_cache::{Problem, ReplicaState, ServerState, WARRANT_WAIT, Write, admin};
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, write};
+use crate::harness::{Cluster, insist, write};
 
 /// The only shard is on s0, s1 and s2, and the others only record.
 fn beside_recorders(count: usize) -> Cluster {
@@ -40,6 +39,7 @@ fn a_server_without_data_gives_warrants_after_a_restart_but_not_after_a_reboot()
     cluster.try_start(3).unwrap();
     await_stop(&cluster, "s3 has not heard all of the shard's servers");
     cluster.start_all();
+    wait_until("s3 has caught up", || cluster.reasons_not_to_stop(2).is_empty());
     cluster.stop(2);
     assert_serves_on(&cluster);
 }
@@ -96,8 +96,8 @@ fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspec
         let (map, client) = (cluster.map.clone(), cluster.client());
         let epochs = [(map.shard_id(&map.caches[0], 0), map.caches[0].epoch(0).next(1).unwrap())];
         let hand =
-            || block_on(admin::hand_epochs(&client, (&map.cluster, &map.servers[3]), &epochs));
-        wait_until("it is saved", || hand().into_result().is_ok_and(|is_saved| is_saved));
+            || insist(|| admin::hand_epochs(&client, (&map.cluster, &map.servers[3]), &epochs));
+        wait_until("it is saved", hand);
         cluster.stop_process(3);
         if is_put_back {
             fs::remove_dir_all(cluster.folder(3)).unwrap();
@@ -105,7 +105,7 @@ fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspec
         }
         cluster.try_start(3).unwrap();
         assert_eq!(cluster.folder(3).join("complete").exists(), !is_put_back);
-        assert_eq!(hand().into_result().ok(), Some(!is_put_back));
+        assert_eq!(hand(), !is_put_back);
     }
 }
 

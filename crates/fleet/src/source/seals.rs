@@ -15,7 +15,11 @@ impl MapSource {
     /// Those whose seals count. What a server without replicas knew is with three others by now.
     fn sealing_servers(&self) -> Vec<String> {
         let map = self.latest();
-        if map.warrant_need() == WarrantNeed::Always {
+        let needs_recorders = match map.has_format_13() {
+            true => map.has_recorder_quorum(),
+            false => map.warrant_need() == WarrantNeed::Always,
+        };
+        if needs_recorders {
             return Vec::new();
         }
         let servers = map.servers.iter().zip(map.replica_counts());

@@ -1,6 +1,7 @@
 //! What a server answers to another's roll call.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use oncue_store::Epoch;
 
@@ -16,7 +17,7 @@ impl Question {
         move || {
             let current = examined.filter(|it| Arc::ptr_eq(&it.map, &shared.map.load()));
             let copy = current.map(|it| CopyStatus {
-                digest: (!shared.held_slots().any(is_ahead_of_map)).then_some(it.digest),
+                digest: (!knows_more_than_map(shared)).then_some(it.digest),
                 is_complete: it.saved.is_complete,
             });
             // A core waits for no lock, and the asker calls again.
@@ -24,6 +25,11 @@ impl Question {
             Answer { copy: copy.unwrap_or_default(), relayed: self.ticket.and_then(relay) }
         }
     }
+}
+
+fn knows_more_than_map(shared: &Shared) -> bool {
+    !shared.map_has_handed_epochs.load(Ordering::Acquire)
+        || shared.held_slots().any(is_ahead_of_map)
 }
 
 /// No map names [`Epoch::FIRST`], which is that of an imported shard, nor those that a volatile
