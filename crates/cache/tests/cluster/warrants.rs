@@ -23,9 +23,12 @@ fn assert_serves_on(cluster: &Cluster) {
 }
 
 fn await_stop(cluster: &Cluster, reason: &str) {
-    cluster.await_problem(0, reason);
-    let state = cluster.server(0).status().remove(0).state;
-    assert_eq!(state, ReplicaState::Hindered(Problem::Unwarranted(vec![2])));
+    wait_until(reason, || {
+        cluster.server(0).status().into_iter().any(|it| {
+            it.state == ReplicaState::Hindered(Problem::Unwarranted(vec![2]))
+                && it.problem.is_some_and(|problem| problem.contains(reason))
+        })
+    });
 }
 
 #[test]
