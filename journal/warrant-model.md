@@ -2,7 +2,7 @@
 
 ## The problem
 
-From four servers, [a warrant](warrants.md) comes only from a shard's own replicas and its recorders. That rule had only been argued, every earlier change to these guards had holes, and the other models have no clocks.
+From four servers, [a warrant](warrants.md) comes only from a shard's own replicas and [its recorders](recorder-quorum.md). That rule had only been argued, every earlier change to these guards had holes, and the other models have no clocks.
 
 ## The model
 
@@ -36,6 +36,8 @@ Each line is a weaker rule that the test must still refute. The first group was 
 | A replica without a warrant answers a round, but names no entry. | A link that comes and goes lets it serve unrecorded, 3 s at a time. | It names its entry. Not counting its answer would stop it for good. |
 
 The second group shows that each remaining part is needed: warrants from etcd, counting from the answer, a wait that forgets followers' reads, an epoch or a report that is only in memory, no rounds, and one recorder where an election passes over one.
+
+The fourth line was found by reading the first code against the model, which had only outsiders for recorders. `a_recorder_on_a_bad_disk_lets_no_overruled_pair_go_on` then showed it on real processes.
 
 ## Wrong guesses
 

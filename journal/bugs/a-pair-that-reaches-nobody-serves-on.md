@@ -9,7 +9,7 @@ They also do so for a round trip after a partition ends. A pair that woke beside
 
 **What was tried.** [The pair now stops](a-replaced-pair-is-never-told.md) as soon as it reaches its third or a recorder. Next it needed [a warrant](../warrants.md) from its third, a recorder or etcd, which `trust` waits out. That took etcd and four servers, and [rested on etcd](a-restored-etcd-warrants-an-overruled-pair.md).
 
-**Fix, from four servers.** In format 13 only the third replica and the recorders give warrants, wherever the map lives. `trust` has every active server save the epoch, and then waits 4.2 s. [The model](../warrant-model.md) checks that with one bad disk and one restore of the map.
+**Fix, from four servers.** In format 13 only the third replica and [the recorders](../recorder-quorum.md) give warrants, wherever the map lives. `trust` has every active server save the epoch, and then waits 4.2 s. [The model](../warrant-model.md) checks that with one bad disk and one restore of the map.
 
 ## What no rule can mend
 
@@ -42,7 +42,7 @@ A rule exists for each of these, so they stay a known issue.
 | it was replaced from copies of its disks, for up to 4 s, or for as long as a recorder with the old addresses reaches it | Fence a change of address as `trust` does. | A command and a wait where an edit is enough now. |
 | its own map has under four active servers or format 12, because it was cut off before that changed, or reads such a map later | Have the change wait for every replica, and never lower the need. | No cluster could grow, upgrade or shrink beside a dead server. |
 | its monotonic clock stood still while it was frozen, for the rest of its warrant | Ask a recorder for each read and write. | A round trip more for each. |
-| a recorder loses its disk while the trusted replica is being drained or has lost its own, or `trust` ran on a restored map that lacks a server | A rebooted recorder gives no warrant until an operator says so. | An operator after each reboot. |
+| both the trusted replica and a recorder lose their disks, or `trust` ran on a restored map that lacks a server | A rebooted recorder gives no warrant until an operator says so. | An operator after each reboot. |
 
 **What an operator can do.** Run four servers, of which one may hold no data. Make sure that servers are off before you replace them from copies, or drain them as dead.
 

@@ -110,14 +110,17 @@ fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
 fn a_recorder_that_cannot_save_gives_no_warrant_even_after_a_restart() {
     let mut story = Story::begin_with(&ONE_SHARD, "first");
     story.save_until_recorded_by(3, "first");
-    // No record can be saved while a folder has its name.
-    let obstacle = story.disk(3).path().join("records");
+    // No record can be saved while a folder has the name of its draft, and the last one stays.
+    let obstacle = story.disk(3).path().join("records.new");
     wait_until("no save is under way", || {
         fs::remove_file(&obstacle).and_then(|()| fs::create_dir(&obstacle)).is_ok()
     });
     story.save("k", "second");
     story.stop(2, SIGKILL);
     story.await_page(0, "it has no warrant");
+    // The other replica may have asked later, and each answers for a moment after its warrant.
+    std::thread::sleep(WARRANT_WAIT);
+    story.assert_stands_still_for(story.cluster.connect(0));
     story.restart(3, Kept);
     story.assert_pair_has_stopped();
     fs::remove_dir(&obstacle).unwrap();
