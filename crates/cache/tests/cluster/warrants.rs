@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use futures_lite::future::block_on;
 use oncue_cache::{Problem, ReplicaState, ServerState, WARRANT_WAIT, Write, admin};
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, insist, write};
+use crate::harness::{Cluster, write};
 
 /// The only shard is on s0, s1 and s2, and the others only record.
 fn beside_recorders(count: usize) -> Cluster {
@@ -98,8 +99,12 @@ fn a_handed_epoch_outlasts_a_restart_and_makes_older_copies_of_the_folder_suspec
         cluster.try_start(3).unwrap();
         let (map, client) = (cluster.map.clone(), cluster.client());
         let epochs = [(map.shard_id(&map.caches[0], 0), map.caches[0].epoch(0).next(1).unwrap())];
-        let hand =
-            || insist(|| admin::hand_epochs(&client, (&map.cluster, &map.servers[3]), &epochs));
+        let hand = || {
+            // The first write to a host that has restarted ends with no answer.
+            let call = || admin::hand_epochs(&client, (&map.cluster, &map.servers[3]), &epochs);
+            let answers = std::iter::repeat_with(|| block_on(call()).into_result());
+            answers.take(10).find_map(Result::ok).expect("it answers")
+        };
         wait_until("it is saved", hand);
         cluster.stop_process(3);
         if is_put_back {
