@@ -4,15 +4,16 @@
 //! Even the map's home may have been set back. But each of those is a fact, so one server's word is
 //! enough. A server that starts begins the exchange, and so does a steward in each round.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use oncue::Failure;
-use oncue_store::Checkpoint;
+use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
 
 use super::inbox::Input;
+use super::recorder::record_of;
 use super::shared::Shared;
-use super::status;
-use crate::admin::{Exchange, Exchanged, ShardRecord};
+use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
 
 /// What a server that starts says of the shards that it holds.
 pub(super) fn own(shared: &Shared) -> Exchange {
@@ -30,9 +31,8 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let records = shared.records.load();
     let lost_records = shards.iter().map(|it| it.0).filter(|&id| has_lost && !records.has(id));
     let news = shards.iter().filter_map(|&(shard_id, theirs)| {
-        let slot = shared.slot(shared.find(shard_id)?);
-        let own =
-            records.of_shard(shard_id, slot.latest(), slot.is_held() && status::is_member(&slot));
+        let latest = shared.slot(shared.find(shard_id)?).latest();
+        let (_, own) = record_of(shared, &records, (shard_id, latest));
         let is_news = own.latest.is_news_to(theirs.latest) || own.committed > theirs.committed;
         is_news.then_some((shard_id, own))
     });
@@ -50,12 +50,49 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     })
 }
 
+/// The same for a server that asks for warrants.
+pub(super) fn vouch(
+    shared: &Shared,
+    (asker, shards): (u32, Vec<(u64, ShardRecord)>),
+) -> Result<Vouched, Failure> {
+    // The verdicts come first, or an epoch that made it sure could be missing from the news.
+    let (map, records) = (shared.map.load(), shared.records.load());
+    let is_disk_current = shared.roll_call.has_complete_copy_within(&map);
+    // No operator waits for a drained server to save an epoch, or for one of the shard's own.
+    let own = map.servers.iter().find(|it| it.name == shared.name && it.state.takes_shards());
+    let judge = |&(shard_id, _): &(u64, ShardRecord)| {
+        let (own, slot) = own.zip(shared.find(shard_id)).ok_or(Withheld::Unsure)?;
+        let (_, known) = record_of(shared, &records, (shard_id, shared.slot(slot).latest()));
+        if known.latest.roster.members.iter().any(|it| it.server == own.id()) {
+            return Err(Withheld::Unsure);
+        }
+        let shard = (shard_id, known.latest.epoch);
+        shared.vouching.lock().judge(shard, asker, is_disk_current, crate::now())
+    };
+    let verdicts = shards.iter().map(judge).collect();
+    Ok(Vouched { news: answer(shared, Exchange { shards, ..Exchange::default() })?.news, verdicts })
+}
+
+/// Takes an operator's new epochs. Returns whether the disk has them.
+///
+/// The newcomer of a move that the epoch cancels has a replica, whose word would be a peer's.
+pub(super) fn take_epochs(shared: &Shared, epochs: &[(u64, Epoch)]) -> Result<bool, Failure> {
+    let mut are_saved = true;
+    for &(shard_id, epoch) in epochs {
+        are_saved &= shared.vouching.lock().take_epoch(shard_id, epoch);
+        if let Some(slot) = shared.find(shard_id) {
+            shared.submit(Input::Latest { slot, latest: Latest { epoch, ..Latest::default() } })?;
+        }
+    }
+    Ok(are_saved)
+}
+
 /// Gives the replicas the news that another server has answered with.
 pub(super) fn take(shared: &Shared, news: &[(u64, ShardRecord)]) -> Result<(), Failure> {
     check(shared, news, false).map(drop)
 }
 
-/// Returns the last entry of each replica that is ready, and whose log continues the record. Such a
+/// Returns the last entry of each replica that is ready but for a warrant, and whose log continues the record. Such a
 /// replica is not disturbed. The engine is told of any other record, and judges it.
 fn check(
     shared: &Shared,
@@ -78,7 +115,11 @@ fn check(
         }
         // In this order: a view is published before the time that allows it to be read.
         let (is_readable, view) = (slot.is_readable(), slot.view.load());
-        let view = view.as_ref().filter(|_| is_readable);
+        // Otherwise a pair could be recorded only after its warrant, and serve on if it never is.
+        let lacks_warrant = |it: &Arc<Status>| matches!(it.problem, Some(Problem::Unwarranted(_)));
+        let view = view
+            .as_ref()
+            .filter(|_| is_readable || slot.status.load().as_ref().is_some_and(lacks_warrant));
         match (
             view.filter(|it| committed.is_none_or(|at| it.continues(at, is_restored))),
             committed,
