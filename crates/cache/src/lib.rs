@@ -68,7 +68,7 @@ pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, opens_with_a_whole_log, snapshots};
-pub use server::{MapHook, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
+pub use server::{DiskStats, MapHook, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

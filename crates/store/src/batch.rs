@@ -114,7 +114,7 @@ pub fn respond<T>(
         }
         descriptions.push(match entry {
             // At this size it is asked for alone, and so is refused alone.
-            Some(_) if !is_lone && view.is_overdue(key, || now) => size(RESPONSE_BYTES_MAX + 1),
+            _ if !is_lone && view.is_overdue(key, || now) => size(RESPONSE_BYTES_MAX + 1),
             _ if is_hot && !is_fetch => Description { marks: 1, ..size(value.len()) },
             Some(entry) if fits => {
                 room -= value.len();

@@ -47,7 +47,7 @@ pub use replica::{
 };
 pub use request::{Answer, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
-pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
+pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, Unsure, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
 pub use usage::{Footprint, Usage};
 pub use write::{

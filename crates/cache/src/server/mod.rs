@@ -43,6 +43,7 @@ pub(crate) mod children;
 mod commit_watch;
 mod config;
 pub(crate) mod disk;
+mod disk_stats;
 mod driver;
 mod engine;
 mod exchange;
@@ -87,6 +88,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 pub use config::{MapHook, ReadHook, ServerConfig};
+pub use disk_stats::DiskStats;
 pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::prctl::set_thp_disable;
@@ -374,6 +376,17 @@ impl Server {
         oncue::Times {
             counts: std::array::from_fn(|bucket| each.iter().map(|it| it.counts[bucket]).sum()),
             sum_ns: each.iter().map(|it| it.sum_ns).fold(0, u64::wrapping_add),
+        }
+    }
+
+    /// How much room its disk has, and how fast that flushes.
+    pub fn disk_stats(&self) -> DiskStats {
+        DiskStats {
+            free_bytes: self.disk.free_bytes(),
+            size_bytes: self.disk.size_bytes(),
+            reserve_bytes: self.config.disk_reserve_bytes,
+            has_room: self.shared.disk_verdict.load().has_room && !self.shared.is_log_blocked(),
+            flush_times: *self.disk.flush_times.lock(),
         }
     }
 

@@ -13,7 +13,7 @@ use oncue::Messenger;
 use oncue_store::{Estate, Replica, Save, Snapshot, Table, View};
 
 use super::disk::Disk;
-use super::fatal::exit_if_disk_failed;
+use super::fatal::{exit_if_disk_failed, naming};
 use super::inbox::Order;
 use super::shared::Shared;
 use super::slot::Slot;
@@ -85,13 +85,16 @@ impl Worker {
                 }
             }
             let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
+            let started = Instant::now();
             if self.insist(|| self.disk.log.write(by_id.clone())).is_none()
                 || self.insist(|| self.disk.secure_end()).is_none()
             {
                 return;
             }
             let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
+            let took = started.elapsed();
             self.shared.order_all(saves.iter().map(saved));
+            self.disk.flush_times.lock().record(took);
             self.disk.fill_ahead();
         }
     }
@@ -107,7 +110,7 @@ impl Worker {
                     blocked_from_ns.store(u64::MAX, Ordering::Relaxed);
                     return Some(written);
                 }
-                Err(error) => error,
+                Err(error) => naming("a write", &self.disk.log_folder())(error),
             };
             exit_if_disk_failed(&error);
             if blocked_from_ns.swap(0, Ordering::Relaxed) != 0 {

@@ -132,7 +132,6 @@ fn lose_starts(cluster: &mut Cluster) {
 }
 
 #[test]
-#[ignore = "known bug: an-export-prints-a-refused-add"]
 fn a_refused_add_does_not_take_the_place_of_a_salvaged_value() {
     let mut cluster = filled(|_| {});
     let add = |key, bytes: &str| {

@@ -1,7 +1,8 @@
 //! `oncue shard export` and `oncue shard discard`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -9,22 +10,46 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use oncue_cache::{Export, Value};
 
-pub(super) fn run(path: &Path, cache: Option<&str>, memory_dir: &Path) -> Result<()> {
+pub(super) fn run(
+    path: &Path,
+    cache: Option<&str>,
+    memory_dir: &Path,
+    doubtful_path: Option<&Path>,
+) -> Result<()> {
     let mut export = Export::read_with_memory_dir(path, cache, memory_dir)?;
     let gaps = std::mem::take(&mut export.gaps);
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed()?;
-    let mut output = BufWriter::new(io::stdout().lock());
-    for (key, value) in export.into_values() {
-        output.write_all(&command(&key, &value, unix_time))?;
-    }
-    output.flush()?;
+    let advice = match doubtful_path {
+        Some(path) => {
+            let shown = path.display();
+            let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+            file.and_then(|file| {
+                print(export.doubtful_values(), &file).and_then(|()| file.sync_all())
+            })
+            .with_context(|| format!("cannot write {shown}; give --doubtful a new file"))?;
+            format!("are in {shown}")
+        }
+        None => "were left out; add --doubtful FILE to save them".into(),
+    };
+    let advice = (export.doubtful_values().next())
+        .map(|_| format!(". The doubtful values, which the cache may never have held, {advice}"));
+    print(export.into_values(), io::stdout().lock())?;
     ensure!(
         gaps.is_empty(),
-        "{}. All that could be read was printed, but keys may be missing or out of date. A write \
-         such as `add` may also count though it was refused, so compare it with the other copies",
-        gaps.join("; ")
+        "{}. The cache held what was printed, but keys may be missing, deleted or out of date, so \
+         compare it with the other copies{}",
+        gaps.join("; "),
+        advice.unwrap_or_default()
     );
     Ok(())
+}
+
+fn print(values: impl Iterator<Item = (Vec<u8>, Value)>, output: impl Write) -> io::Result<()> {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?;
+    let mut output = BufWriter::new(output);
+    for (key, value) in values {
+        output.write_all(&command(&key, &value, unix_time))?;
+    }
+    output.flush()
 }
 
 pub(super) fn discard(path: &Path, force: bool) -> Result<()> {

@@ -49,7 +49,7 @@ pub(crate) enum Command {
     },
     /// Prints the keys in any copy that a server keeps, as memcached commands. Sent to a
     /// gateway, they overwrite whatever those keys hold now, so pick the ones that you want. If the
-    /// copy is damaged, it prints what it can read, and fails.
+    /// copy is damaged, it prints the values that the cache surely held, and fails.
     Export {
         /// A stopped server's data folder, or something inside its set-aside/ or damaged/.
         path: PathBuf,
@@ -59,6 +59,10 @@ pub(crate) enum Command {
         /// The server's --memory-dir, which shows whether its folder is an old copy.
         #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
         memory_dir: PathBuf,
+        /// A new file for the values that the cache may never have held, such as that of an `add`
+        /// whose outcome is lost.
+        #[arg(long, value_name = "FILE")]
+        doubtful: Option<PathBuf>,
     },
     /// Deletes a copy that a server has kept. It may be the last one of some saved writes.
     Discard {
@@ -111,8 +115,8 @@ pub(crate) fn run(command: Command) -> Result<()> {
             set_aside::check(&host.client(), (&map, &survey), &[&choice.replica])?;
             trust(&source, &host.client(), choice, force)
         }
-        Command::Export { path, cache, memory_dir } => {
-            super::export::run(&path, cache.as_deref(), &memory_dir)
+        Command::Export { path, cache, memory_dir, doubtful } => {
+            super::export::run(&path, cache.as_deref(), &memory_dir, doubtful.as_deref())
         }
         Command::Discard { path, force } => super::export::discard(&path, force),
     }

@@ -151,6 +151,21 @@ fn rot_in_the_open_log_file_destroys_no_sound_write_after_it() {
 }
 
 #[test]
+fn the_metrics_tell_of_the_disks_room_and_of_each_flush() {
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1"]);
+    let figure = |name: &str| -> f64 {
+        let (page, start) = (cluster.http(0, "/metrics"), format!("oncue_disk_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).unwrap()
+    };
+    let flushes = figure("flush_seconds_count");
+    (0..5).for_each(|_| cluster.connect(0).expect("set k 0 0 1\r\nx\r\n", "STORED\r\n"));
+    wait_until("they are counted", || figure("flush_seconds_count") >= flushes + 5.0);
+    assert!((figure("reserve_bytes")..figure("size_bytes")).contains(&figure("free_bytes")));
+    assert_eq!(figure("has_room"), 1.0);
+}
+
+#[test]
 fn snapshots_that_have_changed_places_are_set_aside_and_replaced() {
     let folder = Scratch::new().unwrap();
     let cluster = Cluster::start(folder.path(), &[]);

@@ -29,7 +29,6 @@ fn binary_keys_of_any_length_come_back_with_their_flags_and_expiry() {
 }
 
 #[test]
-#[ignore = "known bug: an-export-prints-a-refused-add"]
 fn a_damaged_log_gives_no_value_that_the_cache_never_had() {
     let folder = Scratch::new().unwrap();
     let mut cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
@@ -39,4 +38,36 @@ fn a_damaged_log_gives_no_value_that_the_cache_never_had() {
     let data = cluster.nodes.servers[0].data_dir.to_str().unwrap();
     rot(format!("{data}/log/0000000000000001.raftlog"), "rotten");
     assert!(!String::from_utf8_lossy(&oncue(&["shard", "export", data]).stdout).contains("rival"));
+}
+
+#[test]
+fn the_values_whose_outcome_is_lost_go_to_a_second_file() {
+    let folder = Scratch::new().unwrap();
+    let mut cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    let mut client = cluster.connect(0);
+    let mut send = |command: &str, value: &str| {
+        client.first_line(&format!("{command} 0 0 {}\r\n{value}\r\n", value.len()))
+    };
+    for (command, value) in [("set list", "a"), ("set lock", "old"), ("append list", "rotten")] {
+        assert_eq!(send(command, value), "STORED\r\n");
+    }
+    for (command, value) in [("append list", "c"), ("add lock", "rival"), ("set new", "sure")] {
+        send(command, value);
+    }
+    cluster.stop(SIGTERM);
+    let data = cluster.nodes.servers[0].data_dir.to_str().unwrap();
+    rot(format!("{data}/log/0000000000000001.raftlog"), "rotten");
+    let second = folder.path().join("doubtful");
+    let export = || oncue(&["shard", "export", data, "--doubtful", second.to_str().unwrap()]);
+    let values = |bytes: &[u8]| {
+        let mut values = Vec::from_iter(str::from_utf8(bytes).unwrap().lines().skip(1).step_by(2));
+        values.sort_unstable();
+        values.join(" ")
+    };
+    let (output, doubtful) = (export(), std::fs::read(&second).unwrap());
+    assert_eq!([values(&output.stdout), values(&doubtful)], ["a old sure", "ac rival"]);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("2 values are doubtful"), "{said}");
+    assert!(String::from_utf8_lossy(&export().stderr).contains("give --doubtful a new file"));
+    assert_eq!(std::fs::read(&second).unwrap(), doubtful);
 }

@@ -69,11 +69,14 @@ impl Released {
         assert!(paths.len() >= if whole.is_some() { 6 } else { 10 });
         assert!(whole.is_some() || sound.is_some());
         for path in paths.iter().filter(|path| is_wanted(path.to_str().unwrap())) {
+            let scratch = Scratch::new().unwrap();
+            let doubtful = scratch.path().join("doubtful");
             let output = oncue(&[
                 "shard",
                 "export",
                 self.folder.path().join(path).to_str().unwrap(),
                 &self.memory_flag(),
+                &format!("--doubtful={}", doubtful.display()),
             ]);
             let (name, error) = (path.to_str().unwrap(), String::from_utf8_lossy(&output.stderr));
             let is_filling = name == "s3" && !map.caches[0].moves.is_empty();
@@ -82,7 +85,18 @@ impl Released {
             assert_eq!(output.status.success(), is_whole, "{name}: {error}");
             let (now, then) = (str::from_utf8(&output.stdout), format!("exports/{name}.txt"));
             let (now, then) = (sets(now.unwrap()), sets(&self.text(&then)));
-            let differences = Vec::from_iter(now.symmetric_difference(&then));
+            let doubtful = sets(&fs::read_to_string(doubtful).unwrap_or_default());
+            assert!(doubtful.is_empty() || !is_whole, "{name}");
+            // A key whose last value is doubtful is printed with one that it had before. That of a
+            // refill was stale, and so is in neither file.
+            let key = |set: &String| set.split(' ').next().map(String::from);
+            let is_explained = |set: &&String| match then.contains(*set) {
+                true => doubtful.contains(*set),
+                false if set.ends_with("-refilled 0 never r") => !is_whole,
+                false => doubtful.iter().any(|it| key(it) == key(set) && then.contains(it)),
+            };
+            let differences = now.symmetric_difference(&then);
+            let differences = Vec::from_iter(differences.filter(|it| !is_explained(it)));
             assert!(differences.is_empty(), "{name}: {:.2000}", format!("{differences:?}"));
         }
     }

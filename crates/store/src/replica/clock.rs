@@ -20,7 +20,7 @@ use super::message::{Body, Kind, RaftMessage, Standing};
 use super::{Replica, raft_id};
 use crate::date::Date;
 use crate::state::Action;
-use crate::{HostClocks, Time};
+use crate::{HostClocks, Refusal, Time, Write};
 
 /// Estimates that are this close differ by messages' delays, and not by a wall clock's jump.
 const AGREEMENT: Duration = Duration::from_millis(100);
@@ -261,6 +261,17 @@ impl Replica {
     /// Whether, as leader, it has yet to log how far behind its clock may be.
     pub(super) fn has_unlogged_gap(&self) -> bool {
         self.gap().is_some()
+    }
+
+    /// As leader, fails if a write would act on a value that a flush has left in doubt, or may have
+    /// in the entries of earlier leaders that are still to be applied.
+    pub(super) fn check_doubts(&mut self, writes: &[Write]) -> Result<(), Refusal> {
+        let is_gap = |(_, action)| matches!(action, Action::Gap { .. });
+        if self.state.summary.term != self.term() && self.unapplied_actions().any(is_gap) {
+            return Err(Refusal::Overloaded);
+        }
+        let time_ms = self.log_time_ms();
+        self.state.check_doubts(writes, time_ms).inspect_err(|_| self.tick_if_due())
     }
 
     /// Comes before any message is sent, so that whoever hears of the commit gets the clock too.

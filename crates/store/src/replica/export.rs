@@ -7,9 +7,9 @@ use raft::eraftpb::Entry;
 
 use super::marks::is_divergent;
 use super::{Disk, Promises, Recovery, Settings};
-use crate::state::Summary;
+use crate::state::{Replay, Summary};
 use crate::table::{Item, NEVER_MS};
-use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Value};
+use crate::{Epoch, HostClocks, Member, Seen, Snapshot, Unsure, Value};
 
 impl Snapshot {
     /// For one that has lost what says how old its keys are.
@@ -38,12 +38,13 @@ impl Snapshot {
 
 impl Recovery {
     /// Applies every entry that there is, committed or not, and says whether none was missing. No
-    /// replica may be started from the result.
+    /// replica may be started from the result. The snapshot comes with whether it is whole.
     pub fn salvage(
         settings: Settings,
         promises: Option<Promises>,
-        snapshot: Option<Snapshot>,
+        (snapshot, is_snapshot_whole): (Option<Snapshot>, bool),
         mut entries: BTreeMap<u64, Entry>,
+        unsure: Unsure,
     ) -> (Self, bool) {
         let date = snapshot.as_ref().and_then(|snapshot| snapshot.date);
         let mut recovery = Self::new(settings, promises, snapshot);
@@ -55,10 +56,19 @@ impl Recovery {
         if recovery.log_is_void || last.is_some_and(|last| last.term != state.summary.term) {
             return (recovery, later.is_empty() && last.is_none());
         }
-        let mut is_whole = true;
+        let (mut is_whole, mut replay) = (true, Replay::new(unsure));
+        if !is_snapshot_whole {
+            replay.note_loss(state);
+        }
         for (index, entry) in later {
-            is_whole &= std::mem::replace(&mut state.summary.index, index - 1) == index - 1;
-            is_whole &= entry.index == index && state.apply(&entry).is_ok();
+            let follows = std::mem::replace(&mut state.summary.index, index - 1) == index - 1;
+            // A term begins with an empty entry. If that is lost, those that it replaced are back.
+            let begins_well = entry.term == state.summary.term || entry.data.is_empty();
+            if !(follows && begins_well) {
+                replay.note_loss(state);
+            }
+            is_whole &= follows;
+            is_whole &= entry.index == index && replay.apply(state, &entry).is_ok();
         }
         is_whole &= state.summary.index >= recovery.promises.last_index;
         (recovery, is_whole)
@@ -97,17 +107,35 @@ impl Recovery {
     /// may end that. A [`Value`] has no marks, so stale ones and leases are left out.
     ///
     /// Data of another boot is aged by the wall clock, and data without a date is not aged.
-    pub fn into_values(self, now: HostClocks) -> impl Iterator<Item = (Vec<u8>, Value)> {
-        let Summary { time_ms, flush_ms, flush_doubt, .. } = self.state.summary;
+    pub fn values(&self, now: HostClocks) -> impl Iterator<Item = (Vec<u8>, Value)> + use<> {
+        self.values_by_doubt(now, false)
+    }
+
+    /// Those that [`Self::values`] leaves out because a flush has left them in doubt.
+    pub fn doubtful_values(
+        &self,
+        now: HostClocks,
+    ) -> impl Iterator<Item = (Vec<u8>, Value)> + use<> {
+        self.values_by_doubt(now, true)
+    }
+
+    fn values_by_doubt(
+        &self,
+        now: HostClocks,
+        are_doubtful: bool,
+    ) -> impl Iterator<Item = (Vec<u8>, Value)> + use<> {
+        let Summary { time_ms, flush_ms, flush_doubt, doubtful_cas_max, .. } = self.state.summary;
         let dated = self.promises.date.and_then(|date| date.log_time_at(now));
         let time_ms = time_ms.max(dated.unwrap_or_default().as_millis() as u64);
-        let end_ms = move |item: &Item| flush_doubt.end_ms(flush_ms, &item.header());
-        let items = self.state.table.items().filter(Item::is_settled);
-        items.filter(move |item| end_ms(item) > time_ms).map(move |item| {
-            let (header, bytes) = (item.header(), item.as_ref().value.to_vec());
-            let ends_ms = end_ms(&item);
-            let ttl = (ends_ms != NEVER_MS).then(|| Duration::from_millis(ends_ms - time_ms));
-            (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
+        self.state.table.items().filter(Item::is_settled).filter_map(move |item| {
+            let header = item.header();
+            let ends_ms = flush_doubt.end_ms(flush_ms, &header);
+            let is_doubtful = header.cas <= doubtful_cas_max || flush_ms <= time_ms;
+            (ends_ms > time_ms && is_doubtful == are_doubtful).then(|| {
+                let ttl = (ends_ms != NEVER_MS).then(|| Duration::from_millis(ends_ms - time_ms));
+                let bytes = item.as_ref().value.to_vec();
+                (item.key().to_vec(), Value { bytes, flags: header.flags, ttl })
+            })
         })
     }
 }

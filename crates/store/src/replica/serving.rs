@@ -196,6 +196,8 @@ impl Replica {
             Err(Refusal::Invalid)
         } else if let Err(refusal) = self.check_room(&request.writes) {
             Err(refusal)
+        } else if let Err(refusal) = self.check_doubts(&request.writes) {
+            Err(refusal)
         } else if !self.can_remember(request)
             || self.serving.write_bytes >= self.settings.limits.waiting_bytes
             || self.must_slow_writes()

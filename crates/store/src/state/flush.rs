@@ -3,14 +3,19 @@
 //! A flush must take nothing before it is due, and nothing that was saved after. If the length of
 //! an outage is in doubt, so is that moment. The flush then comes when it is surely due, and spares
 //! whatever has been stored since it may have been.
+//!
+//! Nobody can tell whether those values should be there, so they are *doubtful*: a read of one
+//! fails, and so does a write that would depend on it. Only leaders and views heed that, so every
+//! entry has the effect that it has in any release.
 
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::table::{Header, NEVER_MS};
+use crate::table::{Header, Item, NEVER_MS};
+use crate::{Change, Refusal, Write};
 
 /// What is known of the moment at which the pending flush is really due.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum FlushDoubt {
     /// It may be due this long before its log time.
     EarlierByMs(u64),
@@ -47,6 +52,31 @@ impl State {
         }
     }
 
+    /// As leader, fails if any of these writes, in an entry of `time_ms`, would act on a doubtful
+    /// value. Such a write is first made a request of its own, so that it fails alone.
+    pub(crate) fn check_doubts(&self, writes: &[Write], time_ms: u64) -> Result<(), Refusal> {
+        let summary = &self.summary;
+        let depends = |write: &Write| {
+            use Change::{Delete, FlushAll, Restore, Set};
+            !matches!(write.change, Set(_) | Restore(_) | Delete | FlushAll(_))
+        };
+        if summary.flush_ms <= time_ms && summary.flush_doubt != FlushDoubt::default() {
+            // Which values the flush leaves in doubt shows once the next entry is applied.
+            return if writes.iter().any(depends) { Err(Refusal::Overloaded) } else { Ok(()) };
+        }
+        let is_doubtful = |item: &Item| item.header().cas <= summary.doubtful_cas_max;
+        let is_refused = |write: &Write| {
+            summary.doubtful_cas_max > 0
+                && depends(write)
+                && self.table.get(&write.key, time_ms).is_some_and(is_doubtful)
+        };
+        match writes.iter().position(is_refused) {
+            None => Ok(()),
+            Some(_) if writes.len() == 1 => Err(Refusal::Invalid),
+            Some(before) => Err(Refusal::TooHeavy(before.max(1))),
+        }
+    }
+
     pub(super) fn flush_if_due(&mut self) {
         let summary = &mut self.summary;
         if summary.flush_ms == NEVER_MS {
@@ -58,6 +88,7 @@ impl State {
                     FlushDoubt::EarlierByMs(_) => self.table.flush(),
                     FlushDoubt::SparesAfter(cas) => self.table.flush_up_to(cas),
                 }
+                summary.doubtful_cas_max = if self.table.keys() > 0 { summary.last_cas } else { 0 };
                 self.set_flush(NEVER_MS);
             }
             (left_ms, FlushDoubt::EarlierByMs(doubt_ms)) if left_ms <= doubt_ms => {

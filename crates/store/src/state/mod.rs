@@ -8,6 +8,7 @@ mod flush;
 mod growth;
 mod offers;
 mod operations;
+mod replay;
 mod results;
 mod scan;
 mod snapshot;
@@ -23,6 +24,8 @@ pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
 pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
+pub(crate) use replay::Replay;
+pub use replay::Unsure;
 use results::{Record, Results};
 pub use scan::{ScanCursor, ScanPart};
 use serde::{Deserialize, Serialize};
@@ -137,6 +140,9 @@ pub(crate) struct Summary {
     /// How many keys have been evicted.
     #[serde(default)]
     pub(crate) evictions: u64,
+    /// The last version that a flush has left in doubt, or 0; see `flush`.
+    #[serde(default)]
+    pub(crate) doubtful_cas_max: u64,
 }
 
 impl Summary {
@@ -170,6 +176,7 @@ pub struct View {
     time_ms: u64,
     flush_ms: u64,
     flush_doubt: FlushDoubt,
+    doubtful_cas_max: u64,
     /// When it was made, by its replica's clock. `None` if nothing in it ever goes.
     made_at: Option<Time>,
     /// The log time then. After an outage or a slow commit, that is well past `time_ms`.
@@ -184,18 +191,24 @@ pub struct View {
 }
 
 impl View {
-    /// Looks up a key, with no lock and no allocation.
+    /// Looks up a key, with no lock and no allocation. Neither a value nor a miss may be told to a
+    /// reader if the key [is overdue](Self::is_overdue).
     pub fn get(&self, key: &[u8]) -> Option<ItemRef<'_>> {
         self.read(key).map(Item::as_ref)
     }
 
     #[inline]
     fn read(&self, key: &[u8]) -> Option<&Item> {
-        let item = self.table.get(key, self.time_ms)?;
+        let item = self.table.get(key, self.time_ms).filter(|item| !self.is_doubtful(item))?;
         if let Some(hits) = self.hits.as_ref().filter(|_| item.warm(self.age)) {
             hits.add(&self.table, key);
         }
         Some(item)
+    }
+
+    #[inline]
+    fn is_doubtful(&self, item: &Item) -> bool {
+        item.header().cas <= self.doubtful_cas_max
     }
 
     /// Makes the look-ups of these keys that follow cheaper.
@@ -220,17 +233,27 @@ impl View {
         self.made_ms + age.as_millis() as u64
     }
 
-    /// Whether `key` would have gone by now if the log had moved on. It cannot say that the
-    /// key is gone either, since only the log decides that.
+    /// Whether `key` would have gone by now if the log had moved on, or may have been due to go in
+    /// a flush that spared it. It cannot say that the key is gone either, so its read must fail.
     #[inline]
     pub fn is_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
+        let has =
+            |test: &dyn Fn(&Item) -> bool| self.table.get(key, self.time_ms).is_some_and(test);
+        if self.doubtful_cas_max > 0 && has(&|item| self.is_doubtful(item)) {
+            return true;
+        }
         if self.made_at.is_none() {
             return false;
         }
         let due_by_ms = self.log_time_ms(now()).saturating_sub(LATENESS_MAX_MS);
-        let is_due =
-            |item: &Item| self.flush_doubt.end_ms(self.flush_ms, &item.header()) <= due_by_ms;
-        due_by_ms > self.time_ms && self.table.get(key, self.time_ms).is_some_and(is_due)
+        due_by_ms > self.time_ms
+            && has(&|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
+    }
+
+    /// Whether a delayed flush is still to come, for a simulation's checks.
+    #[doc(hidden)]
+    pub fn awaits_flush(&self) -> bool {
+        self.flush_ms != NEVER_MS
     }
 
     /// Whether `key`'s own time is up `at` that moment, though it may be read a little longer.
@@ -299,6 +322,7 @@ impl State {
             skipped_ms: 0,
             age: 0,
             evictions: 0,
+            doubtful_cas_max: 0,
         };
         let (results, authors, claims) = Default::default();
         Self { summary, results, table, authors, claims }
@@ -312,7 +336,7 @@ impl State {
     ) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
         let history = self.summary.history.clone();
-        let Summary { flush_ms, flush_doubt, .. } = self.summary;
+        let Summary { flush_ms, flush_doubt, doubtful_cas_max, .. } = self.summary;
         let (made_at, made_ms) = (self.next_due_ms().map(|_| now), time_ms + lateness_ms);
         View {
             table,
@@ -321,6 +345,7 @@ impl State {
             time_ms,
             flush_ms,
             flush_doubt,
+            doubtful_cas_max,
             made_at,
             made_ms,
             epoch,

@@ -278,9 +278,11 @@ fn an_export_gives_no_key_more_time_than_a_delayed_flush_leaves() {
     let mut snapshot = crate::Snapshot::first(Table::new(1), crate::Epoch::FIRST);
     snapshot.state = state;
     let promises = crate::Save::beside_first(&snapshot).promises;
-    let (export, _) = crate::Recovery::salvage(settings, Some(promises), Some(snapshot), [].into());
+    let (snapshot, unsure) = ((Some(snapshot), true), Unsure::LeftOut);
+    let (export, _) =
+        crate::Recovery::salvage(settings, Some(promises), snapshot, [].into(), unsure);
     let clocks = crate::HostClocks { boot: 1, monotonic: Time::ZERO, wall: Duration::ZERO };
-    let mut left = Vec::from_iter(export.into_values(clocks).map(|(_, value)| value.ttl));
+    let mut left = Vec::from_iter(export.values(clocks).map(|(_, value)| value.ttl));
     left.sort_unstable();
     assert_eq!(left, [50, 150, 150].map(|ms| Some(Duration::from_millis(ms))));
 }
@@ -343,7 +345,6 @@ fn a_log_that_has_gone_back_takes_no_stale_cas_whatever_its_leader_draws() {
 }
 
 #[test]
-#[ignore = "known bug: an-unmeasured-outage-blurs-expiry"]
 fn a_flush_in_doubt_takes_a_value_that_was_stored_before_it_was_due() {
     let state = &mut State::new(two_keys());
     run(state, "*", Change::FlushAll(Duration::from_secs(10)));

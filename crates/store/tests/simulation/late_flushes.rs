@@ -15,6 +15,8 @@ use crate::world::World;
 
 /// A flush is judged once it is 40 ms overdue, and comes up to 40 ms late.
 const LATENESS_MAX: Duration = Duration::from_millis(80);
+/// A request expires after this, however long the network has held it.
+const ATTEMPT_LIFE_MAX: Duration = Duration::from_secs(4);
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(40);
 
 fn flush(delay_ms: u64) -> Write {
@@ -127,6 +129,22 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<V
     let last_due_at = due.map(|it| due_at(it) + leeway(it)).max();
     let emptied_at =
         flushes.iter().filter(|it| it.write == flush(0) && is_in_view(it)).map(due_at).max();
+    // Each flush that may have run after a saved one may have brought that forward.
+    let came_at = |saved: &&Sent| {
+        let may_follow = |other: &&&Sent| match other.end {
+            Some((Ending::Timeout, at, _)) => saved.at <= at + ATTEMPT_LIFE_MAX,
+            Some((Ending::Overtaken, ..)) => {
+                saved.at <= other.at && saved.end.is_some_and(|it| other.at < it.1)
+            }
+            Some((Ending::Busy, ..)) if other.retry == Retry::Briefly => false,
+            end => end.is_none_or(|(_, at, _)| saved.at <= at),
+        };
+        // One that waited may have been replaced by another just before that was given up.
+        let due_at = |it: &&Sent| may_run(it).then(|| due_at(it));
+        flushes.iter().filter(may_follow).map(due_at).min().flatten()
+    };
+    let past = flushes.iter().filter(|it| is_in_view(it) && !view.awaits_flush());
+    let flushed_at = past.filter_map(came_at).max();
     let is_durable = world.servers[0].quota_bytes.is_none();
     for sent in counts {
         let (key, name) = (&sent.write.key, sent.write.key.escape_ascii());
@@ -134,6 +152,11 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<V
             assert!(item.value == b"1" && may_run(sent), "{name} has run too often");
             let is_older = sent.end.is_some_and(|(_, at, _)| Some(at) < emptied_at);
             assert!(!(is_older && is_in_view(sent)), "{name} has outlived a flush");
+            let is_older = sent.end.is_some_and(|(_, at, _)| Some(at + PROMPT_TIME) < flushed_at);
+            assert!(!(is_older && is_in_view(sent)), "{name} has outlived a delayed flush");
+        } else if view.is_overdue(key, || Time::ZERO) {
+            let is_delayed = |it: &&Sent| it.write != flush(0) && may_run(it);
+            assert!(flushes.iter().any(is_delayed), "{name} is in doubt with no delayed flush");
         } else if is_durable && is_in_view(sent) && !erased.contains(key) {
             let is_older = last_due_at.is_some_and(|at| sent.at <= at + LATENESS_MAX);
             let may_go = is_older || may_meet_a_timed_out_flush(world, gateways, sent);

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use oncue_store::{Change, HostClocks, Recovery, Time, Write, WriteRequest};
+use oncue_store::{Change, Ending, HostClocks, Recovery, Retry, Time, Unsure, Write, WriteRequest};
 use rand::prelude::*;
 
 use crate::disk::Disk;
 use crate::expiry::{idle_world, is_read, set};
+use crate::gateway::{Gateway, Sent, run_ms};
 use crate::network::Packet;
 use crate::world::World;
 
@@ -47,8 +48,10 @@ struct Trial {
     /// Each key, and when it is due to go.
     keys: Vec<(String, Time)>,
     flush_at: Option<Time>,
-    /// Keys that were saved before the flush was due, but when it may have seemed to be.
-    may_be_spared: Vec<String>,
+    /// Keys that were saved when nobody could tell whether the flush was due. Their reads may fail.
+    may_be_doubtful: Vec<String>,
+    /// An outage has left only two clocks to measure it.
+    had_two_dates: bool,
     /// The replicas may have had no way to tell how long an outage was.
     may_be_late: bool,
 }
@@ -61,7 +64,8 @@ impl Trial {
             world,
             keys: Vec::new(),
             flush_at: None,
-            may_be_spared: Vec::new(),
+            may_be_doubtful: Vec::new(),
+            had_two_dates: false,
             may_be_late: false,
         }
     }
@@ -83,9 +87,10 @@ impl Trial {
                 let Some(view) = world.servers[rank].readable_view(now) else { continue };
                 for (key, due_at) in &self.keys {
                     let entry = view.entry(key.as_bytes(), Time::ZERO);
-                    let entry =
-                        entry.filter(|_| !view.is_overdue(key.as_bytes(), || world.clock(rank)));
-                    assert!(entry.is_some() || now >= *due_at, "{key} is gone early at {now:?}");
+                    let fails = view.is_overdue(key.as_bytes(), || world.clock(rank));
+                    let is_excused = now >= *due_at || fails && self.may_be_doubtful.contains(key);
+                    let entry = entry.filter(|_| !fails);
+                    assert!(entry.is_some() || is_excused, "{key} is gone early at {now:?}");
                     let is_late = now.saturating_sub(*due_at) > LATENESS && !self.may_be_late;
                     assert!(entry.is_none() || !is_late, "{key} is still read at {now:?}");
                 }
@@ -111,8 +116,8 @@ impl Trial {
             assert!(self.world.now < first_at + 15 * SECOND, "{key} never reaches them all");
             self.run_ms(1);
         }
-        if self.may_be_late && flush_at.is_some() && ttl.is_none() {
-            self.may_be_spared.push(key.clone());
+        if (self.may_be_late || self.had_two_dates) && self.flush_at.is_some() {
+            self.may_be_doubtful.push(key.clone());
         }
         self.keys.push((key, due_at.unwrap_or(Time::MAX)));
     }
@@ -143,6 +148,7 @@ impl Trial {
 
     /// Ends as the servers start again.
     fn suffer(&mut self, outage: Outage, milliseconds: u64) {
+        self.had_two_dates |= outage.leaves_two_dates();
         for rank in self.ranks() {
             match outage {
                 Outage::Kill => self.world.kill(rank),
@@ -168,11 +174,8 @@ impl Trial {
         let last_at = self.keys.iter().map(|(_, at)| *at).filter(|&at| at != Time::MAX).max();
         self.run_ms(last_at.unwrap_or_default().saturating_sub(self.world.now).as_millis() as u64);
         let lingers = |trial: &Self| {
-            let is_left = |(key, at): &(String, Time)| {
-                *at != Time::MAX
-                    && !trial.may_be_spared.contains(key)
-                    && is_read(&trial.world, 0, key)
-            };
+            let is_left =
+                |(key, at): &(String, Time)| *at != Time::MAX && is_read(&trial.world, 0, key);
             trial.keys.iter().any(is_left)
         };
         let give_up_at = self.world.now * 2;
@@ -191,10 +194,7 @@ fn come_through(outage: Outage, is_flush_due: bool, mishap: impl Fn(&mut Trial))
     trial.flush(if is_flush_due { 4 * SECOND } else { 12 * SECOND });
     mishap(&mut trial);
     trial.suffer(outage, 6_000);
-    // If one of two dates is wrong, a flush that is still to come may spare this key.
-    if is_flush_due || !outage.leaves_two_dates() {
-        trial.save(None);
-    }
+    trial.save(None);
     trial.finish();
 }
 
@@ -310,6 +310,47 @@ fn a_lone_replica_counts_a_restart_and_takes_no_wall_clocks_word_for_a_reboot() 
 }
 
 #[test]
+fn a_value_that_a_flush_leaves_in_doubt_fails_reads_and_counts_until_it_is_set_or_deleted() {
+    let mut trial = undated_trial();
+    (0..2).for_each(|_| trial.save(None));
+    trial.run_ms(6_000);
+    trial.world.replica(0).save_snapshot_soon();
+    trial.run_ms(1_000);
+    trial.suffer(Outage::PowerCut, 100);
+    trial.run_ms(2_000);
+    let (mut world, mut gateways) = (trial.world, [Gateway::new(0, SECOND)]);
+    let reads = |world: &World, key: &str| {
+        [0, 1, 2].map(|rank| {
+            let view = world.servers[rank].readable_view(world.now).unwrap();
+            let fails = view.is_overdue(key.as_bytes(), || world.clock(rank));
+            (!fails).then(|| view.get(key.as_bytes()).is_some())
+        })
+    };
+    assert_eq!(
+        ["k0", "k2", "k3"].map(|it| reads(&world, it)),
+        [[Some(false); 3], [None; 3], [None; 3]]
+    );
+    let mut send = |world: &mut World, writes: &[Write]| {
+        let first = gateways[0].sent.len();
+        writes.iter().for_each(|it| gateways[0].push(it.clone(), Retry::Briefly, false, world.now));
+        run_ms(world, &mut gateways, 1_500);
+        let is_saved = |sent: &Sent| match sent.end.unwrap().0 {
+            Ending::Saved(_) => true,
+            Ending::Busy => false,
+            ending => panic!("{ending:?}"),
+        };
+        Vec::from_iter(gateways[0].sent[first..].iter().map(is_saved))
+    };
+    let value = oncue_store::Value::default;
+    for change in [Change::Add(value()), Change::Append(b"x".into()), Change::Touch(None)] {
+        let writes = [Write::set("a", ""), Write::new("k2", change), Write::set("b", "")];
+        assert_eq!(send(&mut world, &writes), [true, false, true]);
+    }
+    assert_eq!(send(&mut world, &[Write::set("k2", ""), Write::delete("k3")]), [true; 2]);
+    assert_eq!(["k2", "k3"].map(|it| reads(&world, it)), [[Some(true); 3], [Some(false); 3]]);
+}
+
+#[test]
 fn the_first_read_after_an_outage_tells_the_time_that_a_value_really_has_left() {
     let mut trial = Trial::new(World::new(1, 3));
     trial.save(Some(60 * SECOND));
@@ -360,10 +401,10 @@ fn an_export_counts_the_time_since_its_replica_stopped() {
     for now in [now, after_a_jump, after_a_reboot] {
         let snapshot = server.disk.read_snapshot(1);
         let settings = || server.settings(oncue_store::Table::new(1));
-        let alone = Recovery::salvage(settings(), None, snapshot, Default::default()).0;
+        let alone =
+            Recovery::salvage(settings(), None, (snapshot, true), [].into(), Unsure::LeftOut).0;
         for export in [server.disk.recover(settings()), alone] {
-            let left =
-                export.into_values(now).filter_map(|(key, it)| Some((key, it.ttl?.as_secs())));
+            let left = export.values(now).filter_map(|(key, it)| Some((key, it.ttl?.as_secs())));
             assert_eq!(Vec::from_iter(left), [(b"long".into(), 49)]);
         }
     }

@@ -2,11 +2,47 @@
 
 use std::collections::BTreeSet;
 
-use oncue_store::Epoch;
+use oncue_store::{Ending, Epoch, Reply};
+use rand::prelude::*;
 
 use crate::clients::Clients;
 use crate::disk::Disk;
+use crate::gateway::Gateway;
 use crate::world::World;
+
+/// Fails if two saved writes have one version, through all the leaders, moves and epochs of a run.
+pub(crate) fn check(world: &World, gateways: &[Gateway]) {
+    let counts = gateways.iter().flat_map(|it| &it.sent).filter_map(|sent| match sent.end {
+        Some((Ending::Saved(Reply::Counted { cas, .. }), ..)) => Some(cas),
+        _ => None,
+    });
+    let mut given = BTreeSet::new();
+    for version in counts.chain(world.clients.versions()) {
+        assert!(given.insert(version), "version {version} is given twice");
+    }
+}
+
+/// Gives up saved writes again and again, by trusting an old or an empty disk, with changes of
+/// leader in between. Returns how many versions were given.
+pub(crate) fn run(seed: u64) -> [u64; 1] {
+    let (mut world, mut given) = (World::new(seed, 3), BTreeSet::new());
+    let mut kept = vec![Disk::default(), world.servers[0].disk.clone()];
+    for _ in 0..4 {
+        for _ in 0..world.random.random_range(1..3) {
+            let versions = write(&mut world);
+            assert!(versions.first() > given.last(), "a version may have come again");
+            given.extend(versions);
+            kept.push(world.servers[0].disk.clone());
+            let rank = world.random.random_range(0..3);
+            world.kill(rank);
+            world.start(rank);
+        }
+        let trusted = kept.choose(&mut world.random).unwrap().clone();
+        go_back_to(&mut world, &[trusted, Disk::default(), Disk::default()]);
+        world.force(0);
+    }
+    [given.len() as u64]
+}
 
 /// Lets new clients write for a while, and returns the versions that they are given.
 fn write(world: &mut World) -> BTreeSet<u64> {

@@ -6,10 +6,11 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use oncue_store::{Epoch, Limits, Recovery, Seen, Settings, Snapshot, Table, Value};
+use oncue_store::{Epoch, Seen, Snapshot, Value};
 
 use super::folder::{MAP_FILE, is_corruption, snapshot_path};
 use super::log::SERVER_GROUP;
+use super::remains::{Remains, Replayed};
 use super::rescue::Findings;
 use super::salvage::{Salvage, ShardLog, log_files};
 use super::{identity, owner, proof, snapshots, stamp};
@@ -21,12 +22,15 @@ use crate::{Error, ShardMap};
 /// The whole log is applied, since a replica learns only later that an entry was saved. So the last
 /// few writes may be ones that no client saw acknowledged. Each value has the time to live that it
 /// had left then.
+///
+/// Some values of a damaged copy may be ones that the cache never held. They are given apart, as
+/// [`Export::doubtful_values`].
 #[derive(Default)]
 pub struct Export {
     /// What could not be read, in an operator's words. Unless this is empty, keys may be missing,
     /// or have values that were later changed.
     pub gaps: Vec<String>,
-    shards: Vec<Recovery>,
+    shards: Vec<Replayed>,
     /// Only the log's history is wanted, so most of a snapshot need not be read.
     skips_keys: bool,
     memory_dir: Option<PathBuf>,
@@ -94,6 +98,9 @@ impl Export {
                  cache always looks so, since it keeps no keys on disk"
             ));
         }
+        if let count @ 1.. = export.doubtful_values().count() {
+            export.gaps.push(format!("{count} values are doubtful"));
+        }
         Ok(export)
     }
 
@@ -102,13 +109,22 @@ impl Export {
         let mut export = Self { skips_keys: true, ..Self::default() };
         let [(shard_id, snapshot, log)] = export.read_folder(folder).ok()?.try_into().ok()?;
         export.replay(shard_id, snapshot, log);
-        export.gaps.is_empty().then(|| export.shards[0].end())
+        export.gaps.is_empty().then(|| export.shards[0].recovery().end())
     }
 
-    /// Every key that is still there, with the time that it has left now.
+    /// Every key that is still there, with a value that the cache held and the time that it has
+    /// left now. If a key comes twice, the later value is the newer.
     pub fn into_values(self) -> impl Iterator<Item = (Vec<u8>, Value)> {
         let now = crate::server::wall_clock::read();
         self.shards.into_iter().flat_map(move |shard| shard.into_values(now))
+    }
+
+    /// The values that the cache may have held, or may never have: those of writes whose outcome
+    /// depends on what is lost, of records that a client's value could have passed for, and those
+    /// that a flush has left in doubt. If a key comes twice, the later value is the likelier.
+    pub fn doubtful_values(&self) -> impl Iterator<Item = (Vec<u8>, Value)> {
+        let now = crate::server::wall_clock::read();
+        self.shards.iter().flat_map(move |shard| shard.doubtful_values(now))
     }
 
     fn read_folder(&mut self, folder: &Path) -> Result<Vec<Shard>, Error> {
@@ -174,7 +190,8 @@ impl Export {
         }
         let with_snapshot = |(id, log): (u64, ShardLog)| {
             let snapshot = snapshots::read(&snapshot_path(&folder, id), id, rand::random());
-            (id, snapshot.ok().flatten().filter(|it| it.leads_to(&log.entries, log.promises)), log)
+            let leads_to_log = |it: &Snapshot| it.leads_to(&log.entries, log.promises);
+            (id, Remains::Whole(snapshot.ok().flatten().filter(leads_to_log)), log)
         };
         Ok(logs.into_iter().map(with_snapshot).collect())
     }
@@ -183,12 +200,12 @@ impl Export {
     /// But log time begins again at a founding, and nothing left says which one the keys are of.
     fn read_lone_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Shard> {
         let mut snapshot = self.read_snapshot(path, shard_id)?;
-        if let Some(remains) = snapshot.as_mut().filter(|it| it.lacks_start() && !it.has_date()) {
+        if snapshot.fullest().is_some_and(|it| it.lacks_start() && !it.has_date()) {
             let log = Salvage::of_log(&path.with_file_name("../log")).ok();
             let promises = log.and_then(|log| log.shards.get(&shard_id)?.promises);
-            promises.inspect(|promises| remains.take_date_of(promises));
-            let doubt =
-                if remains.has_date() { ", if its shard was founded anew since" } else { "" };
+            promises.inspect(|promises| snapshot.take_date_of(promises));
+            let has_date = snapshot.fullest().is_some_and(Snapshot::has_date);
+            let doubt = if has_date { ", if its shard was founded anew since" } else { "" };
             self.gaps.push(format!(
                 "its date is lost, so expired keys are back, and every expiry is too late{doubt}"
             ));
@@ -208,41 +225,30 @@ impl Export {
         salvage.shards
     }
 
-    fn read_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Option<Snapshot>> {
+    fn read_snapshot(&mut self, path: &Path, shard_id: u64) -> io::Result<Remains> {
         let chunks_max = if self.skips_keys { 1 } else { usize::MAX };
         match snapshots::read_start(path, (shard_id, rand::random()), chunks_max) {
             Err(error) if is_corruption(&error) => {
                 self.gaps.push(format!("{} is damaged", path.display()));
-                snapshots::salvage(path).map(Some)
+                let (proved, guessed) = (snapshots::salvage(path)?, snapshots::guess(path)?);
+                Ok(Remains::Damaged { proved, guessed })
             }
-            result => result,
+            result => result.map(Remains::Whole),
         }
     }
 
-    fn replay(&mut self, shard_id: u64, mut snapshot: Option<Snapshot>, log: ShardLog) {
-        let remains = snapshot.take_if(|it| it.lacks_start() && log.promises.is_some());
-        // The log could repeat its writes, so its keys are given first, and apart.
-        if let Some((mut remains, promises)) = remains.zip(log.promises) {
-            remains.take_date_of(&promises);
-            self.recover(shard_id, Some(remains), ShardLog::default());
-        }
-        self.recover(shard_id, snapshot, log);
-    }
-
-    fn recover(&mut self, shard_id: u64, snapshot: Option<Snapshot>, log: ShardLog) {
-        let (initial, limits) = (Table::new(rand::random()), Limits::default());
-        let (member, roster) = Default::default();
-        let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
-        let (recovery, is_whole) = Recovery::salvage(settings, log.promises, snapshot, log.entries);
-        if !is_whole {
+    fn replay(&mut self, shard_id: u64, snapshot: Remains, log: ShardLog) {
+        let replayed = Replayed::new(snapshot, log);
+        if !replayed.has_whole_log {
             self.gaps.push(format!("some of the log of the shard {shard_id:016x} is missing"));
         }
-        self.lost += usize::from(recovery.had_lost_data(self.seats.get(&shard_id).copied()));
-        self.shards.push(recovery);
+        let seat = self.seats.get(&shard_id).copied();
+        self.lost += usize::from(replayed.recovery().had_lost_data(seat));
+        self.shards.push(replayed);
     }
 }
 
-type Shard = (u64, Option<Snapshot>, ShardLog);
+type Shard = (u64, Remains, ShardLog);
 
 /// The cache of each shard, by the map in a folder around `path`. A shard's id is a hash of its
 /// cluster and cache, so a wrong map only names none.

@@ -9,8 +9,11 @@
 //! 2. the identity in the log, in the same atomic batch as the first thing that is written there;
 //! 3. the stamp, in place.
 //!
-//! A crash may leave any of them behind, and the next start raises the rest. A snapshot has its own
-//! number, which it keeps until it is replaced. Copies in `set-aside/` and `damaged/` never change.
+//! A crash may leave any of them behind, and the next start raises the rest. That is as far as
+//! [`FORMAT`]. A later one comes from the map, takes the first two steps, and is then in force.
+//!
+//! A snapshot has its own number, which it keeps until it is replaced. Copies in `set-aside/` and
+//! `damaged/` never change.
 
 use std::path::Path;
 
@@ -41,4 +44,9 @@ pub(super) fn check(what: &Path, format: u32) -> Result<(), Error> {
 pub(super) fn raise(record: &[u8]) -> Option<Vec<u8>> {
     let format: u32 = decode(record).ok().filter(|format| (OLDEST..FORMAT).contains(format))?;
     Some([&encode(&FORMAT), record.strip_prefix(&*encode(&format))?].concat())
+}
+
+/// The format to write in a folder that has this identity.
+pub(super) fn in_force(identity: Option<&[u8]>) -> u32 {
+    identity.and_then(|record| decode(record).ok()).map_or(FORMAT, |format| FORMAT.max(format))
 }

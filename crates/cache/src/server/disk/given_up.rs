@@ -88,6 +88,6 @@ impl Disk {
         }
         let snapshot = estate.into_snapshot();
         self.check_room_for(&snapshot)?;
-        snapshots::write(&path, shard_id, snapshot, || false)
+        snapshots::write_paced(&path, (shard_id, self.log.format()), snapshot, || false, || false)
     }
 }

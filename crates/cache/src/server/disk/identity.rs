@@ -58,7 +58,7 @@ pub(super) fn replicas(saved: &[u8]) -> (BTreeMap<u64, String>, Seats) {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
     /// First in every format. It speaks for a folder whose stamp is missing or damaged.
-    format: u32,
+    pub(super) format: u32,
     cluster: String,
     server: String,
     map_version: u64,
@@ -90,6 +90,11 @@ impl Identity {
     pub(super) fn of_owner(cluster: &str, server: &str) -> Self {
         let (cluster, server) = (cluster.into(), server.into());
         Self { format: FORMAT, cluster, server, map_version: 0, replicas: Vec::new() }
+    }
+
+    /// Its owner, in this format unless it has a later one.
+    pub(super) fn raised_to(&self, format: u32) -> Self {
+        Self { format: format.max(self.format), ..Self::of_owner(&self.cluster, &self.server) }
     }
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {

@@ -53,7 +53,7 @@ pub fn import(
         })
     })?;
     folders.iter().zip(&map.servers).try_for_each(|(Folder { path, log }, server)| {
-        owner::keep(path, &Identity::of_owner(&map.cluster, &server.name));
+        owner::keep(path, &Identity::of_owner(&map.cluster, &server.name).raised_to(map.format()));
         Stamp::open(path)?
             .0
             .save(Stamped { flushes: log.flushes(), is_open: false })
@@ -90,7 +90,8 @@ fn write_shard(
     let snapshot = Snapshot::first(table, cache.epoch(shard).max(Epoch::FIRST));
     let save = Save::beside_first(&snapshot);
     let first = snapshot_path(folders[servers[0]].path, shard_id);
-    snapshots::write(&first, shard_id, snapshot, || false).map_err(Error::at(&first))?;
+    snapshots::write_paced(&first, (shard_id, map.format()), snapshot, || false, || false)
+        .map_err(Error::at(&first))?;
     for Folder { path, log } in servers.iter().map(|&server| &folders[server]) {
         // A server replaces a snapshot and never changes one, so they can be links to one file.
         let own = snapshot_path(path, shard_id);

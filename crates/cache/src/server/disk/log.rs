@@ -5,6 +5,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
@@ -53,6 +54,10 @@ impl MessageExt for Entries {
 
 /// The entries and promises of each shard.
 pub struct Log {
+    /// See [`Log::format`].
+    format: AtomicU32,
+    /// Its context is the log's [mark](Tally::entry_mark), which entries then share.
+    marked: Entry,
     /// Only [`Log::rebuild`] replaces it.
     pub(super) engine: ArcSwap<Engine<LogFiles>>,
     /// Purging writes too, to files of its own. It must not overlap the erasing of a shard's
@@ -140,7 +145,8 @@ impl Log {
         let log_id = tally.map_or_else(unique, |tally| tally.log_id);
         let count = FlushCount { series, flushes };
         tail.stamper.note_flush(flushes);
-        let raised_identity = engine.get(SERVER_GROUP, IDENTITY).and_then(|it| format::raise(&it));
+        let identity = engine.get(SERVER_GROUP, IDENTITY);
+        let raised_identity = identity.as_deref().and_then(format::raise);
         let written =
             Written { log_id, count, hashes, digest, proof: None, has_been_used, raised_identity };
         let pins = Mutex::new(Pins::at_start(&engine));
@@ -149,6 +155,11 @@ impl Log {
         let dead_before = Mutex::new(dead_before.collect());
         let (engine, purging) = (ArcSwap::from_pointee(engine), Mutex::default());
         Ok(Self {
+            format: format::in_force(identity.as_deref()).into(),
+            marked: Entry {
+                context: Tally::entry_mark(log_id).to_vec().into(),
+                ..Entry::default()
+            },
             engine,
             purging,
             pins,
@@ -171,8 +182,13 @@ impl Log {
         self.tail.fill();
     }
 
+    /// The secret in its tallies.
+    pub(super) fn id(&self) -> u64 {
+        self.written.lock().log_id
+    }
+
     pub(super) fn filler(&self, file_number: u64) -> Filler {
-        Filler::new(self.written.lock().log_id, file_number)
+        Filler::new(self.id(), file_number)
     }
 
     /// How many of its writes have been flushed, in all its lives.
@@ -215,7 +231,7 @@ impl Log {
         if let Some(identity) = written.raised_identity.clone() {
             batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
         }
-        exit_on_panic("a flush of the log", || self.engine.load().write(&mut batch, true))
+        exit_on_panic("a write to the log", || self.engine.load().write(&mut batch, true))
             .map_err(convert)?;
         (written.count, written.digest, written.raised_identity) = (count, digest, None);
         written.hashes.extend(hashes);
@@ -261,9 +277,20 @@ impl Log {
             // In the same batch, that one would come last and win.
             self.sync()?;
         }
-        let mut batch = LogBatch::default();
+        let (mut batch, format) = (LogBatch::default(), format::in_force(Some(&identity)));
         batch.put(SERVER_GROUP, IDENTITY.into(), identity).map_err(convert)?;
-        self.flush(batch, BTreeMap::new())
+        self.flush(batch, BTreeMap::new()).map(|()| self.format.store(format, Ordering::Release))
+    }
+
+    /// The format to write, here and in snapshots. An earlier release refuses the folder by then.
+    pub(super) fn format(&self) -> u32 {
+        self.format.load(Ordering::Acquire)
+    }
+
+    fn add_entries(&self, batch: &mut LogBatch, shard_id: u64, all: &[Entry]) -> io::Result<()> {
+        let mark = |it: &Entry| Entry { context: self.marked.context.clone(), ..it.clone() };
+        let marked = (self.format() >= 13).then(|| Vec::from_iter(all.iter().map(mark)));
+        batch.add_entries::<Entries>(shard_id, marked.as_deref().unwrap_or(all)).map_err(convert)
     }
 
     pub(super) fn erase(&self, shard_id: u64) -> io::Result<()> {
@@ -340,7 +367,7 @@ impl Log {
             if save.clear {
                 batch.add_command(shard_id, Command::Clean);
             }
-            batch.add_entries::<Entries>(shard_id, &save.entries).map_err(convert)?;
+            self.add_entries(&mut batch, shard_id, &save.entries)?;
             if let Some(index) = save.compact_before {
                 batch.add_command(shard_id, Command::Compact { index });
             }
@@ -386,7 +413,7 @@ impl Log {
         for group in old.raft_groups() {
             let (mut batch, mut entries, mut pairs) = (LogBatch::default(), Vec::new(), Vec::new());
             self.replay(group, |entry| entries.push(entry))?;
-            batch.add_entries::<Entries>(group, &entries).map_err(convert)?;
+            self.add_entries(&mut batch, group, &entries)?;
             let take = |key: &[u8], value: &[u8]| {
                 pairs.push((key.to_vec(), value.to_vec()));
                 true
@@ -432,7 +459,8 @@ fn read_entry(engine: &Engine<LogFiles>, shard_id: u64, index: u64) -> io::Resul
         }
         result => result,
     });
-    entry.map_err(unreadable::as_corruption)?.ok_or(io::ErrorKind::InvalidData.into())
+    let entry = entry.map_err(unreadable::as_corruption)?.ok_or(io::ErrorKind::InvalidData)?;
+    Ok(Entry { context: Default::default(), ..entry })
 }
 
 /// The library panics on some kinds of corruption, and also when it cannot start its threads.

@@ -4,32 +4,42 @@
 use std::fs::{File, OpenOptions};
 use std::io::{Error, Result};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
 use raft_engine::env::Handle;
 
 use super::batches::file_number;
+use crate::server::fatal::{exit, naming};
 
 /// A file is closed once it has this much.
 pub(in crate::server) const LOG_FILE_BYTES: u64 = 16 << 20;
 
 pub(super) struct LogFile {
     file: File,
+    path: PathBuf,
     pub(super) number: u64,
     /// Only a purge writes to such a file.
     pub(super) has_copies: bool,
     /// The number of the first error that a reader was given.
     read_error: OnceLock<i32>,
+    has_writer: AtomicBool,
 }
 
 impl LogFile {
     pub(super) fn open(path: &Path, options: &mut OpenOptions) -> Result<Self> {
         let file = options.read(true).mode(0o600).open(path)?;
         let has_copies = path.extension() != Some("raftlog".as_ref());
-        Ok(Self { file, number: file_number(path), has_copies, read_error: OnceLock::new() })
+        let (number, (read_error, has_writer)) = (file_number(path), Default::default());
+        Ok(Self { file, path: path.into(), number, has_copies, read_error, has_writer })
+    }
+
+    /// From now on, the library would panic at a failed flush.
+    pub(super) fn note_writer(&self) {
+        self.has_writer.store(true, Ordering::Relaxed);
     }
 
     /// Reads less than it is asked for only at the file's end, which the library relies on.
@@ -74,6 +84,32 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> Result<()> {
-        self.file.sync_data()
+        match self.file.sync_data().map_err(naming("fdatasync", &self.path)) {
+            Err(error) if self.has_writer.load(Ordering::Relaxed) => exit(&error.to_string()),
+            flushed => flushed,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_flush_names_its_call_and_its_file_and_ends_the_process() {
+        if std::env::var_os("FAILURE").is_some() {
+            let file = LogFile::open(Path::new("/dev/null"), &mut File::options()).unwrap();
+            assert!(file.sync().is_err(), "a start reports it as any other error");
+            file.note_writer();
+            return file.sync().unwrap();
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("a_failed_flush_names_its_call").env("FAILURE", "1");
+        let output = crate::server::children::alone(|| child.output().unwrap());
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains("fdatasync of /dev/null failed: Invalid argument"), "{said}");
+        assert_eq!(output.status.code(), Some(1));
     }
 }

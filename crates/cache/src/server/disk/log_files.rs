@@ -66,6 +66,7 @@ impl FileSystem for LogFiles {
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> Result<Cursor> {
+        file.note_writer();
         let tail = (!file.has_copies).then(|| Arc::clone(&self.0));
         Ok(Cursor { file, tail, position: 0 })
     }

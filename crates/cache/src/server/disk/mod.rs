@@ -4,6 +4,7 @@
 //! stamp        the folder's format, and how far the log is known to have come
 //! owner        whose folder it is, for when the log no longer says
 //! log/         one log for all the shards, so that they share its flushes
+//! log-id       the secret in the log's batches, for when its start no longer says
 //! snapshots/   one file for each shard
 //! spare        holds blocks back, for when the disk has no others
 //! last.toml    the last map used: for a start without etcd, or an operator who has lost the map
@@ -19,6 +20,7 @@
 
 mod batches;
 mod budget;
+mod chunks;
 mod completeness;
 mod device;
 mod export;
@@ -34,12 +36,14 @@ mod ledger;
 mod log;
 mod log_file;
 mod log_files;
+mod log_id;
 mod open;
 mod owner;
 mod pins;
 mod proof;
 mod purge;
 mod records;
+mod remains;
 mod rescue;
 mod room;
 mod runs;

@@ -12,7 +12,7 @@ use super::identity::{self, Identity};
 use super::log::Log;
 use super::proof::Proof;
 use super::stamp::{Stamp, Stamped};
-use super::{owner, rescue, snapshots, spare};
+use super::{log_id, owner, rescue, snapshots, spare};
 use crate::server::config::ServerConfig;
 use crate::server::fatal::exit;
 use crate::server::holding::Holding;
@@ -57,6 +57,8 @@ pub(in crate::server) struct Disk {
     pub(super) kept_map: parking_lot::Mutex<Option<ShardMap>>,
     pub(super) setting_aside: parking_lot::Mutex<()>,
     pub(super) saved_map: parking_lot::Mutex<SavedMap>,
+    /// How long each batch of saves took to write and flush, with its stamp.
+    pub(in crate::server) flush_times: parking_lot::Mutex<oncue::Times>,
     /// The folder itself, locked. It is the last field, so it is held until the log is closed.
     pub(super) lock: File,
 }
@@ -132,13 +134,15 @@ impl Disk {
             log_was_damaged,
             setting_aside: ().into(),
             saved_map: Default::default(),
+            flush_times: Default::default(),
             lock,
         })
     }
 
     /// Comes once the log names this server, so that a start that is refused claims no data.
     pub(in crate::server) fn keep_owner(&self) {
-        owner::keep(&self.folder, &self.owner);
+        owner::keep(&self.folder, &self.owner.raised_to(self.log.format()));
+        log_id::keep(&self.folder, self.log.id());
     }
 
     /// See [`Log::begin_proof`].
@@ -276,7 +280,15 @@ impl Disk {
                 fs::remove_file(&path).and_then(flush).map_err(Error::at(&path))?;
             }
         }
+        if change.identity.format > self.log.format() {
+            // An earlier release looks there before it changes anything.
+            owner::keep(&self.folder, &self.owner.raised_to(change.identity.format));
+        }
         self.log.set_identity(change.identity.to_bytes()).map_err(Error::at(&self.folder))
+    }
+
+    pub(in crate::server) fn log_folder(&self) -> PathBuf {
+        self.folder.join("log")
     }
 
     pub(super) fn snapshot_path(&self, shard_id: u64) -> PathBuf {
@@ -323,7 +335,8 @@ impl Disk {
         self.check_room_for(&snapshot)?;
         let path = self.snapshot_path(shard_id);
         let inode = self.snapshot_inode(shard_id);
-        let written = snapshots::write_paced(&path, shard_id, snapshot, is_called_off, is_urgent);
+        let whose = (shard_id, self.log.format());
+        let written = snapshots::write_paced(&path, whose, snapshot, is_called_off, is_urgent);
         // Its replica would take the failure to mean that the old snapshot is still there.
         if let Err(error) = &written
             && self.snapshot_inode(shard_id).is_some_and(|now| Some(now) != inode)
@@ -349,7 +362,7 @@ impl Disk {
         self.with_snapshots.lock().insert(shard_id, bytes);
     }
 
-    pub(super) fn free_bytes(&self) -> u64 {
+    pub(in crate::server) fn free_bytes(&self) -> u64 {
         free_bytes(&self.lock)
     }
 }

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::format;
 use super::identity::{self, Identity};
 use super::rescue::Findings;
 use super::salvage::{self, Salvage};
@@ -66,10 +67,12 @@ pub(super) fn read(folder: &Path) -> Option<Vec<u8>> {
     (xxh3_64(identity) == u64::from_le_bytes(checksum)).then(|| identity.into())
 }
 
-/// Writes the file if it says anything else. A full disk must not stop a start, so it never fails.
+/// Writes the file if it says anything else, but never lowers its format. A full disk must not stop
+/// a start, so it never fails.
 pub(super) fn keep(folder: &Path, owner: &Identity) {
-    let (path, owner) = (folder.join(OWNER_FILE), owner.to_bytes());
-    match read(folder) {
+    let (path, saved) = (folder.join(OWNER_FILE), read(folder));
+    let owner = owner.raised_to(format::in_force(saved.as_deref())).to_bytes();
+    match saved {
         Some(saved) if saved == owner => return,
         // One that names another server must go, even if there is no room for ours.
         Some(saved) if identity::names(&saved) != identity::names(&owner) => {

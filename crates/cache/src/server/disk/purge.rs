@@ -69,15 +69,15 @@ impl Log {
         result.map_err(|panic| {
             let text = panic.downcast::<String>().map_or_else(|_| String::new(), |text| *text);
             if is_failed_flush(&text) {
-                exit(&format!("a flush of the log failed ({text})"));
+                exit(&format!("fsync of {} failed ({text})", folder.display()));
             }
             io::Error::other(text)
         })
     }
 }
 
-/// The library unwraps the system's own error after a flush, of a file or of the folder. It wraps
-/// any other in one of its own first.
+/// The library unwraps the system's own error after a flush of the folder. It wraps any other in
+/// one of its own first.
 fn is_failed_flush(panic: &str) -> bool {
     panic.contains("value: Os {")
 }

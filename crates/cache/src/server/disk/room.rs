@@ -20,6 +20,11 @@ impl Disk {
         self.with_snapshots.lock().get(&shard_id).copied().unwrap_or(0)
     }
 
+    /// That of the folder's file system.
+    pub(in crate::server) fn size_bytes(&self) -> u64 {
+        nix::sys::statvfs::fstatvfs(&self.lock).map_or(0, |it| it.blocks() * it.fragment_size())
+    }
+
     /// Also gives up the spare file, or takes it back.
     pub(in crate::server) fn judge(&self, replicas: &[Sizes]) -> Verdict {
         let (log, reserve_bytes) = (self.folder.join("log"), self.reserve_bytes);

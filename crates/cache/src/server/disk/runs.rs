@@ -1,7 +1,8 @@
 //! Telling the records that are found after damage from a client's value that looks like some.
 //!
 //! Records that follow one another make a *run*. One inside a value breaks off where that ends. So
-//! a run is believed if it reaches the end of its file, or is too long to be in a value.
+//! a run is believed if it reaches the end of its file, or is too long to be in a value. That is
+//! only a guess, since a file can be cut just where a value ends.
 
 use std::ops::Range;
 

@@ -3,7 +3,7 @@
 //! A batch's index is a count of items. Each has its shard, its kind, and then: for entries, their
 //! count, the first index and where each one ends; for a command, its kind; for a pair, both parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -31,6 +31,8 @@ const PUT: u64 = 1;
 #[derive(Default)]
 pub(super) struct ShardLog {
     pub(super) entries: BTreeMap<u64, Entry>,
+    /// The indices of those for which a client's value could have passed.
+    pub(super) unproved: BTreeSet<u64>,
     pub(super) promises: Option<Promises>,
     promises_hash: u64,
     floor: u64,
@@ -67,7 +69,7 @@ pub(super) fn log_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 pub(super) fn find_identity(folder: &Path) -> io::Result<Option<Vec<u8>>> {
     let mut salvage = Salvage { wants_only_identity: true, ..Salvage::default() };
     for path in if folder.try_exists()? { log_files(folder)? } else { Vec::new() } {
-        salvage.read_file(&path, false)?;
+        salvage.read_file(&path, &[])?;
         salvage.shards.clear();
         if salvage.identity.is_some() {
             break;
@@ -78,8 +80,12 @@ pub(super) fn find_identity(folder: &Path) -> io::Result<Option<Vec<u8>>> {
 
 impl ShardLog {
     /// A copy of what is there already ends nothing, since a crash may have cut its purge short.
-    fn add(&mut self, index: u64, entry: Entry, is_copy: bool) {
+    fn add(&mut self, index: u64, entry: Entry, (is_copy, is_proved): (bool, bool)) {
+        if is_proved {
+            self.unproved.remove(&index);
+        }
         if !is_copy || self.entries.get(&index) != Some(&entry) {
+            self.unproved.extend((!is_proved).then_some(index));
             while self.entries.last_key_value().is_some_and(|(&last, _)| last > index) {
                 self.entries.pop_last();
             }
@@ -98,8 +104,7 @@ impl Salvage {
 
     pub(super) fn read(paths: &[PathBuf]) -> io::Result<Self> {
         let mut salvage = Self::default();
-        let last_copy = paths.iter().rfind(|path| path.extension() == Some("rewrite".as_ref()));
-        paths.iter().try_for_each(|path| salvage.read_file(path, Some(path) == last_copy))?;
+        paths.iter().try_for_each(|path| salvage.read_file(path, paths))?;
         let digest = salvage.shards.values().fold(0, |digest, log| digest ^ log.promises_hash);
         salvage.last_flush.has_a_hole = digest != salvage.digest;
         salvage.has_a_gap |= salvage.last_flush.has_a_hole;
@@ -111,7 +116,10 @@ impl Salvage {
         Ok(salvage)
     }
 
-    fn read_file(&mut self, path: &Path, is_last_copy: bool) -> io::Result<()> {
+    /// `all` are the files that are read with it.
+    fn read_file(&mut self, path: &Path, all: &[PathBuf]) -> io::Result<()> {
+        let last_copy = all.iter().rfind(|path| path.extension() == Some("rewrite".as_ref()));
+        let is_last_copy = last_copy.is_some_and(|last| last == path);
         let (bytes, number) = (super::unreadable::read(path)?.bytes, batches::file_number(path));
         let has_tallies = path.extension() == Some("raftlog".as_ref());
         let mut at = batches::walk(&bytes, number, |batch| self.take_framed(&batch, !has_tallies));
@@ -126,13 +134,15 @@ impl Salvage {
             let take = |batch| self.take_framed(&batch, !has_tallies);
             at = batches::walk_from(&bytes, HEADER_BYTES, number as u32, take);
         }
+        self.log_id = self.log_id.or_else(|| super::log_id::find(all));
         let (log_id, identity) = (self.log_id.filter(|_| has_tallies), self.identity.clone());
         // No search is needed for a second identity, or for one that would not be believed.
         if self.wants_only_identity && (identity.is_some() || log_id.is_none()) {
             return Ok(());
         }
-        for batch in search::true_batches_from(&bytes, at, number, log_id) {
-            self.take(&batch, !has_tallies);
+        let found = search::true_batches_from(&bytes, at, (number, has_tallies), self.log_id);
+        for (batch, is_proved) in found {
+            self.take(&batch, (!has_tallies, is_proved));
         }
         if log_id.is_none() {
             self.identity = identity;
@@ -143,10 +153,10 @@ impl Salvage {
     /// For a batch that was found by its place in the file, where no value can be.
     fn take_framed(&mut self, batch: &Batch, is_copy: bool) {
         self.log_id = Tally::find_all(batch.index).last().map(|it| it.log_id).or(self.log_id);
-        self.take(batch, is_copy);
+        self.take(batch, (is_copy, true));
     }
 
-    fn take(&mut self, batch: &Batch, is_copy: bool) {
+    fn take(&mut self, batch: &Batch, (is_copy, is_proved): (bool, bool)) {
         if let Some(tally) = Tally::find_all(batch.index).last().filter(|_| !is_copy) {
             let before = self.last_tally.replace(tally);
             self.has_a_gap |=
@@ -154,10 +164,10 @@ impl Salvage {
         }
         self.first_tally = self.first_tally.or(self.last_tally);
         // It has passed its checksums, so it is as the library wrote it.
-        let _ = self.take_items(batch, is_copy);
+        let _ = self.take_items(batch, (is_copy, is_proved));
     }
 
-    fn take_items(&mut self, batch: &Batch, is_copy: bool) -> Option<()> {
+    fn take_items(&mut self, batch: &Batch, origin: (bool, bool)) -> Option<()> {
         let (index, mut start) = (&mut { batch.index }, 0);
         for _ in 0..number(index)? {
             let id = number(index)?;
@@ -169,7 +179,7 @@ impl Salvage {
                     for position in first..first.checked_add(count)? {
                         let end = number(index)? as usize;
                         let entry = Entry::parse_from_bytes(batch.entries.get(start..end)?).ok()?;
-                        shard.add(position, entry, is_copy);
+                        shard.add(position, Entry { context: <_>::default(), ..entry }, origin);
                         start = end;
                     }
                 }

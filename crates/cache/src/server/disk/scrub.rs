@@ -61,7 +61,7 @@ impl Disk {
     }
 
     /// Writes the stamp anew, to whichever file has its name now. Returns whether it was damaged.
-    /// It also restores the `owner` file.
+    /// It also restores the files `owner` and `log-id`.
     pub(in crate::server) fn scrub_stamp(&self) -> io::Result<bool> {
         self.keep_owner();
         let was_sound = self.log.tail.stamper.renew(&self.folder)?;

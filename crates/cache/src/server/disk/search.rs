@@ -61,26 +61,40 @@ pub(super) fn batches_from(
     })
 }
 
-/// Those of [`batches_from`] that are no client's value. The framing breaks at `from`.
+/// Those of [`batches_from`] that seem to be no client's value, each with whether that is proved.
+/// The framing breaks at `from`. A purge's copies have no tallies, but their entries may be marked.
 pub(super) fn true_batches_from(
     file: &[u8],
     from: usize,
-    file_number: u64,
+    (file_number, has_tallies): (u64, bool),
     log_id: Option<u64>,
-) -> Vec<Batch<'_>> {
-    let found = batches_from(file, from, file_number, log_id);
-    if log_id.is_some() {
-        return found.map(|(batch, _)| batch).collect();
+) -> Vec<(Batch<'_>, bool)> {
+    let found = batches_from(file, from, file_number, log_id.filter(|_| has_tallies));
+    if has_tallies && log_id.is_some() {
+        return found.map(|(batch, _)| (batch, true)).collect();
     }
+    let finds = Vec::from_iter(found.map(|(batch, end)| (batch, end - batch.len()..end)));
     // A file that is cut short ends inside a value.
     let values_end = batches::claimed_frame(file, from).map_or(from, |(entries, _)| entries.end);
-    let found = found.filter(|&(_, end)| end > values_end);
-    let finds = Vec::from_iter(found.map(|(batch, end)| (batch, end - batch.len()..end)));
-    let believed = runs::believed(&finds, |(batch, place)| {
-        let tally = Tally::find_all(batch.index).last();
-        filler::is_room(file, place.end, tally.map(|it| Filler::new(it.log_id, file_number)))
+    let later = &finds[finds.partition_point(|(_, place)| place.end <= values_end)..];
+    let mark = log_id.map(Tally::entry_mark);
+    let has_mark = |bytes| mark.is_some_and(|mark| memchr::memmem::find(bytes, &mark).is_some());
+    let needs_guesses = !has_mark(file);
+    let believed = runs::believed(later, |(batch, place)| {
+        let filler =
+            Tally::find_all(batch.index).last().map(|it| Filler::new(it.log_id, file_number));
+        needs_guesses && filler::is_room(file, place.end, filler)
     });
-    believed.into_iter().map(|(batch, _)| batch).collect()
+    let (mut judged, mut proved_end) = (Vec::new(), None);
+    for (batch, place) in finds {
+        if proved_end == Some(place.start) || has_mark(batch.entries) {
+            proved_end = Some(place.end);
+            judged.push((batch, true));
+        } else if believed.binary_search_by_key(&place.end, |it| it.1.end).is_ok() {
+            judged.push((batch, false));
+        }
+    }
+    judged
 }
 
 struct Prefixes<'a> {

@@ -11,7 +11,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use super::format::{self, FORMAT};
 use super::unreadable::{self, Content};
 use crate::Error;
+use crate::server::fatal::naming;
 
 /// Added to the count of an open stamp, whose first digit is then 1.
 const OPEN: u64 = 10_u64.pow(19);
@@ -32,7 +33,7 @@ pub(super) struct Stamped {
     pub(super) is_open: bool,
 }
 
-pub(super) struct Stamp(File);
+pub(super) struct Stamp(File, PathBuf);
 
 impl Stamp {
     /// Also returns what it says, unless it is new or is itself damaged.
@@ -48,14 +49,15 @@ impl Stamp {
             Ok((file, content))
         };
         let (file, content) = open().map_err(Error::at(&path))?;
-        Ok((Self(file), interpret(&content, folder)?))
+        Ok((Self(file, path), interpret(&content, folder)?))
     }
 
     /// In place and within one sector, so that it needs no space and is not torn. It is written
     /// whole each time, so unlike the log it may be tried again after a failed flush.
     pub(super) fn save(&self, Stamped { flushes, is_open }: Stamped) -> io::Result<()> {
-        self.0.write_all_at(line(FORMAT, flushes + OPEN * u64::from(is_open)).as_bytes(), 0)?;
-        self.0.sync_data()
+        let (Self(file, path), line) = (self, line(FORMAT, flushes + OPEN * u64::from(is_open)));
+        file.write_all_at(line.as_bytes(), 0).map_err(naming("pwrite", path))?;
+        file.sync_data().map_err(naming("fdatasync", path))
     }
 }
 

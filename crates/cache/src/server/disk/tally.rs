@@ -23,6 +23,12 @@ impl Tally {
         [MAGIC, [self.log_id, self.flushes, checksum].map(u64::to_le_bytes).as_flattened()].concat()
     }
 
+    /// What each entry of the log has on the disk from format 13 on, since a purge copies entries
+    /// into batches that have no tally.
+    pub(super) fn entry_mark(log_id: u64) -> [u8; 8] {
+        xxh3_64_with_seed(b"entry", log_id).to_le_bytes()
+    }
+
     /// Every whole one in `bytes`.
     pub(super) fn find_all(bytes: &[u8]) -> impl Iterator<Item = Self> {
         Self::locate_all(bytes).map(|(_, tally)| tally)

@@ -1,6 +1,6 @@
 //! What a server of the store adds to its host's figures.
 
-use oncue_cache::{ReplicaStatus, ScrubStats};
+use oncue_cache::{DiskStats, ReplicaStatus, ScrubStats};
 use oncue_operate::metrics::Page;
 
 use super::Snapshot;
@@ -22,6 +22,17 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
     ] {
         page.counter(name, help, &[], count as f64);
     }
+    let DiskStats { free_bytes, size_bytes, reserve_bytes, has_room, flush_times } = snapshot.disk;
+    for (name, help, value) in [
+        ("disk_free_bytes", "Free space on the data folder's file system.", free_bytes),
+        ("disk_size_bytes", "The size of that file system.", size_bytes),
+        ("disk_reserve_bytes", "The free space that the server keeps in reserve.", reserve_bytes),
+        ("disk_has_room", "0 while the disk is full or its log is blocked.", has_room.into()),
+    ] {
+        page.gauge(name, help, &[], value as f64);
+    }
+    let help = "The time to write and flush one batch of the log.";
+    page.histogram("disk_flush_seconds", help, &[], &flush_times);
     let help = "The memory that its replicas' keys may take together.";
     page.gauge("store_memory_limit_bytes", help, &[], snapshot.memory_limit_bytes as f64);
     snapshot

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use oncue_cache::{ReplicaStatus, ScrubStats};
+use oncue_cache::{DiskStats, ReplicaStatus, ScrubStats};
 use oncue_operate::Report;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub(crate) struct Snapshot {
     #[serde(default)]
     pub(crate) scrub: ScrubStats,
     #[serde(default)]
+    pub(crate) disk: DiskStats,
+    #[serde(default)]
     pub(crate) memory_limit_bytes: u64,
     #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
@@ -37,6 +39,7 @@ impl Running {
             turned_away: turned_away.map(|(bound, count)| (bound.into(), count)).collect(),
             engine_waits: self.server.engine_waits(),
             scrub: self.server.scrub_stats(),
+            disk: self.server.disk_stats(),
             memory_limit_bytes: self.memory_limit_bytes,
             replicas: self.server.status(),
         }

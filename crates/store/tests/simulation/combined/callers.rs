@@ -10,9 +10,9 @@ use super::plan::{Cache, Plan};
 use super::strikes::Strike;
 use crate::expiry::Watch;
 use crate::gateway::Gateway;
-use crate::late_flushes;
 use crate::volatile::Trial;
 use crate::world::World;
+use crate::{late_flushes, versions};
 
 pub(super) struct Callers {
     gateways: Vec<Gateway>,
@@ -84,6 +84,9 @@ impl Callers {
             (0..100).for_each(|_| self.run_1_ms(trial, plan));
         }
         late_flushes::check(&trial.world, &self.gateways, &mut self.erased);
+        if !matches!(plan.cache, Cache::Volatile { .. }) {
+            versions::check(&trial.world, &self.gateways);
+        }
         // A write that is in doubt cannot be tried again once its shard has forgotten its client.
         let may_forget =
             plan.has(Strike::JumpClock) || matches!(plan.cache, Cache::Volatile { .. });

@@ -1,6 +1,9 @@
 //! An export and a start judge a folder alike.
 
+use oncue_store::{Recovery, Settings};
+
 use super::*;
+use crate::server::wall_clock;
 
 #[test]
 fn an_export_fails_for_just_those_ends_of_a_log_that_a_start_calls_damaged() {
@@ -97,7 +100,6 @@ fn a_value_that_looks_like_a_snapshot_is_not_exported_as_keys() {
 }
 
 #[test]
-#[ignore = "known bug: an-export-takes-a-value-for-entries"]
 fn a_value_is_not_exported_as_keys_though_its_file_is_cut_just_after_it() {
     assert!(!exports_crafted_keys(|path| {
         let bytes = fs::read(path).unwrap();
@@ -119,6 +121,69 @@ fn exports_crafted_keys(harm: impl FnOnce(&Path)) -> bool {
     harm(&path);
     let bytes = Vec::from_iter(snapshots::salvage(&path).unwrap().into_chunks().flatten());
     bytes.windows(7).any(|it| it == b"crafted")
+}
+
+/// It is a whole file, cut where the value that has `crafted` keys ends, and perhaps without its
+/// start. Returns which of the two keys are proved, and which are guessed.
+fn keys_of_a_cut_snapshot(format: u32, lost_bytes: usize) -> [[bool; 2]; 2] {
+    let (folder, mut table) = (Folder::new(), Table::new(0));
+    let save = |table| {
+        let (path, snapshot) = (folder.path("snapshot"), Snapshot::first(table, Epoch::FIRST));
+        snapshots::write_paced(&path, (SHARD, format), snapshot, || false, || false).unwrap();
+        fs::read(path).unwrap()
+    };
+    (0..3).for_each(|key| table.insert(&[b"crafted", &[key][..]].concat(), &[1; 99_000]).unwrap());
+    let (value, mut table) = (marked(&save(table)), Table::new(0));
+    (0..12).for_each(|key| table.insert(&[b"genuine", &[key][..]].concat(), &value).unwrap());
+    let mut bytes = save(table);
+    bytes.truncate(memchr::memmem::rfind(&bytes, b"after").unwrap() - 40);
+    bytes[..lost_bytes].fill(0);
+    let path = folder.path("snapshot");
+    fs::write(&path, bytes).unwrap();
+    [Some(snapshots::salvage(&path).unwrap()), snapshots::guess(&path).unwrap()].map(|snapshot| {
+        let (initial, (member, roster, limits)) = (Table::new(0), Default::default());
+        let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
+        let values = Recovery::new(settings, None, snapshot).values(wall_clock::read());
+        let keys = BTreeSet::from_iter(values.map(|(key, _)| key[..7].to_vec()));
+        [b"genuine", b"crafted"].map(|key| keys.contains(&key[..]))
+    })
+}
+
+#[test]
+fn a_value_is_at_most_guessed_to_be_keys_in_format_12_and_never_in_format_13() {
+    assert_eq!(keys_of_a_cut_snapshot(12, 0), [[true, false], [true, true]]);
+    assert_eq!(keys_of_a_cut_snapshot(12, 4096), [[false, false], [true, true]]);
+    for lost_bytes in [0, 4096] {
+        assert_eq!(keys_of_a_cut_snapshot(13, lost_bytes), [[true, false], [false, false]]);
+    }
+}
+
+#[test]
+fn a_purges_copies_after_damage_are_proved_from_format_13_on_and_a_value_never_is() {
+    let other = Folder::new();
+    write(&other.open(), 9, b"crafted");
+    let value = fs::read(other.path("log/0000000000000001.raftlog")).unwrap();
+    for (format, is_cut) in [12, 13].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let folder = Folder::new();
+        let (disk, map) = (folder.open(), ShardMap { format: Some(format), ..map() });
+        disk.log.set_identity(Identity::new("s0", &map, &[]).to_bytes()).unwrap();
+        // A purge copies so large an entry in a batch of its own.
+        for (index, data) in (1..).zip([&b"rotten"[..], b"sound", &marked(&value)]) {
+            write(&disk, index, &[data, &[1; 200_000]].concat());
+        }
+        purge_all(&disk);
+        drop(disk);
+        let path = folder.path("log/0000000000000001.rewrite");
+        let mut bytes = fs::read(&path).unwrap();
+        let (rotten, after) = (find(&bytes, b"rotten"), find(&bytes, b"after"));
+        bytes[..=rotten].fill(1);
+        bytes.truncate(if is_cut { after - 40 } else { usize::MAX });
+        fs::write(path, bytes).unwrap();
+        let log = Salvage::of_log(&folder.path("log")).unwrap().shards.remove(&SHARD).unwrap();
+        let proved = log.entries.into_keys().filter(|it| !log.unproved.contains(it));
+        let expected = if format == 12 { 0 } else { 2 - usize::from(is_cut) };
+        assert_eq!(Vec::from_iter(proved), [2, 3][..expected], "{format} {is_cut}");
+    }
 }
 
 #[test]

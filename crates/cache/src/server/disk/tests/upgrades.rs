@@ -158,3 +158,27 @@ fn a_folder_that_a_later_release_has_begun_to_convert_is_left_alone() {
             && contents() == before
     );
 }
+
+#[test]
+fn format_13_is_written_only_once_the_map_has_it_and_then_keeps_an_earlier_release_out() {
+    let folder = Folder::new();
+    let first_word = |bytes: &[u8]| decode::<u32>(bytes).unwrap();
+    for (index, format) in [(1, 12), (2, 13)] {
+        let (disk, map) = (folder.open(), ShardMap { format: Some(format), ..map() });
+        disk.carry_out(&disk.plan("s0", &map, &[], None).unwrap()).unwrap();
+        write(&disk, index, b"entry");
+        let snapshot = Snapshot::first(Table::new(0), Epoch::FIRST);
+        disk.save_snapshot(SHARD, snapshot, || false, || false).unwrap();
+        let mark = Tally::entry_mark(disk.log.id());
+        drop(disk);
+
+        let disk = folder.open();
+        let [snapshot, log] =
+            [disk.snapshot_path(SHARD), ledger::path(&folder.path("log"), 1, "raftlog")]
+                .map(|path| fs::read(path).unwrap());
+        assert_eq!(first_word(&owner::read(folder.0.path()).unwrap()), format);
+        assert_eq!(first_word(&snapshot[8..]), format);
+        assert_eq!(log.windows(mark.len()).any(|it| it == mark), format == 13);
+        disk.log.replay(SHARD, |entry| assert!(entry.context.is_empty())).unwrap();
+    }
+}

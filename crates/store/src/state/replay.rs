@@ -1,0 +1,107 @@
+//! Running a log of which a part is lost, for an export.
+//!
+//! A log has requests, and not their outcomes. After a loss, any key may hold anything, any flush
+//! may be pending, and the count of versions is unknown. So whether an `add`, `append` or `cas`
+//! stored, and what, can no longer be worked out.
+
+use raft::eraftpb::Entry;
+use rustc_hash::FxHashSet;
+
+use super::{Action, Command, State};
+use crate::{Change, Conditional, Edit, Malformed, Write, WriteRequest};
+
+/// What to make of a write that comes after a loss, and whose outcome depends on what is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unsure {
+    /// It does not run, so each key is left with a value that it surely had.
+    LeftOut,
+    /// It runs on what is left, which gives the likeliest values.
+    Run,
+    /// The same, but one that has a whole value stores that, whatever its condition.
+    Stored,
+}
+
+pub(crate) struct Replay {
+    unsure: Unsure,
+    loss: Option<Loss>,
+}
+
+/// What is known since the last loss.
+#[derive(Default)]
+struct Loss {
+    /// That of the first entry after it, or of the last before it if there is one.
+    term: Option<u64>,
+    clients: FxHashSet<u128>,
+    absent_keys: FxHashSet<Vec<u8>>,
+}
+
+impl Replay {
+    pub(crate) fn new(unsure: Unsure) -> Self {
+        Self { unsure, loss: None }
+    }
+
+    /// Takes the news that `state` lacks something.
+    pub(crate) fn note_loss(&mut self, state: &State) {
+        let term = Some(state.summary.term).filter(|&term| term > 0);
+        self.loss = Some(Loss { term, ..Loss::default() });
+    }
+
+    pub(crate) fn apply(&mut self, state: &mut State, entry: &Entry) -> Result<(), Malformed> {
+        let mut command = Command::of(entry)?;
+        if let Some(loss) = &mut self.loss {
+            let has_same_leader = *loss.term.get_or_insert(entry.term) == entry.term;
+            if let Some(Command { action: Action::Write(request), .. }) = &mut command
+                && state.settled(request).is_none()
+            {
+                loss.sift(request, has_same_leader, self.unsure);
+            }
+        }
+        state.run_command(entry, command);
+        Ok(())
+    }
+}
+
+impl Loss {
+    fn sift(&mut self, request: &mut WriteRequest, has_same_leader: bool, unsure: Unsure) {
+        // A later leader may have logged a lost request again, and that copy did not run.
+        let has_run = !self.clients.insert(request.client) || has_same_leader;
+        for write in &mut request.writes {
+            let is_sure = self.absent_keys.remove(&write.key) || is_independent(&write.change);
+            if has_run && write.change == Change::Delete {
+                self.absent_keys.insert(write.key.clone());
+            }
+            match unsure {
+                Unsure::LeftOut if !is_sure => *write = Write::nothing(&write.key),
+                Unsure::Stored if !is_sure => drop_condition(&mut write.change),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Whether it makes no value, or the same one whatever its key holds.
+fn is_independent(change: &Change) -> bool {
+    match change {
+        Change::Conditional(change) => matches!(
+            **change,
+            Conditional { cas: None, edit: Edit::Delete | Edit::Invalidate { .. } }
+                | Conditional { edit: Edit::Visit { .. } | Edit::Release, .. }
+        ),
+        Change::Set(_) | Change::Restore(_) => true,
+        Change::Delete | Change::Touch(_) | Change::FlushAll(_) => true,
+        _ => false,
+    }
+}
+
+fn drop_condition(change: &mut Change) {
+    match change {
+        Change::Add(value) | Change::Replace(value) | Change::Cas(value, _) => {
+            *change = Change::Set(std::mem::take(value));
+        }
+        Change::Conditional(conditional) => match &mut conditional.edit {
+            Edit::Refill(value) => *change = Change::Set(std::mem::take(value)),
+            _ => conditional.cas = None,
+        },
+        _ => {}
+    }
+}
