@@ -6,6 +6,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 ## Calls
 
 - [ranking](ranking.md): who is granted first. This is the project's idea, so start here.
+- [one-home-for-admission](one-home-for-admission.md): eight rules became one function, and digests of every datagram showed that nothing changed.
 - [control-loop](control-loop.md): calls that wait at their sender. It and the next replace much of what the later pages describe.
 - [one-controller](one-controller.md): cutoffs from measured capacity, in place of holds, limits and growth.
 - [levels](levels.md): why that controller let calls wait on real cores, and its level for each class of pages.
@@ -46,6 +47,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [isolation](isolation.md): what it costs for a service to be its own process.
 - [cancellation](cancellation.md): stopping a handler whose caller has gone, at no cost to the others.
 - [tracing](tracing.md): a caller's own figures, and spans that only sampled pages pay for.
+- [monitoring](monitoring.md): a dashboard and alerts that a real Prometheus tests.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
 
 ## The store and the fleet
@@ -76,9 +78,12 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
+- [doubtful-values](doubtful-values.md): a third answer for exports and delayed flushes, and records that no value can pass for.
 - [old-disks](old-disks.md): noticing that two disks have gone back.
 - [one-home](one-home.md): which etcd a running process uses after `use-etcd`, and what a refill is worth.
 - [warrants](warrants.md): how long a pair may serve without its third, and what that costs.
+- [recorder-quorum](recorder-quorum.md): warrants that rest on no etcd, what each rule costs, and the wrong guesses.
+- [warrant-model](warrant-model.md): what an exhaustive search refuted in those rules, and where they end.
 - [stewards-record](stewards-record.md): servers outside a shard that remember how far it has come.
 - [gateway](gateway.md): memcached's pipelines over independent calls.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
@@ -86,6 +91,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [bulk-loads](bulk-loads.md): one window for all loaders, and why their writes keep their timeout.
 - [gateways-in-production](gateways-in-production.md): the binary protocol, TLS, readiness and stopping as process 1.
 - [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
+- [quiet-writes](quiet-writes.md): what `noreply` and quiet writes are owed, and the two inventions that were dropped.
+- [failed-reads](failed-reads.md): why a failed `get` ends its connection, and what the reconnections cost.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
@@ -94,6 +101,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [a-thousand-servers](a-thousand-servers.md): starts, power cuts and repairs of 1,000 real processes, at full speed.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
 - [names](names.md): finding services, hundreds of replicas, and when to believe that a host is gone.
+- [shard-count](shard-count.md): why an operator sets it, and what a switch costs.
 - [mistakes](mistakes.md): a wrong secret, a long deadline and a debug build, and how each says what it is.
 - [etcd-client](etcd-client.md): TLS and logins, and building without `protoc`.
 
@@ -103,6 +111,8 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [load-generator](load-generator.md): offering load on time from cores that stall.
 - [capacity-search](capacity-search.md): a search that one bad run cannot spoil.
 - [benchmark-rig](benchmark-rig.md), [rig-network](rig-network.md): a fleet's worth of load on one machine.
+- [bundles](bundles.md): giving a slice the groups of calls that a fleet makes.
+- [repeatable-gate](repeatable-gate.md): fixed seeds, steps side by side, and an upgrade from the real last release.
 - [played-servers](played-servers.md): 1,000 servers for one real builder to call.
 - [where-calls-miss](where-calls-miss.md): which calls are late on each rig, and what each redesign gained.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.

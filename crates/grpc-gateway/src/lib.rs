@@ -47,8 +47,8 @@ pub struct Limits {
     pub connections: usize,
     /// The memory for calls, from a request's first byte until its response has left.
     pub buffer_bytes: usize,
-    /// How long a client has for its TLS handshake, for its preface, and to take a response while the
-    /// gateway is short of memory or places.
+    /// How long a client has for its TLS handshake, for its preface, and to take a response while
+    /// the gateway is short of memory or places.
     pub patience: Duration,
     /// How long open calls have to end, once the gateway is told to stop. The rest are then told
     /// that they may have run.

@@ -36,8 +36,8 @@ impl<'a> Reader<'a> {
         !self.is_stopping() && (self.may_stay)()
     }
 
-    /// Gives `work` that `time`, and as long again whenever the client is spared, or has taken bytes
-    /// in it and has more to take. A gateway that is stopping gives no more, since it has to end.
+    /// Gives `work` that `time`, and as long again whenever the client is spared, or has taken
+    /// bytes in it and has more to take. A gateway that is stopping gives no more, as it must end.
     pub(crate) async fn allow<T>(
         &self,
         time: Duration,
@@ -54,7 +54,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Ends once the client has taken none of its waiting bytes for `time`, and was not spared in it.
+    /// Ends once the client has gone for `time` with no waiting byte taken, and unspared.
     pub(crate) async fn until_stuck(&self, time: Duration, moment: Duration) {
         let (mut since, mut before) = (Instant::now(), 0);
         while since.elapsed() < time {
