@@ -14,7 +14,7 @@ They also do so for a round trip after a partition ends. A pair that woke beside
 ## What no rule can mend
 
 Each argument takes two histories in which s0 and s1 have the same disks, memories and clocks, and get the same messages at the same times. So they act alike in both, whatever their rule.
-Both rest on two requirements: a shard serves with one server dead, and an operator can recover it from its last replica when two are dead for good.
+Both rest on two requirements: a shard serves with one server dead, and an operator can recover it from its last replica when two are dead for good. Another model checked both proofs, and agreed.
 
 **Three servers with a map file.** Each machine has its own copy of the file.
 

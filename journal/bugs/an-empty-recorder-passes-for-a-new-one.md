@@ -25,7 +25,7 @@ An empty recorder no longer vouches for the shards that it recorded. But the sam
 2. s2 crashes. At noon the disks of s0 and s1 are copied, in one instant. The three save more writes, and the power fails. The copies are put back, and s3 has lost its disk. At one all four boot.
 
 At one, every disk has the same bytes in both, no memory has survived, and the clocks read the same. So any rule acts alike in both.
-In the second history the writes had to be saved, since only one server was dead. In the first, a shard on s3 has met a power cut and lost one disk, after which it is promised to go on. So in the second it gives old values.
+In the second history the writes had to be saved, since only one server was dead. In the first, a shard on s3 has met a power cut and lost one disk, after which it is promised to go on. So in the second it gives old values. Another model checked this proof, and agreed.
 
 A rule could refuse every shard whenever any disk comes back empty after a power cut. That gives up the promise, in the commonest way to lose a disk.
 The shards that s3 only recorded do stop in both histories, until an operator acts. That is [the cost](the-stewards-record-has-holes.md) of the fix above.

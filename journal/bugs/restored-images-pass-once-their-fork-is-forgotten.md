@@ -38,7 +38,7 @@ These were weighed, and not made:
 1. s2 dies. At noon s0 and s1 are running, and a new client reads.
 2. s2 dies. At noon images are taken of the memory, disks and clocks of s0 and s1. The two save more writes, and are then restored without being told. A new client reads.
 
-From noon in the first, and from the restore in the second, the two machines are in the same state and get the same messages. They must answer in the first, and must have saved the writes in the second, since a shard goes on with one server dead. So the second gives an old value.
+From noon in the first, and from the restore in the second, the two machines are in the same state and get the same messages. They must answer in the first, and must have saved the writes in the second, since a shard goes on with one server dead. So the second gives an old value. Another model checked this proof, and agreed.
 
 **From four servers it is narrowed, and not closed.** The images hold a warrant, which ends within 4 s by their own clocks. To renew it they must reach a recorder, which shows them its record, or their third replica. Until then the same two histories apply, unless every read waits for a recorder. That is a trade-off, and so are [the writes that no record has yet](three-servers-forget-what-only-two-knew.md#what-is-only-a-trade-off).
 

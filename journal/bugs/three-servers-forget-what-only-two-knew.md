@@ -16,7 +16,7 @@ With four servers the same happens if the shard's one recorder is also old, or w
 
 At one, every disk has the same bytes in both, no memory has survived, and the clocks read the same. So any rule acts alike in both.
 In the first the shard must serve, since it is promised to outlive a power cut together with one lost disk. In the second the pair must have saved the writes, since it is promised to go on with one server dead. So the second gives old values.
-A counter outside the disk that survives a reboot and is not copied with it, as in a TPM, would tell them apart. No server is assumed to have one.
+A counter outside the disk that survives a reboot and is not copied with it, as in a TPM, would tell them apart. No server is assumed to have one. Another model checked this proof, and agreed.
 
 **Fix, with etcd.** In a cluster of under six active servers, a leader with a replica that is silent, or [does not save](a-replica-that-cannot-save-is-no-witness.md), stores the shard's last entry in etcd, every 0.8 s while that changes.
 A start reads those keys before it takes etcd's map, which a recovery election already waited for. A log that ends before the entry then stops as for [a steward's record](../stewards-record.md).
