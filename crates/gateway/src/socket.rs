@@ -35,7 +35,12 @@ pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {
     /// The socket beneath it, if there is one.
     fn tcp(&self) -> Option<&TcpStream>;
 
-    /// How much input it may have taken from that, and not given out yet.
+    /// How much input lies in that.
+    fn unread_bytes(&self) -> usize {
+        self.tcp().map_or(0, tcp::unread_bytes)
+    }
+
+    /// How much input it may have taken from its socket, and not given out yet.
     const HELD_BYTES_MAX: usize = 0;
 
     /// Whether it has any such input now.
@@ -144,7 +149,7 @@ impl<Client: Stream> Socket<Client> {
     }
 
     pub(crate) fn unread_bytes(&self) -> usize {
-        self.stream.tcp().map_or(0, tcp::unread_bytes)
+        self.stream.unread_bytes()
     }
 
     /// Whether anything has come that is not yet a whole request.

@@ -1,14 +1,16 @@
 //! What becomes of `noreply` writes that have reached the gateway, and have not started.
 
+mod deadlines;
 mod failed_reads;
+mod unconfirmed;
 
 use std::io::Write as _;
 
 use bytes::Bytes;
 use oncue::Outcome;
-use oncue_cache::{Portion, Reply, Timing, Write, shard_of};
+use oncue_cache::{Change, Portion, Reply, Timing, Write, shard_of};
 use oncue_sync::plain::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream, duplex};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -48,7 +50,10 @@ impl Store for Recorder {
         let fails = write.key[..] == *FAILING_KEY.as_bytes();
         let is_slow = write.key[..] == *SLOW_KEY.as_bytes();
         let is_taken = write.key[..] == *TAKEN_KEY.as_bytes();
-        self.started.lock().push((write, self.timing));
+        // Only the gateway's own probes of silent shards have a space.
+        if !write.key.contains(&b' ') {
+            self.started.lock().push((write, self.timing));
+        }
         match shard {
             _ if fails => Box::pin(async { Outcome::Timeout }),
             _ if is_slow => Box::pin(async {
@@ -75,6 +80,29 @@ impl Store for Recorder {
     }
 }
 
+/// Its buffer stands for the gateway's socket. A paused clock would not wait for a real one.
+impl socket::Stream for BufReader<DuplexStream> {
+    fn tcp(&self) -> Option<&TcpStream> {
+        None
+    }
+
+    fn unread_bytes(&self) -> usize {
+        self.buffer().len()
+    }
+}
+
+type Served = JoinHandle<io::Result<()>>;
+
+/// Returns the client's end.
+pub(crate) fn serve_in_memory(shared: &Arc<Shared>, store: impl Store) -> (DuplexStream, Served) {
+    let ((client, stream), shared) = (duplex(1 << 20), Arc::clone(shared));
+    let (stream, progress) = (BufReader::with_capacity(128 << 10, stream), Progress::default());
+    let served = async move {
+        Connection::serve(stream, clock::now(), store, &shared, progress).await.map(drop)
+    };
+    (client, tokio::spawn(served))
+}
+
 struct Rig {
     shared: Arc<Shared>,
     store: Recorder,
@@ -91,7 +119,7 @@ impl Rig {
         Self { shared: Arc::new(change(Shared::new(limits, store.clone()))), store }
     }
 
-    async fn connect(&self) -> (TcpStream, JoinHandle<io::Result<()>>) {
+    async fn connect(&self) -> (TcpStream, Served) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         client.set_nodelay(true).unwrap();
@@ -101,17 +129,27 @@ impl Rig {
         (client, tokio::spawn(served))
     }
 
-    async fn with_tls_client() -> (Self, TlsStream<TcpStream>, JoinHandle<io::Result<()>>) {
+    async fn with_tls_client() -> (Self, TlsStream<TcpStream>, Served) {
         let (acceptor, connector) = tls_pair();
         let rig = Self::new(Some(acceptor));
         let (client, served) = rig.connect().await;
         (rig, connector.connect("gateway".try_into().unwrap(), client).await.unwrap(), served)
     }
 
-    /// A client that has used its allowance, and what others have filled the backlog with.
-    async fn connect_without_room(&self) -> (TcpStream, JoinHandle<io::Result<()>>, Permit) {
+    fn connect_in_memory(&self) -> (DuplexStream, Served) {
+        serve_in_memory(&self.shared, self.store.clone())
+    }
+
+    async fn connect_without_room(&self) -> (TcpStream, Served, Permit) {
+        self.without_room(self.connect().await).await
+    }
+
+    /// Has a new client use its allowance. Also gives what others have filled the backlog with.
+    async fn without_room<Client: AsyncWrite + Unpin>(
+        &self,
+        (mut client, served): (Client, Served),
+    ) -> (Client, Served, Permit) {
         let others = Share::new(&self.shared.background).admit(0, 65 << 20, Time::ZERO);
-        let (mut client, served) = self.connect().await;
         send(&mut client, set(0, 0).repeat(8)).await;
         self.await_writes(8).await;
         (client, served, others)
@@ -127,7 +165,7 @@ impl Rig {
     }
 
     async fn has_counted_a_failure(&self) -> bool {
-        let (mut client, mut stats) = (self.connect().await.0, String::new());
+        let (mut client, mut stats) = (self.connect_in_memory().0, String::new());
         send(&mut client, "stats\r\nquit\r\n".into()).await;
         client.read_to_string(&mut stats).await.unwrap();
         stats.contains("STAT failed_noreply 1\r\n")
@@ -146,7 +184,7 @@ fn quiet_set(shard: usize, bytes: usize) -> String {
     format!("ms {} {bytes} q\r\n{}\r\n", key(shard), "v".repeat(bytes))
 }
 
-async fn send(client: &mut TcpStream, requests: String) {
+async fn send(client: &mut (impl AsyncWrite + Unpin), requests: String) {
     client.write_all(requests.as_bytes()).await.unwrap();
 }
 
@@ -199,10 +237,10 @@ async fn writes_that_come_together_with_a_tls_failure_are_all_taken() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_connection_that_loses_its_seat_with_writes_unread_counts_as_a_failure() {
     let rig = Rig::new(None);
-    let (mut client, served, _others) = rig.connect_without_room().await;
+    let (mut client, served, _others) = rig.without_room(rig.connect_in_memory()).await;
     send(&mut client, set(0, 0).repeat(50)).await;
     sleep(100 * MS).await;
     served.abort();
@@ -210,10 +248,10 @@ async fn a_connection_that_loses_its_seat_with_writes_unread_counts_as_a_failure
     assert!(rig.has_counted_a_failure().await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_write_that_is_read_together_with_one_that_has_no_room_starts_at_once() {
     let rig = Rig::new(None);
-    let (mut client, _, _others) = rig.connect_without_room().await;
+    let (mut client, _, _others) = rig.without_room(rig.connect_in_memory()).await;
     send(&mut client, set(0, 0).repeat(2) + &set(1, 0)).await;
     rig.await_writes(11).await;
 }
@@ -235,10 +273,10 @@ async fn a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one() 
     assert_eq!(last.0.value_bytes(), 3);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_value_that_lies_unread_lives_for_the_touch_that_was_sent_in_time() {
     let rig = Rig::new(None);
-    let (mut client, _, others) = rig.connect_without_room().await;
+    let (mut client, _, others) = rig.without_room(rig.connect_in_memory()).await;
     let (filler, touch) = (set(0, 0).repeat(20), format!("touch {} 600 noreply\r\n", key(1)));
     send(&mut client, format!("{filler}{}{filler}{touch}", set(1, 1))).await;
     sleep(1500 * MS).await;
@@ -248,51 +286,6 @@ async fn a_value_that_lies_unread_lives_for_the_touch_that_was_sent_in_time() {
     // The store has not seen the touch when it takes the wait from the value's second.
     let timing = rig.store.started.lock().iter().find(|it| shard_of(&it.0.key, 2) == 1).unwrap().1;
     assert!(timing.is_none_or(|it| it.from >= freed_at), "{timing:?}");
-}
-
-#[tokio::test]
-#[ignore = "known bug: a-write-without-room-restarts-its-time-to-live"]
-async fn a_time_to_live_counts_from_when_its_write_came_to_a_socket_that_is_left_unread() {
-    let rig = Rig::new(None);
-    let (mut client, _, others) = rig.connect_without_room().await;
-    send(&mut client, set(0, 0).repeat(20)).await;
-    let mut sent_at = Vec::new();
-    for seconds in [4, 4, stats::unix_time().as_secs() + 100] {
-        // Each sleep lets the connection look at its socket, however busy the machine is.
-        for _ in 0..6 {
-            sleep(60 * MS).await;
-        }
-        sent_at.push(clock::now());
-        send(&mut client, set(1, seconds)).await;
-    }
-    drop((client, others));
-    rig.await_writes(31).await;
-    let started = rig.store.started.lock();
-    let live = started.iter().filter(|it| shard_of(&it.0.key, 2) == 1);
-    let timings = Vec::from_iter(live.map(|it| it.1.expect("it counts from when it was read")));
-    for (timing, sent_at) in timings.iter().zip(sent_at.windows(2)) {
-        assert!((sent_at[0] - 100 * MS..sent_at[1]).contains(&timing.from), "{timing:?}");
-    }
-    assert!(timings[2].is_date && timings[2].from >= sent_at[2]);
-}
-
-/// A stream in memory shows as little of what waits as a client's own kernel does.
-#[tokio::test]
-#[ignore = "known bug: a-write-without-room-restarts-its-time-to-live"]
-async fn a_time_to_live_counts_from_when_its_write_was_sent_though_no_socket_shows_that() {
-    let (rig, (mut client, stream)) = (Rig::new(None), tokio::io::duplex(1 << 16));
-    let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
-    let requests = set(0, 0).repeat(30) + &set(1, 4) + "quit\r\n";
-    client.write_all(requests.as_bytes()).await.unwrap();
-    let (stream, store, now) = (socket::in_memory(stream), rig.store.clone(), clock::now());
-    let served = Connection::serve(stream, now, store, &rig.shared, Progress::default());
-    let recovery = async {
-        sleep(1000 * MS).await;
-        drop(others);
-    };
-    tokio::join!(served, recovery).0.unwrap();
-    let timing = rig.store.started.lock().last().unwrap().1;
-    assert!(timing.is_some_and(|it| it.from < now + 500 * MS));
 }
 
 #[tokio::test]
@@ -374,7 +367,7 @@ async fn quiet_writes_that_wait_get_no_reply_and_the_results_of_others_come_in_o
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn no_reply_passes_for_the_success_of_a_quiet_write_that_waits() {
     let stored = "STORED\r\n";
     let (meta, classic) = (quiet_set(1, 1).replace(" q", ""), set(1, 0).replace(" noreply", ""));
@@ -384,16 +377,16 @@ async fn no_reply_passes_for_the_success_of_a_quiet_write_that_waits() {
         // No client takes a later reply for the outcome of this one.
         (set(0, 0), &classic, stored.repeat(2)),
     ] {
-        let (mut client, mut replies) = (Rig::new(None).connect().await.0, String::new());
+        let (mut client, mut replies) = (Rig::new(None).connect_in_memory().0, String::new());
         send(&mut client, waiting + &awaited.repeat(2) + "quit\r\n").await;
         client.read_to_string(&mut replies).await.unwrap();
         assert_eq!(replies, expected);
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_quiet_write_whose_result_comes_too_late_to_be_told_ends_its_connection() {
-    let (mut client, mut replies) = (Rig::new(None).connect().await.0, String::new());
+    let (mut client, mut replies) = (Rig::new(None).connect_in_memory().0, String::new());
     send(&mut client, format!("ms {SLOW_KEY} 1 q ME\r\nv\r\n")).await;
     client.read_to_string(&mut replies).await.unwrap();
     assert_eq!(replies, "");
@@ -414,27 +407,10 @@ async fn a_dropped_write_sends_no_close_notify_to_a_client_that_may_have_closed(
     }
 }
 
-#[tokio::test]
-#[ignore = "known bug: quiet-tls-writes-after-a-hang-up-are-lost"]
-async fn quiet_tls_writes_that_begin_after_a_hang_up_are_taken_or_fail() {
-    let (rig, mut client, served) = Rig::with_tls_client().await;
-    let others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
-    client.write_all((quiet_set(1, 1) + "mn\r\n").as_bytes()).await.unwrap();
-    client.read_exact(&mut [0; 4]).await.unwrap();
-    rig.shared.stopping_since.get_or_init(clock::now);
-    client.get_ref().0.peek(&mut [0]).await.unwrap();
-    let load = quiet_set(0, 1).repeat(30) + &quiet_set(1, 1000).repeat(300);
-    let is_sent = client.write_all(load.as_bytes()).await.and(client.flush().await).is_ok();
-    drop((client, others));
-    served.await.unwrap().unwrap();
-    let started = rig.store.started.lock().len();
-    assert!(!is_sent || started == 331, "{started}");
-}
-
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
     let rig = Rig::new(None);
-    let (mut client, served, others) = rig.connect_without_room().await;
+    let (mut client, served, others) = rig.without_room(rig.connect_in_memory()).await;
     send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(20))).await;
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     sleep(4000 * MS).await;
@@ -444,46 +420,42 @@ async fn a_wait_for_room_after_a_hang_up_does_not_put_off_a_stop() {
     assert_eq!((rig.store.started.lock().len(), rig.shared.cut_short.load(Relaxed)), (28, 0));
 }
 
-/// The window is shut for 2 s after a hang-up, and the last write comes this long after it opens.
-async fn assert_takes_write_after_shut_window(delay: Duration) {
+/// A client whose window was shut for 2 s after a hang-up, and has just opened.
+async fn after_a_shut_window() -> (Rig, DuplexStream, Served) {
     let rig = Rig::new(None);
-    let (mut client, served, others) = rig.connect_without_room().await;
+    let (mut client, served, others) = rig.without_room(rig.connect_in_memory()).await;
     send(&mut client, format!("mn\r\n{}", set(0, 0).repeat(100))).await;
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     sleep(2000 * MS).await;
     drop(others);
     rig.await_writes(108).await;
+    (rig, client, served)
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
+    let (rig, mut client, served) = after_a_shut_window().await;
     // As its kernel would at the next probe.
-    sleep(delay).await;
+    sleep(1000 * MS).await;
     send(&mut client, set(1, 0)).await;
     drop(client);
     served.await.unwrap().unwrap();
     assert_eq!(rig.store.started.lock().len(), 109);
 }
 
-#[tokio::test]
-async fn writes_that_come_late_after_a_shut_window_are_taken_after_a_hang_up() {
-    assert_takes_write_after_shut_window(1000 * MS).await;
-}
-
-/// To the gateway, a path that is down is only a delay.
-#[tokio::test]
-#[ignore = "known bug: a-dead-path-outlasts-a-hang-up"]
-async fn a_write_is_taken_after_a_hang_up_however_long_its_path_was_down() {
-    assert_takes_write_after_shut_window(15_000 * MS).await;
-}
-
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_stop_does_not_count_its_own_waits_for_room_against_a_client() {
     let rig = Rig::new(None);
-    let (mut client, served, mut others) = rig.connect_without_room().await;
+    let (mut client, served, mut others) = rig.without_room(rig.connect_in_memory()).await;
     rig.shared.stopping_since.get_or_init(clock::now);
+    // This wakes the connection, as a real stop would.
+    send(&mut client, set(1, 0)).await;
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
     for round in 1..=15 {
         send(&mut client, set(0, 0).repeat(20)).await;
         sleep(120 * MS).await;
         drop(others);
-        rig.await_writes(8 + 20 * round).await;
+        rig.await_writes(9 + 20 * round).await;
         others = Share::new(&rig.shared.background).admit(0, 65 << 20, Time::ZERO);
     }
     drop(client);

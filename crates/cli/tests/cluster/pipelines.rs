@@ -1,7 +1,6 @@
-//! How long a gateway's pipelines take, with servers that are well, slow and frozen.
+//! What a gateway's pipelines get from servers that are well, slow and frozen.
 //!
-//! The promise is 50 ms for a timeout of 40 ms. These tests hold a longer timeout to the same
-//! ratio, so that they do not depend on the machine being quiet.
+//! How long that takes is tested in the gateway's own crate, on a paused clock.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -17,7 +16,6 @@ use oncue_testing::{free_address, wait_until};
 use crate::support::{Cluster, Memcached, ONCUE, is_frozen, signal};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
-const OUTCOME_LIMIT: Duration = Duration::from_millis(1250);
 
 fn with_client(test: impl FnOnce(&Cluster, &mut Memcached)) {
     with_client_of(&[], test);
@@ -40,8 +38,8 @@ fn signal_servers(cluster: &Cluster, with: Signal) {
     cluster.nodes.servers.iter().for_each(|server| signal(server.pid, with));
 }
 
-/// Sends `requests` at once. Returns their replies, of one line each, and how long all took.
-fn time_replies(client: &mut Memcached, requests: &str) -> (Vec<String>, Duration) {
+/// Sends `requests` at once. Returns their replies, of one line each.
+fn replies_to(client: &mut Memcached, requests: &str) -> Vec<String> {
     let sent_at = Instant::now();
     client.send(requests);
     let mut replies = Vec::new();
@@ -49,7 +47,7 @@ fn time_replies(client: &mut Memcached, requests: &str) -> (Vec<String>, Duratio
         replies.push(client.first_line("").trim().to_string());
         assert!(sent_at.elapsed() < 10 * TIMEOUT, "only {} replies so far", replies.len());
     }
-    (replies, sent_at.elapsed())
+    replies
 }
 
 /// Holds the counter `n` to the replies that its increments got: no `busy` one may have run.
@@ -65,7 +63,7 @@ fn assert_counter_agrees(client: &mut Memcached, replies: &[String]) {
 }
 
 #[test]
-fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
+fn a_whole_pipeline_fails_and_no_refused_write_runs_when_no_server_answers() {
     with_client(|cluster, client| {
         signal_servers(cluster, Signal::SIGSTOP);
         wait_until("they stop", || cluster.nodes.servers.iter().all(|it| is_frozen(it.pid)));
@@ -77,8 +75,7 @@ fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
             "get missing\r\n".repeat(1000),
             format!("get{}\r\n", " missing".repeat(3000)),
         ] {
-            let (replies, took) = time_replies(client, &requests);
-            assert!(took < OUTCOME_LIMIT, "{took:?} for {requests:.30}");
+            let replies = replies_to(client, &requests);
             assert!(replies.iter().all(|reply| reply.starts_with("SERVER_ERROR ")), "{replies:?}");
             all_replies.extend(replies);
         }
@@ -89,7 +86,7 @@ fn a_whole_pipeline_fails_within_one_timeout_when_no_server_answers() {
 
 /// Most of each pipeline is still unread when its first request fails.
 #[test]
-fn a_pipeline_waits_once_however_many_of_its_shards_are_dead() {
+fn a_long_pipeline_to_many_dead_shards_is_answered_and_then_served_again() {
     with_client_of(&["--shards", "30"], |cluster, client| {
         let each = |count, line: fn(usize) -> String| String::from_iter((0..count).map(line));
         let pairs = each(2000, |key| format!("incr key:{key:0200} 1\r\nmg key:{key:0200}\r\n"));
@@ -100,8 +97,8 @@ fn a_pipeline_waits_once_however_many_of_its_shards_are_dead() {
             servers.iter().for_each(|server| signal(server.pid, Signal::SIGSTOP));
             wait_until("they stop", || servers.iter().all(|server| is_frozen(server.pid)));
             for requests in pipelines {
-                let (_, took) = time_replies(client, requests);
-                assert!(took < TIMEOUT * 7 / 4, "{took:?} for {requests:.30}");
+                let replies = replies_to(client, requests);
+                assert!(replies.iter().all(|it| it.starts_with("SERVER_ERROR ") || it == "EN"));
             }
         }
         signal_servers(cluster, Signal::SIGCONT);
@@ -112,7 +109,7 @@ fn a_pipeline_waits_once_however_many_of_its_shards_are_dead() {
 }
 
 #[test]
-fn a_short_pipeline_ends_within_one_timeout_when_servers_keep_stalling() {
+fn the_replies_to_a_short_pipeline_are_true_when_servers_keep_stalling() {
     with_client(|cluster, client| {
         let is_over = AtomicBool::new(false);
         let stall_repeatedly = || {
@@ -126,12 +123,11 @@ fn a_short_pipeline_ends_within_one_timeout_when_servers_keep_stalling() {
         let requests = "incr n 1\r\nget missing\r\n".repeat(16);
         let rounds = thread::scope(|scope| {
             scope.spawn(stall_repeatedly);
-            let rounds = scope.spawn(|| [(); 5].map(|()| time_replies(client, &requests))).join();
+            let rounds = scope.spawn(|| [(); 5].map(|()| replies_to(client, &requests))).join();
             is_over.store(true, Relaxed);
             rounds.unwrap()
         });
-        assert!(rounds.iter().all(|(_, took)| *took < OUTCOME_LIMIT), "{rounds:?}");
-        assert_counter_agrees(client, &rounds.map(|(replies, _)| replies).concat());
+        assert_counter_agrees(client, &rounds.concat());
     });
 }
 

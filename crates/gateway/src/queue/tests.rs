@@ -79,7 +79,7 @@ async fn reply(client: &mut DuplexStream) -> Option<(u8, u8)> {
     Some((header[1], header[7]))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_count_that_has_run_gets_a_reply_though_a_quiet_write_ends_its_connection() {
     for outcome in [Outcome::Response(Ok(Reply::NotFound)), Outcome::Timeout] {
         let timeout = Duration::from_secs(1);
@@ -100,7 +100,7 @@ async fn take_all_turns(shared: &Shared) -> Vec<Turn<'_>> {
     turns
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_count_that_waits_for_a_turn_as_its_connection_is_cut_does_not_run_unanswered() {
     for outcome in [Outcome::Response(Ok(Reply::NotFound)), Outcome::Timeout] {
         let (timeout, has_run) = (Duration::from_secs(1), Arc::new(Notify::new()));
@@ -126,7 +126,7 @@ async fn a_count_that_waits_for_a_turn_as_its_connection_is_cut_does_not_run_una
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connection() {
     let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
     for count in [1, 3, 5000] {
@@ -139,7 +139,7 @@ async fn a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connec
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn any_other_failed_batch_has_its_error_and_then_the_end() {
     let mut marked = request(GET_WITH_KEY, 0, "good");
     marked[12] = 1;
@@ -151,7 +151,7 @@ async fn any_other_failed_batch_has_its_error_and_then_the_end() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error() {
     for (opcode, opaque, has_error) in [
         (GET_WITH_KEY, [0, 1, 0, 0], false),
@@ -169,7 +169,7 @@ async fn only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error() 
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     let (store, (mut client, stream)) = (Faulty(Outcome::Timeout, Arc::default()), duplex(1 << 10));
     let shared = Shared::new(Limits::default(), store.clone());

@@ -53,7 +53,7 @@ async fn last_reply(client: &mut BufReader<DuplexStream>, replies: usize) -> Str
 }
 
 /// A timeout for each 128 bytes of this would be minutes.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn dead_shards_are_found_though_their_gates_turn_the_probes_away() {
     let mut client = connect(Dead { has_full_gates: true }, Duration::from_secs(1));
     let reads = String::from_iter((0..3000).map(|key| format!("mg key:{key}\r\n")));
@@ -62,7 +62,7 @@ async fn dead_shards_are_found_though_their_gates_turn_the_probes_away() {
     replies.await.expect("it waits again and again");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_request_that_came_while_reading_was_held_up_does_not_wait_again() {
     let timeout = Duration::from_secs(12);
     let mut client = connect(Dead { has_full_gates: false }, timeout);

@@ -2,6 +2,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 
 use bytes::Bytes;
+use futures_lite::future::poll_once;
 use futures_lite::stream;
 use futures_util::future::join_all;
 use oncue::{Outcome, Refusal};
@@ -14,6 +15,7 @@ use super::limit::BYTES_MIN;
 use super::*;
 use crate::background::{Permit, Share};
 use crate::seats::Progress;
+use crate::tests::serve_in_memory;
 use crate::{Call, Limits, Portions, Shared, Store, serve_one, serve_tcp};
 
 const TIMEOUT: Duration = Duration::from_millis(40);
@@ -81,7 +83,7 @@ fn a_flush_of_over_half_of_a_timeout_is_given_one_write_at_a_time() {
     assert_eq!(settled_sizes(|_| 25 * MS), (BYTES_MIN, BYTES_MIN));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn connections_take_turns_and_one_that_is_held_up_otherwise_leaves_the_line() {
     let (window, now) = (Window::new(TIMEOUT), clock::now() + Duration::from_secs(60));
     let [mut first, mut deaf, mut last] = [(); 3].map(|()| Pacer::new(&window));
@@ -156,16 +158,14 @@ fn sets(count: usize, bytes: usize, ending: &str) -> String {
 
 /// Sends the requests on a new connection, which is served once its socket holds much of them.
 async fn ask(shared: &Arc<Shared>, disk: &Disk, requests: String) -> Vec<String> {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let (stream, (input, mut output)) = (listener.accept().await.unwrap().0, client.into_split());
-    let bytes = requests.len();
-    tokio::spawn(async move { output.write_all(requests.as_bytes()).await });
-    while crate::tcp::unread_bytes(&stream) < bytes.min(40_000) {
-        sleep(MS).await;
+    let (input, mut output) = tokio::io::split(serve_in_memory(shared, disk.clone()).0);
+    let mut send = Box::pin(async move {
+        output.write_all(requests.as_bytes()).await?;
+        output.shutdown().await
+    });
+    if poll_once(&mut send).await.is_none() {
+        tokio::spawn(send);
     }
-    let (shared, disk) = (Arc::clone(shared), disk.clone());
-    tokio::spawn(async move { serve_tcp(stream, disk, &shared, Progress::default()).await });
     let (mut lines, mut replies) = (BufReader::new(input).lines(), Vec::new());
     while let Some(line) = lines.next_line().await.unwrap() {
         replies.push(line);
@@ -178,7 +178,7 @@ fn gateway(timeout: Duration) -> (Arc<Shared>, Disk) {
     (Arc::new(Shared::new(limits, disk.clone())), disk)
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn loaders_share_one_window_however_many_they_are() {
     for ending in ["", " noreply"] {
         let (shared, disk) = gateway(Duration::from_secs(60));
@@ -198,7 +198,7 @@ async fn loaders_share_one_window_however_many_they_are() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_short_pipeline_and_a_lone_large_value_do_not_wait_for_the_window() {
     let (shared, disk) = gateway(Duration::from_secs(60));
     let _held = shared.window.take(1 << 30, clock::now() + Duration::from_secs(600));
@@ -209,7 +209,7 @@ async fn a_short_pipeline_and_a_lone_large_value_do_not_wait_for_the_window() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
     let (shared, disk) = gateway(Duration::from_secs(2));
     disk.set_away(true);
@@ -226,27 +226,23 @@ async fn a_bulk_load_waits_once_for_a_dead_shard_and_saves_all_the_rest() {
     }
 }
 
-/// A machine that holds this test up makes the stall longer, and it then shows nothing.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_stall_fails_only_the_writes_of_a_bulk_load_that_are_under_way() {
     let (shared, disk) = gateway(TIMEOUT);
     let stall = async {
         while disk.most_bytes_under_way() < 40_000 {
             sleep(MS).await;
         }
-        let began = Instant::now();
         disk.set_away(true);
         sleep(2 * TIMEOUT).await;
         disk.set_away(false);
-        sleep(TIMEOUT).await;
-        began.elapsed()
     };
-    let (replies, took) = tokio::join!(ask(&shared, &disk, sets(5000, 4000, "")), stall);
+    let (replies, ()) = tokio::join!(ask(&shared, &disk, sets(5000, 4000, "")), stall);
     let failed = replies.iter().filter(|reply| *reply != "STORED").count();
-    assert!(replies.len() == 5000 && (failed <= 128 || took > STALL_TIME), "{failed} failed");
+    assert!(replies.len() == 5000 && failed <= 128, "{failed} failed");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn others_writes_to_a_dead_shard_hold_up_no_connection_that_uses_a_live_one() {
     let (shared, disk) = gateway(Duration::from_secs(60));
     let others = crate::background::Share::new(&shared.background);
@@ -271,7 +267,7 @@ fn full_gateway() -> (Arc<Shared>, Disk, Permit, [String; 2]) {
     (shared, disk, waiting, [0, 1].map(|shard| key_in(shard).unwrap()))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_full_backlog_holds_up_no_request_that_adds_nothing_to_a_dead_shard() {
     let (shared, disk, _waiting, [dead, live]) = full_gateway();
     let set = |key, bytes| format!("set {key} 0 0 {bytes} noreply\r\n{}\r\n", "v".repeat(bytes));
@@ -281,7 +277,7 @@ async fn a_full_backlog_holds_up_no_request_that_adds_nothing_to_a_dead_shard() 
     assert_eq!(replies.expect("the connection is not read"), ["END"; 10]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn writes_that_a_full_backlog_has_no_room_for_wait_and_are_all_taken_later() {
     let (shared, disk, waiting, [dead, _]) = full_gateway();
     let large = format!("set {dead} 0 0 9000 noreply\r\n{}", "v".repeat(9000));

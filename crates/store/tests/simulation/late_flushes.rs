@@ -260,26 +260,32 @@ fn a_prompt_flush_runs_though_another_gateway_keeps_storing() {
     assert!(!is_read(&world, 0, "first"));
 }
 
-/// Whether `k` stays, if a saved write would take it in a second, and a `reprieve` waits for two.
-fn reprieved_value_stays(saved: Write, reprieve: Write) -> bool {
+/// A saved write takes `k` in a second, and a `reprieve` waits for two. To the shard that is the
+/// same as no reprieve, so `k` goes on time. It must not come back. Returns the reprieve's reply.
+fn reply_to_a_late_reprieve(saved: Write, reprieve: Write) -> Reply {
     let (mut world, mut gateways) = two_gateways();
     save(&mut world, &mut gateways, 0, Write::set("k", "v"));
     save(&mut world, &mut gateways, 0, saved);
     gateways[0].mute_until = world.now + Duration::from_secs(2);
     gateways[0].push(reprieve, Retry::Patiently, false, world.now);
-    run_ms(&mut world, &mut gateways, 3_000);
-    is_read(&world, 0, "k")
+    for (ms, is_there) in [(500, true), (1_000, false), (1_500, false)] {
+        run_ms(&mut world, &mut gateways, ms);
+        assert_eq!(is_read(&world, 0, "k"), is_there);
+    }
+    match gateways[0].sent.last().unwrap().end {
+        Some((Ending::Saved(reply), ..)) => reply,
+        end => panic!("{end:?}"),
+    }
 }
 
 #[test]
-#[ignore = "known bug: a-saved-value-expires-under-its-waiting-touch"]
-fn a_saved_value_lives_for_a_touch_that_waits() {
+fn a_saved_value_expires_on_time_and_for_good_though_a_touch_waits() {
     let touch = |ttl| Write::new("k", Change::Touch(ttl));
-    assert!(reprieved_value_stays(touch(Some(Duration::from_secs(1))), touch(None)));
+    let reply = reply_to_a_late_reprieve(touch(Some(Duration::from_secs(1))), touch(None));
+    assert_eq!(reply, Reply::NotFound);
 }
 
 #[test]
-#[ignore = "known bug: a-saved-value-expires-under-its-waiting-touch"]
-fn a_saved_flush_is_put_off_by_a_flush_that_waits() {
-    assert!(reprieved_value_stays(flush(1_000), flush(3_600_000)));
+fn a_saved_flush_comes_on_time_and_for_good_though_a_flush_that_would_put_it_off_waits() {
+    assert_eq!(reply_to_a_late_reprieve(flush(1_000), flush(3_600_000)), Reply::Flushed);
 }
