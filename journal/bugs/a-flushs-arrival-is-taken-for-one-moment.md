@@ -29,3 +29,5 @@
 
 **Cost.** A few system calls for each new connection and each flush, and two for each check of a peer. They were not measured.
 Among several unread segments, a flush still fails for a value that may be older than it, and a delayed one [can be late](a-late-flush-can-pass-for-a-prompt-one.md), as it was in `0be6ce6b`.
+
+**Since then.** Only a flush with no delay is dated by its socket. [A delay counts from the read](a-value-escapes-a-waiting-delayed-flush.md#in-the-socket).

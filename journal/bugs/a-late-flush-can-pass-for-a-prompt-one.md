@@ -1,6 +1,6 @@
 # A late flush can pass for a prompt one
 
-**Mended from the gateway's socket onwards, and open before that and for a delay in a busy socket.** A `noreply` flush could erase what was saved after it was due, since a leader [refused that](a-waiting-flush-erases-later-writes.md) only if the flush said that it was overdue.
+**Mended from the gateway's socket onwards. A flush that is held up before that, or whose delay begins late, is a limit of [the contract for unconfirmed writes](../../docs/promises.md#the-gateway).** A `noreply` flush could erase what was saved after it was due, since a leader [refused that](a-waiting-flush-erases-later-writes.md) only if the flush said that it was overdue.
 
 **Who found it.** The model that built that refusal, from its limits.
 
@@ -24,15 +24,34 @@ The stamp goes in bytes that `0be6ce6b` does not read, so no number of the wire 
 **Cost.** Such a flush takes one more round trip, with no disk in it. Where others store, it now fails after a shorter fault. With none, 158 of 158 lone flushes ran beside a busy writer on loopback, both before and after. Behind 1,000 `noreply` sets on a busy machine, 35 of 50 failed, against 11 of 50 before.
 A gateway wakes 50 more times a second, and asks the size of a backlog up to every 10 ms.
 
-**What cannot be mended.** These two histories give every gateway and server the same bytes at the same times:
+## A flush that is held up on its way
 
-1. A client sends the flush at 0 s, and its own kernel, a proxy or the network holds it until 2 s. Another saves `k` at 1 s.
-2. The other saves `k` at 1 s. The client sends the flush at 2 s, and it arrives at once.
+These two histories give every gateway and server the same bytes at the same times:
 
-`k` should stay in the first, and must go in the second. The protocol has no time of sending. The test is `a_flush_that_is_held_up_before_any_gateway_has_it_erases_no_later_value`.
-So no client can count on a `noreply` flush to have landed, and the 40 ms, or a pause of under 50 ms that the beat misses, take no such assurance away.
+1. A client sends `flush_all noreply` at 0 s, and its own kernel, a proxy or the network holds it until 2 s. Another client saves `k` at 1 s.
+2. The other client saves `k` at 1 s. The first sends the flush at 2 s, and it arrives at once.
 
-The same holds inside a socket. Two segments come at 0 s and 4 s, while the gateway is paused, and hold `mn`, `flush_all 3 noreply` and `mn`. It cannot tell which had the flush, so that is due at 3 s or at 7 s. It runs it at 7 s, and a value that is saved at 5 s goes either way.
-The test is `a_delayed_flush_that_waits_in_a_busy_socket_erases_nothing_that_is_saved_after_it_was_due`. Its flush is first in the socket, which does not help, since the kernel does not date the first segment. Failing every such flush would spare the value, but would fail them where nobody stores too.
+`k` should stay in the first, and must go in the second. The protocol has no time of sending, and a proxy sends the bytes anew, so TCP's own stamps say nothing either. A server that runs the flush in the second erases `k` in the first.
+Only refusing every such flush avoids that. A prototype did so, and was not taken: pymemcache's plain `flush_all()` would then do nothing, unnoticed.
 
-**Meanwhile.** Ask for a reply. A flush that has said `OK` is in the log, and one that has failed is not sent again.
+**The peer.** With the flush's segment dropped for a second, memcached 1.6.18 erased the later value in 3 of 3 runs, as the gateway did.
+
+**Test.** `a_flush_that_is_held_up_on_its_way_runs_when_it_arrives_and_before_its_fence_is_answered`.
+
+## A delay that begins late
+
+A gateway is paused from 0 s to 5 s. Two segments come, at 0 s and at 4 s, and hold `mn`, `flush_all 3 noreply` and `mn`. Another client saves `k` at 6 s.
+
+1. The flush is in the first segment, and so was meant to come at 3 s.
+2. The flush is in the second segment, and so was meant to come at 7 s.
+
+The kernel joins the segments and dates only the last, so the gateway reads the same bytes with the same date in both. `k` should stay in the first, and must go in the second. The two histories of the last section, with a delay added, show the same with no pause at all.
+
+The gateway counts the delay from when it reads the flush, as memcached does, so here the flush comes at 8 s. It is never early, and it is late by as long as it lay unread.
+Where the socket holds one segment the kernel does date the flush, so there the rule is a choice. `0d5881fc` used that date, and [values then escaped the flush](a-value-escapes-a-waiting-delayed-flush.md). No client could count on the date, since no client knows whether its flush was held up before the socket.
+
+**The peer.** Paused for 4 s behind `flush_all 3 noreply`, memcached erased a value that was saved 1.5 s after the flush was meant to come in 2 of 6 runs, and in 4 of 6 in an earlier trial. In the other runs it presumably read the flush before it had moved its own clock on. The gateway erased it in 3 of 3.
+
+**Tests.** `a_delayed_flush_that_waits_in_a_busy_socket_is_due_that_long_after_it_is_read` and `a_flushs_delay_counts_from_when_it_is_read`.
+
+**What a client can do.** Ask for a reply. A flush that has said `OK` is in the log, and one that has failed is not sent again.

@@ -1,7 +1,5 @@
 # A value escapes a waiting delayed flush
 
-This is mended for writes that the gateway has read, and open for those that it has not.
-
 **How it showed.** `flush_all 2` and then a `set`, both with `noreply`, waited for 3 s. The value stayed. It would have been erased had both run when they were sent, or both when they were saved.
 
 **Who found it.** An independent model's test.
@@ -16,6 +14,14 @@ Keeping its whole delay would erase what others save meanwhile. Dropping the doo
 
 **Cost.** The flush comes later by the time that those writes take, for which they can be read.
 
-**What is left.** A write that is read only after the flush was due counts as sent then. After a pause the gateway often cannot tell, since the kernel dates only the last byte in a socket.
-The delay counts from that byte. If even that came in time it could, but the flush would have to wait for input that is yet to be read, which may be a fence or a read that waits for the flush. That was not built.
-`a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay` is expected to fail.
+## In the socket
+
+**How it showed.** A paused gateway was sent `flush_all 3` and a `set`, both with `noreply`, and went on after 4 s. The value stayed. memcached erased it in 6 of 6 runs.
+
+**Cause.** The flush's delay counted from the socket's last segment, so it was due when it was read. The `set` counted as sent when it was read, and so after the flush.
+
+**Fix.** A delay counts from when the flush is read, as the writes behind it do. Dating those writes by the socket too was not built: it [has lost live values](a-backdated-value-expires-before-its-touch.md).
+
+**Test.** `a_delayed_flush_that_waits_in_its_socket_erases_the_value_that_was_sent_within_its_delay`.
+
+**Cost.** Such a flush [is late by as long as it lay unread](a-late-flush-can-pass-for-a-prompt-one.md#a-delay-that-begins-late). A write that is read later than its flush by over the delay, as behind a full backlog, comes after the flush, as it would had the network held it.

@@ -11,3 +11,5 @@
 **Tests.** `withheld_replies_do_not_make_the_next_pipeline_a_long_one`.
 
 **Cost.** None.
+
+**Since then.** [No reply is withheld](../quiet-writes.md), so the code and its test have gone.

@@ -1,6 +1,6 @@
 # Some clients hide failures
 
-This is open, but for python-binary-memcached's `get_multi` and libmemcached's binary reads.
+**Mended for libmemcached's `get` and python-binary-memcached's `get_multi`. [Three calls hide a closed connection](#calls-that-hide-a-closed-connection), which no server can mend, so that is [a stated limit](../../docs/promises.md#the-gateway).**
 
 **How it showed.** PHP's `get` of a dead shard's key gave `RES_NOTFOUND`, and its `setMulti` returned true. After a failed `get_multi`, python-binary-memcached's next `incr` returned 0, and its `flush_all` returned true.
 
@@ -21,10 +21,9 @@ The client raises, and its next `incr` counts. If the rest of the batch has not 
 | A close or a reset, with no reply | a connection failure | 0 | silent |
 
 So nothing makes Dalli's `multi` raise, and no end of a connection makes python-binary-memcached do so. PHP notices only an end with no reply, which is the one failure that the latter hides.
-A text `get` does not say which client sent it, and the others are promised an error and a usable connection.
 
 **Tests.** `a_failed_batch_that_ends_with_a_read_has_one_error_and_keeps_its_connection` and `any_other_failed_batch_has_its_error_and_then_the_end`.
-`a_client_that_stops_reading_at_a_quiet_reads_error_has_its_next_request_answered` is expected to fail: its batch ends with a no-op, and were that left unanswered, clients that read on to it would hang.
+A batch that ends with a no-op has its error and then the end: were the no-op left unanswered, clients that read on to it would hang.
 
 **Cost.** The error of such a batch waits for its other keys.
 
@@ -46,9 +45,25 @@ The gateway sent no miss: in a rerun under `strace`, each of 12 `None`s followed
 **Fix, in part.** In the binary protocol libmemcached reads with `getk` or `getkq`, and counts its requests in the first two bytes of the opaque. Such a read now gets the connection's end in place of its error.
 In an outage, pylibmc's `get` and `gets` then raised, and PHP's `get` and `getMulti` reported a connection failure.
 
-**What is left.** Nothing that was tried makes pylibmc's `get_multi` raise once it has been sent. A count that has wrapped to 0 passes for python-binary-memcached's.
-In text, libmemcached sends `get k` or `gets k` and nothing before, as any client does. An end with no reply would mend it, but would take from all the others the error and the usable connection that they are promised, so that was not built.
+A count that has wrapped to 0 passes for python-binary-memcached's, so one binary read in 65,536 still has its error.
 
-**Tests.** `only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error`. `a_failed_text_read_has_no_reply_that_libmemcached_takes_for_a_miss` is expected to fail.
+**Fix, for text.** libmemcached sends `get k` or `gets k` as any client does, but nothing behind it. So in a durable cache [such a read gets the end too](../failed-reads.md), whoever sent it.
 
-**Cost.** Such a failure comes 5 ms later, and does not say whether it was `busy` or `timeout`. libmemcached already dropped its connection at each error, and still connects again at once. Another client with such opaques loses its connection too.
+**Tests.** `only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error` and `a_failed_text_read_has_no_reply_that_libmemcached_takes_for_a_miss`.
+
+**Cost.** A binary failure comes 5 ms later, and does not say whether it was `busy` or `timeout`. libmemcached already dropped its connection at each error, and still connects again at once. Another client with such opaques loses its connection too.
+
+## Calls that hide a closed connection
+
+These are pylibmc 1.6.3's `get_multi`, Dalli 3.0.6's `multi`, and any first request of python-binary-memcached 0.31.1 after a close. Their callers get the same result in two histories:
+
+1. The server answers, and the keys are absent, or for `multi` the writes are saved.
+2. The server is killed before it reads the request. The keys exist, and the writes are not saved.
+
+In the second the server sends nothing, and its kernel ends the connection. So nothing that a server could be made to say changes that result. The tables above show that a live server has no better signal for the first two calls. python-binary-memcached does raise for an error, and is given one wherever a request has a reply.
+
+**The peer.** With memcached 1.6.18 killed, all three hid the failure in 3 of 3 runs, as they did with the gateway. pylibmc 1.8.0's `get_multi` raises at a close. PHP's `setMulti`, which once returned true for a failed write, did not do so again in a later trial.
+
+**Test.** `a_client_that_stops_reading_at_a_quiet_reads_error_finds_the_end_and_no_other_keys_reply`.
+
+**What a client can do.** Use pylibmc 1.8.0, and single calls in Dalli where the outcome matters.

@@ -11,3 +11,5 @@
 **Tests.** `no_reply_leaves_while_a_little_of_a_long_quiet_pipeline_lies_unread`.
 
 **Cost.** An unfenced load hears of its errors later, within the same minute.
+
+**Since then.** [No reply is withheld](../quiet-writes.md), so the code and its test have gone.
