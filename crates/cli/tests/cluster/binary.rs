@@ -157,7 +157,7 @@ fn a_client_that_stops_reading_at_a_quiet_reads_error_finds_the_end_and_no_other
     client.stream.read_exact(&mut vec![0; header[11].into()]).unwrap();
     assert!(matches!(header[7], 0x85 | 0x86));
     client.send(GET, [b"", b"k", b""], 0);
-    assert_eq!(client.last_bytes(), []);
+    assert!(client.last_bytes().is_empty());
 }
 
 #[test]

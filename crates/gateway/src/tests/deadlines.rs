@@ -3,6 +3,7 @@
 
 use futures_util::future::FutureExt;
 use futures_util::stream::FuturesUnordered;
+use oncue_cache::Retry;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines, ReadHalf, WriteHalf, split};
 use tokio::time::Instant;
 
@@ -34,6 +35,17 @@ impl Store for Slow {
 
     fn write_by(&self, deadline: Time, _: usize, _: Write) -> Call<Outcome<Reply>> {
         Box::pin(after(self.write_time, deadline, Reply::NotFound))
+    }
+
+    fn write_retrying(
+        &self,
+        deadline: Time,
+        shard: usize,
+        write: Write,
+        retry: Retry,
+    ) -> Call<Outcome<Reply>> {
+        let is_patient = retry == Retry::Patiently;
+        self.write_by(if is_patient { deadline + RETRY_TIME } else { deadline }, shard, write)
     }
 
     fn read_by(&self, deadline: Time, keys: Vec<Bytes>) -> Portions {
@@ -125,4 +137,17 @@ async fn a_long_pipeline_takes_many_timeouts_and_none_of_it_fails() {
     let mut client = Client::of(LONG_TIMEOUT, Slow { shards: 24, read_time: MS, write_time: MS });
     let (replies, took) = client.time_replies(&"incr n 1\r\nget n\r\n".repeat(6000)).await;
     assert!(took > 10 * LONG_TIMEOUT && replies == ["NOT_FOUND", "END"].repeat(6000), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_noreply_write_to_a_dead_shard_holds_no_request_past_its_timeout() {
+    let mut client = Client::of(TIMEOUT, Slow { shards: 3, read_time: NEVER, write_time: NEVER });
+    for _ in 0..10 {
+        client.1.write_all(b"incr n 1 noreply\r\n").await.unwrap();
+        let sent_at = Instant::now();
+        client.1.write_all(b"get n\r\nincr n 100\r\n").await.unwrap();
+        assert_eq!(client.0.next_line().await.unwrap().unwrap(), "SERVER_ERROR busy");
+        assert!(client.0.next_line().await.unwrap().unwrap().starts_with("SERVER_ERROR "));
+        assert!(sent_at.elapsed() < OUTCOME_LIMIT);
+    }
 }

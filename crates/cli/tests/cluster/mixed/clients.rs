@@ -87,7 +87,7 @@ pub(super) fn work(way: &Way, journal: &Journal, mut random: SmallRng, stop: &St
             Sort::Native | Sort::Answered => door.exchange(&calls),
         };
         if let (Way::Gateway(_), Some(last)) = (way, endings.last()) {
-            journal.judge_last(last, matches!(door, Door::Closed));
+            journal.note_last(last, matches!(door, Door::Closed));
         }
         calls.iter().zip(endings).for_each(|(call, ended)| journal.add(client, sort, call, ended));
         // A slow machine gets a lighter load.

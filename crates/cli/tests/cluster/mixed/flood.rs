@@ -29,7 +29,7 @@ fn press(way: &Way, journal: &Journal, stop: &Stop) {
         let (mut door, client) = (way.open(), journal.new_id());
         while !matches!(door, Door::Closed) && !stop.is_due() {
             let ended = door.exchange(&asked).remove(0);
-            journal.judge_last(&ended, matches!(door, Door::Closed));
+            journal.note_last(&ended, matches!(door, Door::Closed));
             journal.add(client, Sort::Answered, &recorded, ended);
         }
     }
@@ -65,6 +65,7 @@ fn clients_that_connect_again_after_each_failed_read_of_a_flood_see_every_promis
     machines.assert_running();
     crew.finish();
 
+    journal.assert_no_error_passes_for_a_miss();
     clients::read_back(&native, &journal, None);
     let findings = journal.verdict();
     assert!(findings.is_clean(), "{findings}");

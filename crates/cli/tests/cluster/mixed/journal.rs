@@ -73,6 +73,7 @@ struct Pages {
     saved: [usize; 3],
     refused_as_full: usize,
     closed_reads: usize,
+    last_reads_with_errors: usize,
 }
 
 impl Journal {
@@ -94,14 +95,19 @@ impl Journal {
         self.pages.lock().closed_reads
     }
 
-    /// Takes the last call of a gateway's pipeline. Some clients would take a read's error for a
-    /// miss, which only a volatile cache may give.
-    pub(super) fn judge_last(&self, ended: &Ended, is_closed: bool) {
+    /// Takes the last call of a gateway's pipeline.
+    pub(super) fn note_last(&self, ended: &Ended, is_closed: bool) {
         let (Said::Read(items), mut pages) = (&ended.said, self.pages.lock()) else { return };
+        let has_failed = !matches!(items[0], Outcome::Response(_));
         pages.closed_reads += usize::from(is_closed);
-        if !matches!(items[0], Outcome::Response(_)) && !is_closed && !self.kind.is_volatile {
-            pages.findings.report(Promise::RightAnswer, format_args!("a last read has an error"));
-        }
+        pages.last_reads_with_errors += usize::from(has_failed && !is_closed);
+    }
+
+    /// Some clients take the error of a pipeline's last read for a miss, which only a volatile
+    /// cache may give. The gateways of `0d5881fc` do not pass this.
+    pub(super) fn assert_no_error_passes_for_a_miss(&self) {
+        let count = self.pages.lock().last_reads_with_errors;
+        assert!(self.kind.is_volatile || count == 0, "{}: {count} errors", self.kind.name);
     }
 
     pub(super) fn add(&self, client: u32, sort: Sort, call: &Call, ended: Ended) {

@@ -82,6 +82,10 @@ impl<'a> Load<'a> {
         });
     }
 
+    pub(super) fn assert_no_error_passes_for_a_miss(&self) {
+        self.journals.iter().for_each(|journal| journal.assert_no_error_passes_for_a_miss());
+    }
+
     /// Stops the clients, reads every key back, and holds each record against the promises.
     pub(super) fn check(mut self) {
         self.crew.finish();

@@ -61,6 +61,7 @@ fn mix(flags: &[&str]) {
         });
         load.await_progress(&mut machines);
     }
+    load.assert_no_error_passes_for_a_miss();
     load.check();
 }
 
