@@ -213,7 +213,8 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
 | A jump of one server's wall clock expires nothing early. | `one_wall_clock_that_jumps_takes_no_key_early_and_has_no_later_write_flushed`‡, `wall_clocks_jump`†, `changes_of_leader_under_load_do_not_lengthen_a_time_to_live`‡, `random_faults_have_no_value_go_early`‡, `expiry_and_delayed_flushes_follow_log_time` |
 | A shard that cannot safely go on says why, and `oncue shard trust` lets it. | `the_chosen_disk_can_be_lost_*`‡, `random_faults_lose_nothing_when_*`‡, `a_log_that_damage_has_cut_back_*`, `an_overruled_log_is_not_trusted_*`, `either_of_two_logs_that_differ_*`, `trust_takes_force_and_the_maps_home`, `an_empty_replica_is_not_trusted_over_an_intact_one`, `a_replica_is_not_trusted_over_a_newcomer_*`, `former_servers_decline_to_be_trusted_while_etcd_is_down`†, `a_shard_that_runs_elsewhere_is_not_trusted_by_an_old_map`, `two_empty_disks_stop_the_shards_until_one_is_put_back`†, `a_stopped_shard_says_why_and_goes_on_once_a_replica_is_trusted` |
 | A version is never given to a second value, even if the first was lost or given up. | `versions_of_a_forced_epoch_*`‡, `versions_do_not_repeat_*`‡ |
-| A gateway never shows a failed shard as a miss. | `a_dead_shard_is_an_error_and_never_a_miss` |
+| A gateway never shows a failed shard as a miss. | `a_dead_shard_is_an_error_and_never_a_miss`, `a_failed_text_read_has_no_reply_*`, `clients_that_connect_again_after_each_failed_read_*` |
+| A `noreply` or quiet write is unconfirmed until a fence is answered. | `no_fence_passes_an_unsaved_write_*`, `quiet_meta_writes_pass_no_fence_*`, `no_reply_passes_for_the_success_of_a_quiet_write_*`, `a_flush_that_is_held_up_on_its_way_*`, `a_flushs_delay_counts_from_*`, `a_time_to_live_counts_from_when_its_write_is_read_*`, `a_saved_value_expires_on_time_and_for_good_*`‡, `a_client_that_ends_only_its_own_half_*`, `quiet_tls_writes_that_begin_after_a_hang_up_*`, `a_write_whose_path_outlasts_a_hang_up_*` |
 | A dead shard fails only its own requests through a gateway, however they are pipelined. | `a_dead_shard_fails_only_its_own_requests_however_they_are_pipelined`, `a_pipeline_waits_once_however_many_of_its_shards_are_dead`, `dead_shards_are_found_though_*` |
 | A bulk load is slowed, and not refused. | `the_window_holds_*`, `a_flush_of_over_half_of_a_timeout_*`, `a_bulk_load_waits_once_*`, `loaders_share_one_window_*`, `a_short_pipeline_and_a_lone_large_value_do_not_wait_*` |
 | The binary protocol means what memcached's does, and hides no failure. | `random_binary_requests_get_*`, `a_bad_binary_request_is_skipped_whole_*`, `memccapable_passes` |

@@ -15,3 +15,5 @@ Waiting for every client's own close would be certain, but a pooled connection n
 **Test.** The three tests whose names begin with `a_gateway_that_stops_saves` and `up_keeps_its_servers`, and `a_client_that_never_pauses_between_requests_is_cut_off_and_the_stop_fails`.
 
 **Cost.** A stop beside idle clients takes half a second. One beside a client that keeps sending exits with an error. A client that connects in the last 5 ms is refused only a second later.
+
+**Since then.** The filter [needed privilege](a-gateway-without-privilege-loses-its-backlog.md), and has been replaced.
