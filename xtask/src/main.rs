@@ -16,7 +16,7 @@ mod tree;
 
 use std::ffi::OsStr;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -68,8 +68,14 @@ enum Task {
     Deny,
 }
 
-fn main() -> Result<()> {
-    match Task::parse() {
+fn main() -> ExitCode {
+    // Without a backtrace, which would push what failed out of the end of a log.
+    let result = run(Task::parse()).inspect_err(|error| eprintln!("error: {error:#}"));
+    ExitCode::from(u8::from(result.is_err()))
+}
+
+fn run(task: Task) -> Result<()> {
+    match task {
         Task::Test(arguments) => test::run(&arguments),
         Task::Search(arguments) => search::run(arguments),
         Task::Setup => setup::run(),

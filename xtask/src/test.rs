@@ -19,7 +19,7 @@ const FAILURES: &str = "the failures are named above";
 const ABOVE: &str = "see above";
 
 /// The tests that keep to no real deadline, so that crowded CPUs only make them longer.
-const UNTIMED: &str = "package(/^oncue-(history|model|proto|sched|sim|store)$/) \
+const UNTIMED: &str = "package(/^oncue-(history|model|proto|sched|sim|store)$/) + package(xtask) \
                        + package(oncue-cache) & test(/::each_call::/)";
 
 #[derive(clap::Args)]
