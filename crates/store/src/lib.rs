@@ -13,6 +13,7 @@ mod checkpoint;
 mod codec;
 mod compactor;
 mod date;
+mod dates;
 mod edit;
 mod engine;
 mod epoch;
@@ -34,6 +35,7 @@ mod writer;
 pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
 pub use date::HostClocks;
+pub use dates::{Stamp, Waits};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
 pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
@@ -45,7 +47,7 @@ pub use replica::{
     RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency,
     WARRANT_WAIT, WRITE_WEIGHT_BYTES, WarrantNeed,
 };
-pub use request::{Answer, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
+pub use request::{Answer, Delays, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
 pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};

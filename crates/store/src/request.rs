@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{encode_onto, take};
-use crate::{Change, Malformed, RETRY_TIME, Reply, Seen, Write, encode};
+use crate::{Change, Malformed, RETRY_TIME, Reply, Seen, Waits, Write, encode};
 
 /// The most writes in one request.
 pub(crate) const REQUEST_WRITES_MAX: usize = 128;
@@ -68,19 +68,36 @@ impl FlushWait {
     }
 }
 
+/// What an attempt says besides its request.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Delays {
+    /// Set if its writes are dated. Only a cluster of format 13 or later may be sent or log that.
+    pub writes: Option<Waits>,
+    /// Set if it has a flush that can be late.
+    pub flush: Option<FlushWait>,
+}
+
+/// Comes before an attempt's [`Waits`]. No [`FlushWait`] begins with it.
+const WAITS_TAG: u8 = 2;
+
 impl WriteRequest {
-    /// Encodes one attempt at it. Its flush's `wait` comes last, where a server that cannot judge
-    /// that does not look.
-    pub fn encode_attempt(&self, wait: Option<FlushWait>) -> Vec<u8> {
-        let mut bytes = encode(self);
-        wait.iter().for_each(|wait| encode_onto(wait, &mut bytes));
+    /// Encodes one attempt at it.
+    pub fn encode_attempt(&self, delays: &Delays) -> Vec<u8> {
+        let mut bytes = match &delays.writes {
+            Some(waits) => encode(&(self, WAITS_TAG, waits)),
+            None => encode(self),
+        };
+        delays.flush.iter().for_each(|wait| encode_onto(wait, &mut bytes));
         bytes
     }
 
     /// The reverse of [`Self::encode_attempt`].
-    pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Option<FlushWait>), Malformed> {
+    pub fn decode_attempt(mut bytes: &[u8]) -> Result<(Self, Delays), Malformed> {
         let request = take(&mut bytes)?;
-        Ok((request, (!bytes.is_empty()).then(|| take(&mut bytes)).transpose()?))
+        let has_waits = bytes.first() == Some(&WAITS_TAG);
+        let waits: Option<(u8, Waits)> = has_waits.then(|| take(&mut bytes)).transpose()?;
+        let flush = (!bytes.is_empty()).then(|| take(&mut bytes)).transpose()?;
+        Ok((request, Delays { writes: waits.map(|(_, waits)| waits), flush }))
     }
 
     /// Fails if it has a flush, or a write that would pass the quota. That is first made a request
@@ -154,7 +171,7 @@ pub enum Refusal {
     Denied,
     /// Its flush is overdue, and could erase what another client has stored since it was due.
     Overtaken,
-    /// Its [`FlushWait`] has no recent stamp. Send it again at once.
+    /// Its [`Delays`] rest on no stamp, or on one that is too far off. Send it again at once.
     Unstamped {
         /// The stamp to send.
         stamp_ms: u64,

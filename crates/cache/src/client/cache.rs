@@ -1,7 +1,7 @@
 //! What all of a process's sessions of one cache share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use oncue::{TIMEOUT_MAX, Time};
@@ -10,6 +10,7 @@ use oncue_sync::plain::Mutex;
 use super::gates::Gates;
 use super::pause;
 use super::place::ShardPlace;
+use crate::format::DATED_WRITES;
 use crate::wire::{Methods, Whereabouts};
 use crate::{Class, Error, ShardMap};
 
@@ -30,6 +31,8 @@ pub struct Cache {
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
     pub(super) barrier_gates: Arc<Gates>,
     pub(super) answered_at_caller: Arc<AtomicU64>,
+    /// Whether that map's format lets writes say how long they have waited.
+    dates_writes: Arc<AtomicBool>,
     /// For reads and for writes, if they were chosen.
     timeouts: Option<(Duration, Duration)>,
 }
@@ -66,6 +69,7 @@ impl Cache {
             gates: Arc::default(),
             barrier_gates: Arc::default(),
             answered_at_caller: Arc::default(),
+            dates_writes: Arc::new((map.format() >= DATED_WRITES).into()),
             timeouts: None,
         })
     }
@@ -94,6 +98,7 @@ impl Cache {
         for (shard, place) in places {
             place.follow(cache.epoch(shard), Whereabouts::of(map, cache, shard));
         }
+        self.dates_writes.store(map.format() >= DATED_WRITES, Ordering::Relaxed);
         *before = map.clone();
         Ok(())
     }
@@ -108,6 +113,11 @@ impl Cache {
     /// How long each write is given.
     pub fn write_timeout(&self) -> Duration {
         self.timeouts.map_or(WRITE_TIMEOUT, |(_, write)| write)
+    }
+
+    /// The date of a write that starts now, if the cluster takes dates.
+    pub(super) fn write_date(&self) -> Option<oncue_store::Time> {
+        self.dates_writes.load(Ordering::Relaxed).then(crate::now)
     }
 
     /// When a read and a write that start now must end, in a session that has this `deadline`.

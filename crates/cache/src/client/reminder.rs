@@ -31,7 +31,7 @@ impl Routes {
         }
         let header = self.header(shard, Default::default(), 0, Default::default());
         let request = WriteRequest { client: unique(), sequence: 0, expires_ms: 0, writes: vec![] };
-        let payload = join(&[header.as_bytes(), &request.encode_attempt(None)]);
+        let payload = join(&[header.as_bytes(), &request.encode_attempt(&Default::default())]);
         let call = (self.cache.methods.write, payload);
         self.call_once((shard, rank), call, now + INTERVAL, (once(drop), 0));
     }

@@ -28,7 +28,7 @@ use crate::{Reply, Write};
 
 /// The message of the error that ends a [patient](Retry::Patiently) write which has not run, once a
 /// later write that would have erased it is saved. Nothing is lost.
-pub const SUPERSEDED: &str = "a later delete or flush has made this write needless";
+pub const SUPERSEDED: &str = "a later write, delete or flush has made this write needless";
 
 /// The same for an overdue flush that never runs, since it could erase later writes.
 pub const OVERTAKEN: &str =
@@ -265,7 +265,7 @@ impl ShardWriter {
             Step::Send(Attempt {
                 replica: rank,
                 request,
-                flush_wait,
+                delays,
                 deadline,
                 spare,
                 size_time,
@@ -286,7 +286,7 @@ impl ShardWriter {
                     places,
                     writes,
                 };
-                Next::Send(sending, request.encode_attempt(flush_wait))
+                Next::Send(sending, request.encode_attempt(&delays))
             }
             Step::Pause => Next::Pause,
             Step::Wait => queue.unwrap_or(Next::Wait),
@@ -380,7 +380,12 @@ impl ShardWriter {
             is_date,
             doubt,
         });
-        writers.push_timed((write, timing), deadline, retry, caller)
+        writers.push_dated(
+            (write, timing),
+            (self.routes.cache.write_date(), deadline),
+            retry,
+            caller,
+        )
     }
 
     fn hear(&self, writer: &mut Writer<Option<Caller>>, answer: Answer) {

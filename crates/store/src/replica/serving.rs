@@ -11,12 +11,13 @@ use super::rounds::Queued;
 use super::settings::PRESENCE;
 use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
+use crate::dates::Dates;
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
-use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
+use crate::state::{Action, Applied, Changes, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
 use crate::wire::Known;
 use crate::{
-    Answer, FlushWait, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Write, WriteRequest,
-    decode, encode,
+    Answer, Delays, FlushWait, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Waits, Write,
+    WriteRequest, decode, encode,
 };
 
 /// While something is waiting to expire, entries come at least this often, so that log time keeps
@@ -98,14 +99,14 @@ impl Replica {
     /// Takes one attempt at a request, whose caller waits until `deadline`. `ticket` comes back in
     /// exactly one [`Output::Answer`].
     pub fn handle_write(&mut self, ticket: u64, request: WriteRequest, deadline: Time, now: Time) {
-        self.handle_attempt(ticket, (request, None), deadline, now);
+        self.handle_attempt(ticket, (request, Delays::default()), deadline, now);
     }
 
-    /// The same, for one whose flush may have waited.
+    /// The same, for one whose writes may have waited.
     pub fn handle_attempt(
         &mut self,
         ticket: u64,
-        (mut request, wait): (WriteRequest, Option<FlushWait>),
+        (mut request, delays): (WriteRequest, Delays),
         deadline: Time,
         now: Time,
     ) {
@@ -124,12 +125,16 @@ impl Replica {
         }
         if let Some((tickets, _)) = self.serving.writes.get_mut(&id) {
             tickets.push(ticket);
-        } else if let Err(refusal) = self.check_write(&request, wait) {
+        } else if let Err(refusal) = self.check_write(&request, delays.flush) {
             return self.answer(ticket, Err(refusal));
         } else {
+            let dates = match delays.writes.map(|it| self.date_writes(&request, &it)).transpose() {
+                Ok(dates) => dates,
+                Err(refusal) => return self.answer(ticket, Err(refusal)),
+            };
             self.aim_releases(&mut request);
             let writes = request.writes.len();
-            let data = self.encode_entry(Action::Write(request));
+            let data = self.encode_entry(Action::Write(request), dates);
             self.serving.write_bytes += data.len();
             self.serving.writes.insert(id, (vec![ticket], data.len()));
             let weight_bytes = data.len() + writes * WRITE_WEIGHT_BYTES;
@@ -231,6 +236,14 @@ impl Replica {
         is_alone.then_some(()).ok_or(Refusal::Overtaken)
     }
 
+    fn date_writes(&mut self, request: &WriteRequest, waits: &Waits) -> Result<Dates, Refusal> {
+        if waits.writes.len() != request.writes.len() {
+            return Err(Refusal::Invalid);
+        }
+        let changes_max = Changes::count_for(self.settings.limits.log_tail_bytes);
+        Ok(Dates { changes_max, ages: waits.ages_at(self.log_time_ms())? })
+    }
+
     /// A client is remembered until its request expires.
     fn can_remember(&self, request: &WriteRequest) -> bool {
         let (time_ms, clients_max) = (self.request_time_ms(), self.settings.limits.clients);
@@ -249,14 +262,14 @@ impl Replica {
 
     pub(super) fn propose_in_span(&mut self, action: Action) -> bool {
         assert!(self.leads(), "a follower would forward it");
-        let data = self.encode_entry(action);
+        let data = self.encode_entry(action, None);
         self.node.propose(Vec::new(), data).is_ok()
     }
 
-    fn encode_entry(&mut self, action: Action) -> Vec<u8> {
+    fn encode_entry(&mut self, action: Action, dates: Option<Dates>) -> Vec<u8> {
         let time_ms = self.log_time_ms();
         let skipped_ms = time_ms - self.state.summary.request_time_at_ms(time_ms);
-        encode(&Command { time_ms, action, skipped_ms })
+        encode(&Command { time_ms, action, skipped_ms, dates })
     }
 
     /// As leader, the request time for an entry.

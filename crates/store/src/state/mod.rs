@@ -1,6 +1,7 @@
 //! The replicated state: what a shard's log amounts to.
 
 mod authors;
+mod changes;
 mod claims;
 mod edits;
 mod eviction;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use authors::Authors;
 pub(crate) use authors::is_name_of;
+pub(crate) use changes::{Changes, OVERTAKEN_REPLY};
 use claims::Claims;
 pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
@@ -30,6 +32,7 @@ pub(crate) use snapshot::Chunks;
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;
+use crate::dates::Dates;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
 use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS};
@@ -58,6 +61,9 @@ pub(crate) struct Command {
     /// How far request time is behind log time.
     #[serde(default)]
     pub(crate) skipped_ms: u64,
+    /// When its writes began. It is left out before format 13, and so must stay last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) dates: Option<Dates>,
 }
 
 impl Command {
@@ -159,6 +165,7 @@ pub(crate) struct State {
     pub(crate) table: Table,
     pub(crate) authors: Authors,
     claims: Claims,
+    pub(crate) changes: Changes,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -300,8 +307,8 @@ impl State {
             age: 0,
             evictions: 0,
         };
-        let (results, authors, claims) = Default::default();
-        Self { summary, results, table, authors, claims }
+        let (results, authors, claims, changes) = Default::default();
+        Self { summary, results, table, authors, claims, changes }
     }
 
     pub(crate) fn view(
@@ -353,7 +360,10 @@ impl State {
         self.summary.hash = hash_after(self.summary.hash, entry);
         let opens_span = command.as_ref().is_none_or(|it| matches!(it.action, Action::Open { .. }));
         self.summary.history.push(entry.index, self.summary.hash, opens_span);
-        let Command { time_ms, action, skipped_ms } = command?;
+        let Some(Command { time_ms, action, skipped_ms, dates }) = command else {
+            self.changes.note_new_term(self.summary.time_ms);
+            return None;
+        };
         let request_time_ms =
             self.summary.request_time_ms().max(time_ms.saturating_sub(skipped_ms));
         self.summary.time_ms = self.summary.time_ms.max(time_ms);
@@ -383,8 +393,8 @@ impl State {
                 self.summary.history.pin(entry.index.saturating_sub(ENTRIES_APART));
             }
             Action::Write(request) => {
-                let result =
-                    self.settled(&request).unwrap_or_else(|| Ok(self.run_request(&request)));
+                let settled = self.settled(&request);
+                let result = settled.unwrap_or_else(|| Ok(self.run_request(&request, dates)));
                 return Some(Applied {
                     client: request.client,
                     sequence: request.sequence,
@@ -406,9 +416,12 @@ impl State {
         }
     }
 
-    fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
+    fn run_request(&mut self, request: &WriteRequest, dates: Option<Dates>) -> Vec<Reply> {
         let cas_before = self.summary.last_cas;
-        let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
+        let (mut changes, time_ms) = (std::mem::take(&mut self.changes), self.summary.time_ms);
+        let replies =
+            changes.run_unless_overtaken((request, dates.as_ref()), time_ms, |it| self.run(it));
+        self.changes = changes;
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
         if self.summary.last_cas != cas_before {
             self.authors.note(client, self.summary.time_ms);

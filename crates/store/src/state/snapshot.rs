@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::authors::Authors;
+use super::changes::Noted;
 use super::offers::{Next, Offers, Remains, Wants};
 use super::results::Record;
 use super::{State, Summary};
@@ -52,6 +53,8 @@ enum Piece<'a> {
         hashes: Hashes,
     },
     Date(Date),
+    /// Only from format 13 on.
+    Change(Noted),
 }
 
 impl Snapshot {
@@ -89,11 +92,13 @@ pub(crate) struct Chunks {
 
 impl Chunks {
     pub(crate) fn new(Snapshot { state, epoch, hashes, date }: Snapshot) -> Self {
-        let State { summary, results, table, .. } = state;
+        let State { summary, results, table, changes, .. } = state;
         let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let date = date.map(|date| encode(&Piece::Date(date)));
-        let head = Box::new(std::iter::once(start).chain(date.clone()).chain(records));
+        let changes = changes.into_noted().map(|noted| encode(&Piece::Change(noted)));
+        let head =
+            Box::new(std::iter::once(start).chain(date.clone()).chain(records).chain(changes));
         Self {
             head,
             items: table.items(),
@@ -171,9 +176,9 @@ impl SnapshotReader {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let State { table, results, .. } = &self.snapshot.state;
+        let State { table, results, changes, .. } = &self.snapshot.state;
         let table = self.remains.as_ref().map_or(table, |remains| &remains.table);
-        table.memory_bytes() + RECORD_BYTES * results.len() as u64
+        table.memory_bytes() + RECORD_BYTES * results.len() as u64 + changes.memory_bytes()
     }
 
     /// A table with every item that it has, and any other that it holds.
@@ -213,6 +218,7 @@ impl SnapshotReader {
                 (Piece::Record(record), 1..) => {
                     state.results.insert(record, state.summary.request_time_ms())
                 }
+                (Piece::Change(noted), 1..) => state.changes.restore(noted),
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;
                     self.remains.iter_mut().for_each(|remains| remains.table.put(&item));

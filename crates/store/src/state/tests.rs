@@ -11,7 +11,7 @@ fn two_keys() -> Table {
 }
 
 fn apply(state: &mut State, time_ms: u64, action: Action) -> Option<Result<Vec<Reply>, Refusal>> {
-    let data = encode(&Command { time_ms, action, skipped_ms: 0 }).into();
+    let data = encode(&Command { time_ms, action, skipped_ms: 0, dates: None }).into();
     let entry = Entry { index: state.summary.index + 1, term: 1, data, ..Entry::default() };
     state.apply(&entry).unwrap().map(|applied| applied.result)
 }

@@ -1,7 +1,9 @@
 //! What a writer makes of the answer to an attempt.
 
+use super::date::WriteDate;
 use super::pending::{Callers, Due};
 use super::{ATTEMPT_TIME, Ending, Hints, Phase, Writer, backlog, size_time};
+use crate::state::OVERTAKEN_REPLY;
 use crate::{Answer, Refusal, Reply, Time};
 
 /// Enough to be redirected and to learn the log time. Later attempts wait for an election, so they
@@ -110,7 +112,10 @@ impl<Tag> Writer<Tag> {
             Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
                 flight.withhold_after(0)
             }
-            Refusal::Unstamped { stamp_ms } => flight.take_stamp(stamp_ms),
+            Refusal::Unstamped { stamp_ms } => {
+                self.new_stamp = Some((stamp_ms, flight.sent_at));
+                flight.take_stamp(stamp_ms);
+            }
             Refusal::Overtaken if flight.unknown > 0 => flight.withhold_after(0),
             Refusal::Overtaken => self.give_up_overdue_flush(),
             // So it does here, and a flush that is denied can then fail alone.
@@ -164,8 +169,13 @@ impl<Tag> Writer<Tag> {
     fn end(&mut self, replies: Vec<Reply>) {
         let flight = self.flight.take().expect("only a flight can end");
         // Each write is followed by a poll, so any that came after a claim's deadline shows here.
-        let hear =
-            |(callers, reply)| Callers::hear(callers, reply, self.polled_at, &mut self.ended);
+        let hear = |(callers, reply): (Callers<Tag>, Reply)| {
+            if reply == OVERTAKEN_REPLY && callers.date.is_some_and(WriteDate::may_give_way) {
+                callers.end(Ending::Superseded, &mut self.ended);
+                return None;
+            }
+            callers.hear(reply, self.polled_at, &mut self.ended)
+        };
         let releases: Vec<_> = flight.callers.into_iter().zip(replies).filter_map(hear).collect();
         if !releases.is_empty() {
             self.waiting.put_back(releases.into_iter());

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use super::REQUEST_BYTES_MAX;
 use super::backlog::is_flush;
+use super::date::WriteDate;
 use super::pending::{Callers, Due, Ended, Pending};
 use super::queue::Queue;
 use crate::request::REQUEST_WRITES_MAX;
-use crate::{FlushWait, Time, Write, WriteRequest};
+use crate::{FlushWait, Stamp, Time, Waits, Write, WriteRequest};
 
 #[derive(Debug)]
 pub(super) struct Flight<Tag> {
@@ -118,6 +119,16 @@ impl<Tag> Flight<Tag> {
             stamp_ms: self.stamp_ms,
             stale_stamps: self.stale_stamps,
             round_trip: self.round_trip.unwrap_or_default(),
+        })
+    }
+
+    /// What an attempt that leaves `now` says of its writes, if any of them is dated.
+    pub(super) fn waits(&self, stamp: Option<Stamp>, now: Time) -> Option<Waits> {
+        let dates = self.callers[..self.request.writes.len()].iter().map(|it| it.date);
+        (self.probe.is_none() && dates.clone().any(|date| date.is_some())).then(|| Waits {
+            left_ms: stamp.and_then(|stamp| stamp.reckon_ms(now)),
+            round_trip_ms: stamp.map_or(0, Stamp::round_trip_ms),
+            writes: dates.map(|date| WriteDate::wait(date, now)).collect(),
         })
     }
 

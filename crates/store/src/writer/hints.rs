@@ -1,7 +1,7 @@
 //! What the writers of one process tell each other of a shard.
 
-use crate::Time;
 use crate::request::REQUEST_LIFE_MS;
+use crate::{Stamp, Time};
 
 /// What a writer has learned of its shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -12,6 +12,8 @@ pub struct Hints {
     pub time_ms: u64,
     /// When that was.
     pub heard_at: Option<Time>,
+    /// The last that a leader gave.
+    pub stamp: Option<Stamp>,
 }
 
 impl Hints {
@@ -23,5 +25,6 @@ impl Hints {
         let has_gone_back = last.time_ms.saturating_add(REQUEST_LIFE_MS) < first.time_ms;
         self.time_ms = if has_gone_back { last.time_ms } else { last.time_ms.max(first.time_ms) };
         self.heard_at = last.heard_at;
+        self.stamp = self.stamp.into_iter().chain(other.stamp).max_by_key(|it| it.asked_at);
     }
 }

@@ -9,6 +9,7 @@
 
 mod answers;
 mod backlog;
+mod date;
 mod deadlines;
 mod expiring;
 mod flight;
@@ -23,6 +24,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use self::backlog::DelayedFlush;
+use self::date::WriteDate;
 use self::expiring::Expiring;
 use self::flight::Flight;
 pub use self::hints::Hints;
@@ -32,7 +34,7 @@ pub use self::set::WriterSet;
 pub use self::terms::{Attempt, Ending, Retry, Step, Timing};
 use crate::gate::Verdict;
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX, SHARED_LIFE_MS};
-use crate::{Progress, Time, Write};
+use crate::{Progress, Stamp, Time, Write};
 
 /// How long a patient write is tried.
 pub const RETRY_TIME: Duration = Duration::from_secs(60);
@@ -70,6 +72,9 @@ pub struct Writer<Tag> {
     leader: usize,
     known: Progress,
     time_heard_at: Option<Time>,
+    stamp: Option<Stamp>,
+    /// A stamp, and when it was asked for, until the next poll tells when it came.
+    new_stamp: Option<(u64, Time)>,
     is_shared: bool,
     /// A gate has refused it since its latest attempt.
     is_crowded: bool,
@@ -106,6 +111,8 @@ impl<Tag> Writer<Tag> {
             leader: 0,
             known,
             time_heard_at: None,
+            stamp: None,
+            new_stamp: None,
             is_shared: false,
             is_crowded: false,
             is_busy: false,
@@ -163,13 +170,13 @@ impl<Tag> Writer<Tag> {
     /// The same, for one that may be tried for longer. A patient write's deadline is
     /// [`RETRY_TIME`] from now.
     pub fn push_with(&mut self, write: Write, deadline: Time, retry: Retry, tag: Tag) {
-        self.push_timed((write, None), deadline, retry, tag);
+        self.push_timed((write, None), (None, deadline), retry, tag);
     }
 
     fn push_timed(
         &mut self,
         (mut write, timing): (Write, Option<Timing>),
-        deadline: Time,
+        (date, deadline): (Option<Time>, Time),
         retry: Retry,
         tag: Tag,
     ) {
@@ -182,6 +189,8 @@ impl<Tag> Writer<Tag> {
         self.writes_taken += 1;
         let is_date = timing.is_some_and(|it| it.is_date);
         let mut callers = Callers::new((&write, timing), deadline, retry, tag, self.writes_taken);
+        let may_give_way = retry == Retry::Patiently && !backlog::is_flush(&write);
+        callers.date = date.map(|now| WriteDate::new((now, self.stamp), timing, may_give_way));
         let sent_at = callers.timed_at().unwrap_or(self.polled_at);
         self.expiring.note_follower(&write, sent_at, callers.has_patient());
         if callers.has_patient()
@@ -205,7 +214,8 @@ impl<Tag> Writer<Tag> {
 
     /// What it knows that would save other writers to the shard some attempts.
     pub fn hints(&self) -> Hints {
-        Hints { leader: self.leader, time_ms: self.known.time_ms, heard_at: self.time_heard_at }
+        let Self { leader, stamp, .. } = *self;
+        Hints { leader, time_ms: self.known.time_ms, heard_at: self.time_heard_at, stamp }
     }
 
     /// Takes the hints of another writer.
@@ -220,6 +230,7 @@ impl<Tag> Writer<Tag> {
         let mut hints = self.hints();
         hints.take_time(other);
         (self.known.time_ms, self.time_heard_at) = (hints.time_ms, hints.heard_at);
+        self.stamp = hints.stamp;
     }
 
     /// Starts its next request elsewhere, if the replica that it takes for the leader is away. If

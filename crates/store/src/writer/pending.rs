@@ -5,6 +5,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 
 use super::backlog::is_flush;
+use super::date::WriteDate;
 use super::expiring::Reliance;
 use super::{Ending, RETRY_TIME, Retry, Timing};
 use crate::request::PROMPT_TIME;
@@ -68,6 +69,7 @@ pub(super) struct Callers<Tag> {
     doubt: Duration,
     /// Those times as they were given, once any has been shortened.
     full_times: Option<Box<[Duration]>>,
+    pub(super) date: Option<WriteDate>,
     pub(super) reliance: Option<Reliance>,
     /// It was a delayed flush, which a later one has replaced before it ran.
     is_replaced: bool,
@@ -93,6 +95,7 @@ impl<Tag> Callers<Tag> {
             is_timed_exactly: timing.is_some(),
             doubt: timing.map_or(Duration::ZERO, |it| it.doubt),
             full_times: None,
+            date: None,
             reliance: None,
             is_replaced: false,
             claim: (retry == Retry::OrRelease).then(|| Box::new((deadline, write.clone()))),

@@ -6,7 +6,7 @@ use super::flight::Flight;
 use super::pending::Due;
 use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, RETRY_TIME, Step, Writer, size_time};
 use crate::gate::Verdict;
-use crate::{Time, WriteRequest};
+use crate::{Delays, Stamp, Time, WriteRequest};
 
 /// A patient request that has had so many is waiting out an outage, and leaves longer pauses.
 const ATTEMPTS_WITH_SHORT_PAUSE: u32 = 32;
@@ -32,6 +32,9 @@ impl<Tag> Writer<Tag> {
         mut gate: impl FnMut(usize, Time, Duration) -> Option<Verdict>,
     ) -> Step<'_> {
         self.polled_at = now;
+        if let Some((time_ms, asked_at)) = self.new_stamp.take() {
+            self.stamp = Some(Stamp { time_ms, asked_at, heard_at: now });
+        }
         if let Some(flush) = self.delayed_flushes.back_mut().filter(|it| now < it.due_at) {
             flush.last_number = self.writes_taken;
         }
@@ -151,7 +154,7 @@ impl<Tag> Writer<Tag> {
             }
         }
         flight.update(now);
-        let flush_wait = flight.flush_wait();
+        let delays = Delays { writes: flight.waits(self.stamp, now), flush: flight.flush_wait() };
         let (request, time, size_time) = match &flight.probe {
             Some(probe) => (probe, PROBE_TIME, Duration::ZERO),
             None => (&flight.request, ATTEMPT_TIME, size_time(flight.bytes)),
@@ -161,7 +164,7 @@ impl<Tag> Writer<Tag> {
         let spare = deadline.saturating_sub(flight.deadline);
         flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
-        Attempt { replica: self.leader, request, flush_wait, deadline, spare, size_time, places }
+        Attempt { replica: self.leader, request, delays, deadline, spare, size_time, places }
     }
 
     /// Ends a [`Step::Pause`].

@@ -53,8 +53,20 @@ impl<Tag> WriterSet<Tag> {
     /// The same, for a write whose times to live, or whose delay, may count from a given moment.
     pub fn push_timed(
         &mut self,
-        (write, timing): (Write, Option<Timing>),
+        timed: (Write, Option<Timing>),
         deadline: Time,
+        retry: Retry,
+        tag: Tag,
+    ) -> usize {
+        self.push_dated(timed, (None, deadline), retry, tag)
+    }
+
+    /// The same. If the present time is given as its `date`, its attempts say how long it has
+    /// waited, which a cluster understands from format 13 on.
+    pub fn push_dated(
+        &mut self,
+        (write, timing): (Write, Option<Timing>),
+        (date, deadline): (Option<Time>, Time),
         retry: Retry,
         tag: Tag,
     ) -> usize {
@@ -64,7 +76,7 @@ impl<Tag> WriterSet<Tag> {
         }
         let may_pass = retry == Retry::Briefly && self.may_pass(&write);
         let number = may_pass.then(|| self.take_bypass(&write.key)).flatten().unwrap_or(0);
-        self.writer(number).push_timed((write, timing), deadline, retry, Some(tag));
+        self.writer(number).push_timed((write, timing), (date, deadline), retry, Some(tag));
         number
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{RETRY_TIME, Verdict, Writer};
 #[cfg(doc)]
 use crate::Answer;
-use crate::{FlushWait, Reply, Time, WriteRequest};
+use crate::{Delays, Reply, Time, WriteRequest};
 
 /// How long a write is tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +22,8 @@ pub enum Retry {
     /// For [`RETRY_TIME`], however it is refused. Later writes to other keys may pass it. If a
     /// full shard refuses it and a later write would erase it, it ends unrun with that one, or as
     /// `Busy` if that is a delayed flush. A flush that is overdue is given up if it could erase
-    /// what another client has stored since it was due.
+    /// what another client has stored since it was due. A dated write ends unrun if another
+    /// client's later change has overtaken it.
     Patiently,
 }
 
@@ -72,8 +73,8 @@ pub struct Attempt<'a> {
     pub replica: usize,
     /// What to send.
     pub request: &'a WriteRequest,
-    /// What is sent with that, if it has a flush that can be late.
-    pub flush_wait: Option<FlushWait>,
+    /// What is sent with that.
+    pub delays: Delays,
     /// When to stop waiting and report [`Answer::Unknown`].
     pub deadline: Time,
     /// Its first write must end this much sooner, so its replica should refuse it by then.

@@ -181,7 +181,7 @@ impl World {
             (caller.leaders[shard], caller.knows_the_time[shard % SERVERS].then_some(self.now));
         let deadline = self.now + self.timeout_of(session);
         let writer = self.writers.entry(id).or_insert_with(|| Writer::new(0, SERVERS));
-        writer.learn(Hints { leader, time_ms: 0, heard_at });
+        writer.learn(Hints { leader, heard_at, ..Hints::default() });
         self.last_number += 1;
         let bytes = if self.light_shards.contains(&shard) { 1 } else { self.setup.value_bytes };
         let write = Write::set(self.last_number.to_le_bytes(), vec![0; bytes]);

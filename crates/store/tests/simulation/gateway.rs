@@ -15,6 +15,8 @@ pub(crate) struct Sent {
     pub(crate) retry: Retry,
     pub(crate) is_dated: bool,
     pub(crate) at: Time,
+    /// Its attempts say how long it has waited, and its gateway could then tell the log time.
+    pub(crate) has_stamp: bool,
     /// With when it ended, and a position that has it if it was saved.
     pub(crate) end: Option<(Ending, Time, Seen)>,
     /// For a flush, those of the attempts that left with such a flush before it ended.
@@ -41,6 +43,8 @@ pub(crate) struct Gateway {
     pub(crate) seen: Option<Seen>,
     /// Its attempts cross the network, and not its own link.
     pub(crate) is_remote: bool,
+    /// From then on its map has a format in which attempts say how long their writes have waited.
+    dates_from: Time,
 }
 
 impl Gateway {
@@ -49,7 +53,8 @@ impl Gateway {
     }
 
     pub(crate) fn to_shard_of(replicas: usize, number: u64, timeout: Duration) -> Self {
-        let name = (number + 1) << 40;
+        // Real names are random, and so differ in their low bits too.
+        let name = (number + 1) << 40 | number << 8;
         let (mute_until, deaf_until, lost, sent, attempts, is_paused) = Default::default();
         let writers = WriterSet::new(Writer::new(name.into(), replicas).shared(true));
         Self {
@@ -65,16 +70,25 @@ impl Gateway {
             last_writer: 0,
             seen: None,
             is_remote: false,
+            dates_from: Time::MAX,
         }
+    }
+
+    pub(crate) fn dating_from(self, dates_from: Time) -> Self {
+        Self { dates_from, ..self }
     }
 
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
         let timed = (write.clone(), is_dated.then_some(Timing::of_dates(now)));
-        let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
+        let date = Some(now).filter(|_| self.dates_from <= now);
+        let stamp = self.writers.writer(0).hints().stamp;
+        let has_stamp = date.and(stamp).is_some_and(|stamp| stamp.reckon_ms(now).is_some());
+        let number = self.writers.push_dated(timed, (date, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
-        self.sent.push(Sent { write, retry, is_dated, at: now, end: None, tickets: Vec::new() });
+        let (end, tickets) = Default::default();
+        self.sent.push(Sent { write, retry, is_dated, at: now, has_stamp, end, tickets });
     }
 
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
@@ -96,11 +110,11 @@ impl Gateway {
         }
         let mut flushes = Vec::new();
         match writer.poll(now) {
-            Step::Send(Attempt { replica, request, flush_wait, deadline, spare, .. }) => {
+            Step::Send(Attempt { replica, request, delays, deadline, spare, .. }) => {
                 self.last_ticket += 1;
                 flushes.extend(request.writes.iter().filter(|it| it.key == b"*").cloned());
                 self.attempts[number] = Some((self.last_ticket, deadline));
-                let (attempt, time) = ((request.clone(), flush_wait), deadline - spare - now);
+                let (attempt, time) = ((request.clone(), delays), deadline - spare - now);
                 let header = self.seen.map(|seen| (world.known(), seen));
                 let packet = Packet::Attempt { ticket: self.last_ticket, attempt, header, time };
                 let holder = world.roster.members[replica].server as usize;

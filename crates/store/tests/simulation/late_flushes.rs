@@ -62,7 +62,7 @@ pub(crate) fn check_endings(gateways: &[Gateway], is_excused: impl Fn(Ending) ->
     totals
 }
 
-fn strike(world: &mut World, faults: &mut Faults, gateways: &mut [Gateway]) {
+pub(crate) fn strike(world: &mut World, faults: &mut Faults, gateways: &mut [Gateway]) {
     if world.random.random_bool(0.03) {
         faults.strike_without_jumps(world);
     }

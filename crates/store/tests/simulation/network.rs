@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use oncue_store::wire::Known;
-use oncue_store::{Answer, Envelope, FlushWait, Seen, Time, Urgency, WriteRequest};
+use oncue_store::{Answer, Delays, Envelope, Seen, Time, Urgency, WriteRequest};
 use rand::prelude::*;
 
 #[derive(Clone)]
@@ -21,10 +21,10 @@ pub(crate) enum Packet {
         /// How long its caller waits.
         time: Time,
     },
-    /// The same, with its flush's wait.
+    /// The same, with what it says of its delays.
     Attempt {
         ticket: u64,
-        attempt: (WriteRequest, Option<FlushWait>),
+        attempt: (WriteRequest, Delays),
         /// What its caller knows of the shard, and has seen of it.
         header: Option<(Known, Seen)>,
         time: Time,

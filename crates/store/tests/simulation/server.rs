@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use oncue_store::{
-    Change, Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster, Save,
-    Settings, Snapshot, Table, Time, View, decode, encode,
+    Change, Delays, Epoch, HostClocks, Limits, Member, Move, Output, Receipts, Replica, Roster,
+    Save, Settings, Snapshot, Table, Time, View, decode, encode,
 };
 use rand::prelude::*;
 
@@ -210,7 +210,9 @@ impl Server {
         let (replica, clock) = (&mut process.replica, now + self.clock_offset);
         let mut stirred = !process.inbox.is_empty();
         for (packet, arrived_at) in process.inbox.drain(..) {
-            if let Packet::Attempt { ticket, attempt: (request, None), .. } = &packet
+            if let Packet::Attempt {
+                ticket, attempt: (request, Delays { flush: None, .. }), ..
+            } = &packet
                 && request.writes.iter().any(|it| matches!(it.change, Change::FlushAll(_)))
                 && replica.status(clock).leads
             {

@@ -14,10 +14,11 @@ const TICKET: u64 = u64::MAX;
 fn ask(
     world: &mut World,
     rank: usize,
-    attempt: (WriteRequest, Option<FlushWait>),
+    (request, flush): (WriteRequest, Option<FlushWait>),
 ) -> Option<Refusal> {
     let now = world.clock(rank);
     let replica = world.replica(rank);
+    let attempt = (request, Delays { flush, writes: None });
     replica.handle_attempt(TICKET, attempt, now + Duration::from_secs(5), now);
     std::iter::from_fn(|| replica.poll_output()).find_map(|output| match output {
         Output::Answer(TICKET, Answer::Refused(refusal)) => Some(refusal),
@@ -65,9 +66,9 @@ fn a_flush_gets_through_a_path_that_is_always_slow() {
     writer.push_with(flush, world.now + RETRY_TIME, Retry::Patiently, ());
     let is_taken = (0..20).any(|_| {
         match writer.poll(world.now) {
-            Step::Send(Attempt { replica, request, flush_wait, .. }) => {
+            Step::Send(Attempt { replica, request, delays, .. }) => {
                 world.run_ms(100);
-                let refusal = ask(&mut world, replica, (request.clone(), flush_wait));
+                let refusal = ask(&mut world, replica, (request.clone(), delays.flush));
                 let Some(refusal) = refusal else { return true };
                 writer.handle_answer(Answer::Refused(refusal));
             }
@@ -99,13 +100,13 @@ fn judge_flushes(cases: &[(u64, u64, u64, Option<Refusal>)]) {
         world.run_ms(waited_ms);
         assert_eq!(ask(&mut world, 0, (request(200, Write::set("k", "v")), None)), None);
         let verdict = (0..20).find_map(|_| {
-            let Step::Send(Attempt { replica, request, flush_wait, .. }) = writer.poll(world.now)
+            let Step::Send(Attempt { replica, request, delays, .. }) = writer.poll(world.now)
             else {
                 writer.resume();
                 return None;
             };
-            let attempt = (request.clone(), flush_wait);
-            if flush_wait.is_some_and(|it| it.stamp_ms.is_some()) {
+            let attempt = (request.clone(), delays.flush);
+            if delays.flush.is_some_and(|it| it.stamp_ms.is_some()) {
                 world.run_ms(way_ms);
                 return match ask(&mut world, replica, attempt) {
                     // On so slow a path, the first stamps are too old.
@@ -131,12 +132,12 @@ fn judge_flushes(cases: &[(u64, u64, u64, Option<Refusal>)]) {
 #[test]
 fn a_server_that_cannot_judge_an_overdue_flush_still_reads_its_request() {
     let flush = request(1, Write::new("*", Change::FlushAll(Duration::ZERO)));
-    assert_eq!(flush.encode_attempt(None), encode(&flush));
+    assert_eq!(flush.encode_attempt(&Delays::default()), encode(&flush));
     let overdue = Some(Duration::from_secs(2));
     let (stamp_ms, round_trip) = (Some(7), Duration::from_millis(3));
     let wait = FlushWait { overdue, is_repeated: true, stamp_ms, stale_stamps: 1, round_trip };
-    for wait in [None, Some(wait)] {
-        let bytes = flush.encode_attempt(wait);
+    for wait in [None, Some(wait)].map(|flush| Delays { flush, writes: None }) {
+        let bytes = flush.encode_attempt(&wait);
         assert_eq!(decode(&bytes), Ok(flush.clone()));
         assert_eq!(WriteRequest::decode_attempt(&bytes), Ok((flush.clone(), wait)));
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oncue_store::{Ending, RETRY_TIME, Seen};
+use oncue_store::{Ending, RETRY_TIME, Seen, Time};
 use rand::prelude::*;
 
 use super::hot::HotSession;
@@ -10,12 +10,14 @@ use super::plan::{Cache, Plan};
 use super::strikes::Strike;
 use crate::expiry::Watch;
 use crate::gateway::Gateway;
-use crate::late_flushes;
 use crate::volatile::Trial;
 use crate::world::World;
+use crate::{late_flushes, late_writes};
 
 pub(super) struct Callers {
     gateways: Vec<Gateway>,
+    /// These write to the same keys as each other.
+    rivals: Vec<Gateway>,
     erased: BTreeSet<Vec<u8>>,
     watch: Watch,
     hot: HotSession,
@@ -28,11 +30,12 @@ impl Callers {
             let mut gateway = Gateway::to_shard_of(plan.replicas, number, plan.gateway_timeout);
             gateway.seen = Some(Seen::default());
             gateway.is_remote = true;
-            gateway
+            gateway.dating_from(plan.dates_from.unwrap_or(Time::MAX))
         };
         Self {
             // Number 0 would have the tickets of the trial's clients.
             gateways: (2..2 + plan.gateways).map(gateway).collect(),
+            rivals: (4..6).filter(|_| plan.dates_from.is_some()).map(gateway).collect(),
             hot: HotSession::new(gateway(1), plan.cache != Cache::Durable),
             erased: BTreeSet::new(),
             watch: Watch::default(),
@@ -51,12 +54,18 @@ impl Callers {
             self.write(world, plan);
             self.watch.check(world);
         }
-        self.gateways.iter_mut().for_each(|gateway| gateway.step(world, &answers));
+        let gateways = self.gateways.iter_mut().chain(&mut self.rivals);
+        gateways.for_each(|gateway| gateway.step(world, &answers));
         if plan.has_hot_key {
             self.hot.step(world, &answers);
         }
         if world.now.as_millis().is_multiple_of(100) {
             late_flushes::check(world, &self.gateways, &mut self.erased);
+            late_writes::check_agreement(world, &self.rivals);
+            // A clock's jump sets the two sides' dates apart, and a write in doubt runs.
+            if plan.keeps_time() {
+                late_writes::check_values(world, &self.rivals);
+            }
         }
     }
 
@@ -67,6 +76,8 @@ impl Callers {
         let flush_odds = if plan.cache == Cache::Flushed { 0.02 } else { 0.0 };
         late_flushes::cut_links(world, &mut self.gateways);
         late_flushes::write(world, &mut self.gateways, flush_odds);
+        late_flushes::cut_links(world, &mut self.rivals);
+        late_writes::write(world, &mut self.rivals);
         if plan.has_expiry && world.random.random_bool(0.05) {
             let leads = |&index: &usize| world.status(index).is_some_and(|it| it.leads);
             if let Some(leader) = (0..world.servers.len()).find(leads) {
@@ -75,11 +86,16 @@ impl Callers {
         }
     }
 
-    /// Returns the writes saved late, the flushes, the values that expired and the shared reads.
-    pub(super) fn finish(&mut self, trial: &mut Trial, plan: &Plan) -> [u64; 4] {
+    fn all_gateways(&self) -> impl Iterator<Item = &Gateway> {
+        self.gateways.iter().chain(&self.rivals)
+    }
+
+    /// Returns the writes saved late and dropped, the flushes, the values that expired and the
+    /// shared reads.
+    pub(super) fn finish(&mut self, trial: &mut Trial, plan: &Plan) -> [u64; 5] {
         self.are_writing = false;
         let give_up_at = trial.world.now + RETRY_TIME;
-        while self.gateways.iter().flat_map(|it| &it.sent).any(|sent| sent.end.is_none()) {
+        while self.all_gateways().flat_map(|it| &it.sent).any(|sent| sent.end.is_none()) {
             assert!(trial.world.now < give_up_at, "a write never ends");
             (0..100).for_each(|_| self.run_1_ms(trial, plan));
         }
@@ -90,11 +106,14 @@ impl Callers {
         // A write that a full shard refuses ends with the flush that would erase it.
         let fillers = [Strike::FillDisk, Strike::FillMemory, Strike::SetQuota];
         let may_erase = plan.cache == Cache::Flushed && fillers.iter().any(|&it| plan.has(it));
-        let [late, flushes, _] =
-            late_flushes::check_endings(&self.gateways, |ending| match ending {
-                Ending::Timeout => may_forget,
-                _ => may_erase,
-            });
-        [late, flushes, self.watch.gone, self.hot.shared_reads]
+        let is_excused = |ending| match ending {
+            Ending::Timeout => may_forget,
+            Ending::Superseded => may_erase || plan.dates_from.is_some(),
+            _ => may_erase,
+        };
+        let [late, flushes, _] = late_flushes::check_endings(&self.gateways, is_excused);
+        late_flushes::check_endings(&self.rivals, is_excused);
+        let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()));
+        [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }
 }

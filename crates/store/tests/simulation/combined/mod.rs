@@ -19,7 +19,7 @@ use crate::volatile::Trial;
 use crate::world::World;
 
 pub(crate) const COUNTED: &str =
-    "appends, sets, hits, saved late, flushes, expired, shared reads, moves and epochs";
+    "appends, sets, hits, saved late, dropped, flushes, expired, shared reads, moves and epochs";
 
 struct Run {
     plan: Plan,
@@ -28,7 +28,7 @@ struct Run {
     callers: Callers,
 }
 
-pub(crate) fn run(seed: u64) -> [u64; 8] {
+pub(crate) fn run(seed: u64) -> [u64; 9] {
     let mut run = Run::new(Plan::draw(seed));
     while run.trial.world.now.as_secs() < run.plan.seconds {
         run.striker.strike(&mut run.trial.world, &run.plan);
@@ -62,17 +62,17 @@ impl Run {
     }
 
     /// Ends the faults, demands progress, and has each kind of client check its record.
-    fn finish(self) -> [u64; 8] {
+    fn finish(self) -> [u64; 9] {
         let Self { plan, mut trial, mut striker, mut callers } = self;
         striker.heal(&mut trial.world);
         (0..1_000).for_each(|_| callers.run_1_ms(&mut trial, &plan));
         let commands = striker.finish(&mut trial.world);
-        let [late, flushes, expired, shared] = callers.finish(&mut trial, &plan);
+        let [late, dropped, flushes, expired, shared] = callers.finish(&mut trial, &plan);
         if plan.has_appends {
             trial.world.check();
         }
         let appends = trial.world.saved_since(0) as u64;
         let [sets, hits] = trial.finish();
-        [appends, sets, hits, late, flushes, expired, shared, commands]
+        [appends, sets, hits, late, dropped, flushes, expired, shared, commands]
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Plan {
     pub(super) has_hot_key: bool,
     pub(super) gateways: u64,
     pub(super) gateway_timeout: Duration,
+    /// When gateways begin to date their writes, as after an upgrade. Two more then share keys.
+    pub(super) dates_from: Option<Duration>,
 }
 
 impl Plan {
@@ -62,7 +64,6 @@ impl Plan {
             Strike::JumpClock => cache != Cache::Flushed,
             _ => true,
         });
-        let is_jump = |it: &(_, _)| matches!(it.0, Strike::JumpClock | Strike::JumpWallClock);
         let keeps_time = !strikes.iter().any(is_jump);
         // A volatile shard takes seconds to begin again.
         let slowness = if is_volatile { 2 } else { 1 };
@@ -84,12 +85,24 @@ impl Plan {
             has_hot_key: random.random(),
             gateways: random.random_range(u64::from(cache == Cache::Flushed)..=2),
             gateway_timeout: *[TIMEOUT, Duration::from_secs(2)].choose(random).unwrap(),
+            dates_from: [None, Some(0), Some(0), Some(3)]
+                .choose(random)
+                .unwrap()
+                .map(Duration::from_secs),
         }
+    }
+
+    pub(super) fn keeps_time(&self) -> bool {
+        !self.strikes.iter().any(is_jump)
     }
 
     pub(super) fn has(&self, strike: Strike) -> bool {
         self.strikes.iter().any(|it| it.0 == strike)
     }
+}
+
+fn is_jump((strike, _): &(Strike, u32)) -> bool {
+    matches!(strike, Strike::JumpClock | Strike::JumpWallClock)
 }
 
 fn draw_strikes(random: &mut StdRng, is_fair: impl Fn(Strike) -> bool) -> Vec<(Strike, u32)> {

@@ -1,0 +1,108 @@
+//! When each write of a request began, in log time.
+//!
+//! A client measures how long its writes have waited. It cannot know how long the network will hold
+//! an attempt, so it also says what it takes the log time to be, and a leader refuses the attempt
+//! if that is far off. The leader then logs a span in which each write began, by which the shard's
+//! [memory of changes](crate::state) tells whether one has been overtaken.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PROMPT_TIME, Refusal, Time};
+
+pub(crate) const PROMPT_MS: u32 = PROMPT_TIME.as_millis() as u32;
+
+/// How long a stamp is used whose round trip was not prompt. Some of that time was spent on the way
+/// back, and every later reckoning would be behind by as much.
+const SLOW_STAMP_LIFE: Duration = Duration::from_secs(1);
+
+/// A leader's log time, as a client has heard it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    pub(crate) time_ms: u64,
+    pub(crate) asked_at: Time,
+    pub(crate) heard_at: Time,
+}
+
+impl Stamp {
+    /// The log time `now`, less the time that the stamp took to come back, unless it is spent.
+    pub fn reckon_ms(self, now: Time) -> Option<u64> {
+        let age = now.saturating_sub(self.heard_at);
+        let is_good = self.round_trip_ms() < PROMPT_MS || age < SLOW_STAMP_LIFE;
+        is_good.then(|| self.time_ms.saturating_add(age.as_millis() as u64))
+    }
+
+    pub(crate) fn round_trip_ms(self) -> u32 {
+        whole_ms(self.heard_at.saturating_sub(self.asked_at))
+    }
+}
+
+/// What an attempt says of how long its writes have waited.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// The log time when the attempt left, by its client's [`Stamp`].
+    pub(crate) left_ms: Option<u64>,
+    /// That stamp's.
+    pub(crate) round_trip_ms: u32,
+    pub(crate) writes: Vec<Wait>,
+}
+
+/// One write's wait, until its attempt left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    pub(crate) most_ms: u32,
+    /// Set if it gives way to a later change. With the log time at which its wait began, by the
+    /// stamp that its client had then.
+    pub(crate) least_ms: Option<(u32, Option<u64>)>,
+}
+
+/// What an entry says of its writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Dates {
+    /// How many changes the shard is to remember. Replicas must agree, whatever their own limits.
+    pub(crate) changes_max: u32,
+    pub(crate) ages: Vec<Age>,
+}
+
+/// How long before its entry's time a write began.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Age {
+    pub(crate) most_ms: u32,
+    /// Set if it gives way to a later change.
+    pub(crate) least: Option<LeastAge>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeastAge {
+    pub(crate) ms: u32,
+    /// It may be compared with the times of earlier terms too. Log time can lose part of an outage,
+    /// so that takes a reckoning from before the wait.
+    pub(crate) spans_terms: bool,
+}
+
+impl Waits {
+    /// The ages of the writes at a leader's `time_ms`, unless the attempt needs a new stamp. A path
+    /// that is always slow is allowed its round trip.
+    pub(crate) fn ages_at(&self, time_ms: u64) -> Result<Vec<Age>, Refusal> {
+        let allowed_ms = u64::from(PROMPT_MS);
+        let way_max_ms = allowed_ms + u64::from(self.round_trip_ms);
+        let sound_ms = time_ms.saturating_sub(way_max_ms)..time_ms + allowed_ms;
+        let left_ms = self.left_ms.filter(|left_ms| sound_ms.contains(left_ms));
+        let left_ms = left_ms.ok_or(Refusal::Unstamped { stamp_ms: time_ms })?;
+        let since = |then_ms| u32::try_from(time_ms.saturating_sub(then_ms)).unwrap_or(u32::MAX);
+        let age = |wait: &Wait| Age {
+            most_ms: wait.most_ms.saturating_add(since(left_ms)),
+            // A clock that has stopped or jumped makes only one of the two too long.
+            least: wait.least_ms.map(|(waited_ms, began_ms)| LeastAge {
+                ms: began_ms.map_or(waited_ms, |began_ms| waited_ms.min(since(began_ms))),
+                spans_terms: began_ms.is_some(),
+            }),
+        };
+        Ok(self.writes.iter().map(age).collect())
+    }
+}
+
+pub(crate) fn whole_ms(time: Duration) -> u32 {
+    time.as_millis().try_into().unwrap_or(u32::MAX)
+}

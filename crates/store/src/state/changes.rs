@@ -1,0 +1,270 @@
+//! A shard's memory of its last minute's changes, which tells whether a late write is *overtaken*.
+//!
+//! A write that nobody awaits can wait out a fault at its client, while another client changes its
+//! key. It is overtaken if it began well before that change did, and would have left no trace had
+//! it run just before. It then counts as having done so, and does not run. In any doubt it runs.
+//!
+//! The memory is only appended to, and is read only for a request that has a late write. Replies
+//! depend on it, so it is the same on every replica, and snapshots hold it. It is empty until an
+//! entry has [`Dates`](crate::dates::Dates).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::dates::{Age, Dates, LeastAge, PROMPT_MS};
+use crate::request::CLIENT_NAMES_MAX;
+use crate::{Change, Conditional, Edit, RETRY_TIME, Reply, Write, WriteRequest};
+
+/// What an overtaken write replies. No write to one key can otherwise have it.
+pub(crate) const OVERTAKEN_REPLY: Reply = Reply::Flushed;
+
+const CHANGE_BYTES: u64 = size_of::<Noted>() as u64;
+const CHANGES_MIN: u64 = 1 << 10;
+/// Reading them all takes about half a millisecond.
+const CHANGES_MAX: u64 = 1 << 17;
+
+/// Oldest first.
+#[derive(Clone, Default)]
+pub(crate) struct Changes(VecDeque<Noted>);
+
+/// A write that has run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Noted {
+    key_hash: u64,
+    saved_ms: u64,
+    /// The end of its client's name. Two clients that share it only fail to overtake each other.
+    client: u32,
+    /// It began at most this long before it was saved. The largest stands for any longer time.
+    age_ms: u16,
+    effect: Effect,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Effect {
+    /// It would have left the same, whatever the key had held.
+    Overwrote,
+    /// The same, for any value, but not for none.
+    Replaced,
+    /// It found no value, and stored one.
+    Created,
+    /// It leaves a trace of any earlier write to its key.
+    Other,
+    Flushed,
+    SetFlush,
+    /// It is no write: what follows was timed by another leader's clock.
+    NewTerm,
+}
+
+/// By when the latest changes of each [`Effect`] had not begun yet.
+#[derive(Clone, Copy, Default)]
+struct Latest {
+    overwrote_ms: u64,
+    replaced_ms: u64,
+    created_ms: u64,
+}
+
+/// What other clients have done to one key since the request's own client last wrote to it.
+#[derive(Default)]
+struct Rivals {
+    in_any_term: Latest,
+    in_this_term: Latest,
+    /// The search has come to a write of that client, which all of its later ones must follow.
+    is_closed: bool,
+}
+
+impl Changes {
+    /// How many take about so much memory. The queue's room grows by doubling.
+    pub(crate) fn count_for(bytes: u64) -> u32 {
+        (bytes / CHANGE_BYTES).clamp(CHANGES_MIN, CHANGES_MAX).next_power_of_two() as u32
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.0.capacity() as u64 * CHANGE_BYTES
+    }
+
+    pub(super) fn into_noted(self) -> impl Iterator<Item = Noted> {
+        self.0.into_iter()
+    }
+
+    pub(super) fn restore(&mut self, noted: Noted) {
+        self.0.push_back(noted);
+    }
+
+    pub(super) fn note_new_term(&mut self, saved_ms: u64) {
+        let effect = Effect::NewTerm;
+        self.push(Noted { key_hash: 0, saved_ms, client: 0, age_ms: 0, effect }, self.0.len());
+    }
+
+    /// Gives each write of the request to `run`, unless it is overtaken. Returns the replies.
+    pub(super) fn run_unless_overtaken(
+        &mut self,
+        (request, dates): (&WriteRequest, Option<&Dates>),
+        saved_ms: u64,
+        mut run: impl FnMut(&Write) -> Reply,
+    ) -> Vec<Reply> {
+        self.forget_before(saved_ms.saturating_sub(RETRY_TIME.as_millis() as u64));
+        let ages = dates.map_or(&[][..], |dates| &dates.ages);
+        let count_max = dates.map_or(self.0.len(), |dates| dates.changes_max as usize);
+        let mut rivals = self.rivals_of(request, ages, saved_ms);
+        let reply_to = |(index, write): (usize, &Write)| {
+            let (key_hash, age) = (xxh3_64(&write.key), ages.get(index));
+            if let Some(least) = age.and_then(|age| lateness(write, age))
+                && rivals.get(&key_hash).is_some_and(|it| it.overtake(write, least, saved_ms))
+            {
+                return OVERTAKEN_REPLY;
+            }
+            let reply = run(write);
+            let (client, effect) = (request.client as u32, Effect::of(&write.change, reply));
+            match effect {
+                Effect::Flushed | Effect::SetFlush => rivals.clear(),
+                _ => _ = rivals.remove(&key_hash),
+            }
+            let age_ms = age.and_then(|age| age.most_ms.try_into().ok()).unwrap_or(u16::MAX);
+            self.push(Noted { key_hash, saved_ms, client, age_ms, effect }, count_max);
+            reply
+        };
+        request.writes.iter().enumerate().map(reply_to).collect()
+    }
+
+    fn push(&mut self, noted: Noted, count_max: usize) {
+        while self.0.len() >= count_max && self.0.pop_front().is_some() {}
+        if count_max > 0 {
+            self.0.push_back(noted);
+        }
+    }
+
+    fn forget_before(&mut self, time_ms: u64) {
+        while self.0.pop_front_if(|oldest| oldest.saved_ms < time_ms).is_some() {}
+        if self.0.len() < self.0.capacity() / 4 {
+            self.0.shrink_to(self.0.capacity() / 2);
+        }
+    }
+
+    /// By the hashes of the keys of the request's late writes. It reads back as far as the oldest.
+    fn rivals_of(
+        &self,
+        request: &WriteRequest,
+        ages: &[Age],
+        time_ms: u64,
+    ) -> FxHashMap<u64, Rivals> {
+        let (mut keys, mut from_ms) = (FxHashMap::<u64, Rivals>::default(), u64::MAX);
+        for (write, age) in request.writes.iter().zip(ages) {
+            if let Some(least) = lateness(write, age) {
+                keys.entry(xxh3_64(&write.key)).or_default();
+                from_ms = from_ms.min(time_ms.saturating_sub(least.ms.into()));
+            }
+        }
+        let (mut is_this_term, mut flushes) = (true, Rivals::default());
+        for noted in self.0.iter().rev().take_while(|noted| noted.saved_ms > from_ms) {
+            let is_own = noted.client.wrapping_sub(request.client as u32) < CLIENT_NAMES_MAX as u32;
+            match noted.effect {
+                Effect::NewTerm => is_this_term = false,
+                Effect::Flushed | Effect::SetFlush if is_own => break,
+                Effect::Flushed | Effect::SetFlush => flushes.add(noted, is_this_term),
+                _ => match keys.get_mut(&noted.key_hash).filter(|rivals| !rivals.is_closed) {
+                    Some(rivals) if is_own => rivals.close(&flushes),
+                    Some(rivals) => rivals.add(noted, is_this_term),
+                    None => {}
+                },
+            }
+        }
+        keys.values_mut().filter(|it| !it.is_closed).for_each(|rivals| rivals.close(&flushes));
+        keys
+    }
+}
+
+/// Its least age, if it is late enough to have been overtaken. Flushes are judged before they are
+/// logged, and a release belongs to whichever value has its claim.
+fn lateness(write: &Write, age: &Age) -> Option<LeastAge> {
+    let is_exempt = match &write.change {
+        Change::Conditional(change) => change.edit == Edit::Release,
+        change => matches!(change, Change::FlushAll(_)),
+    };
+    age.least.filter(|least| least.ms > PROMPT_MS && !is_exempt)
+}
+
+impl Rivals {
+    fn add(&mut self, noted: &Noted, is_this_term: bool) {
+        self.in_any_term.add(noted);
+        if is_this_term {
+            self.in_this_term.add(noted);
+        }
+    }
+
+    fn close(&mut self, flushes: &Self) {
+        for (own, flushed) in [
+            (&mut self.in_any_term, flushes.in_any_term),
+            (&mut self.in_this_term, flushes.in_this_term),
+        ] {
+            own.overwrote_ms = own.overwrote_ms.max(flushed.overwrote_ms);
+        }
+        self.is_closed = true;
+    }
+
+    /// The margin covers clocks that drift, and a stamp that is as far off as a leader allows.
+    fn overtake(&self, write: &Write, least: LeastAge, time_ms: u64) -> bool {
+        let latest = if least.spans_terms { self.in_any_term } else { self.in_this_term };
+        let began_by_ms = time_ms.saturating_sub(least.ms.into()) + u64::from(PROMPT_MS);
+        latest.overwrote_ms > began_by_ms
+            || latest.replaced_ms > began_by_ms && leaves_a_value(&write.change)
+            || latest.created_ms > began_by_ms && !may_create(&write.change)
+    }
+}
+
+impl Latest {
+    fn add(&mut self, noted: &Noted) {
+        let latest_ms = match noted.effect {
+            _ if noted.age_ms == u16::MAX => return,
+            Effect::Overwrote | Effect::Flushed => &mut self.overwrote_ms,
+            Effect::Replaced => &mut self.replaced_ms,
+            Effect::Created => &mut self.created_ms,
+            Effect::Other | Effect::SetFlush | Effect::NewTerm => return,
+        };
+        *latest_ms = noted.saved_ms.saturating_sub(noted.age_ms.into()).max(*latest_ms);
+    }
+}
+
+impl Effect {
+    fn of(change: &Change, reply: Reply) -> Self {
+        let has_stored = matches!(reply, Reply::Stored { .. });
+        match change {
+            // Even a delete that found nothing was meant to leave nothing.
+            Change::Set(_) | Change::Restore(_) | Change::Delete => Self::Overwrote,
+            Change::FlushAll(Duration::ZERO) => Self::Flushed,
+            Change::FlushAll(_) => Self::SetFlush,
+            Change::Add(_) if has_stored => Self::Created,
+            Change::Replace(_) if has_stored => Self::Replaced,
+            Change::Conditional(change) => match (&**change, reply) {
+                (Conditional { cas: None, edit: Edit::Delete }, _) => Self::Overwrote,
+                (Conditional { edit: Edit::Lease(_), .. }, Reply::Stored { .. })
+                | (_, Reply::Counted { is_new: true, .. }) => Self::Created,
+                _ => Self::Other,
+            },
+            _ => Self::Other,
+        }
+    }
+}
+
+/// Whether it can give a value to a key that has none.
+fn may_create(change: &Change) -> bool {
+    let Change::Conditional(change) = change else {
+        return matches!(change, Change::Set(_) | Change::Restore(_) | Change::Add(_));
+    };
+    matches!(
+        change.edit,
+        Edit::Lease(_) | Edit::Count { initial: Some(_), .. } | Edit::FormerCount(.., Some(_))
+    )
+}
+
+/// Whether a key that has a value is sure to have one after it.
+fn leaves_a_value(change: &Change) -> bool {
+    use Change::{Add, Append, Cas, Decrement, Increment, Prepend, Replace, Set};
+    match change {
+        Set(value) | Replace(value) | Cas(value, _) => value.ttl != Some(Duration::ZERO),
+        change => matches!(change, Add(_) | Append(_) | Prepend(_) | Increment(_) | Decrement(_)),
+    }
+}

@@ -1,0 +1,383 @@
+//! Gateways whose writes wait out faults, while other gateways change the same keys.
+//!
+//! No write may be dropped unless another has overtaken it, and none that is overtaken may land.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use oncue_store::*;
+use rand::prelude::*;
+
+use crate::expiry::idle_world;
+use crate::faults::{self, Faults};
+use crate::gateway::{Gateway, Sent, run_ms};
+use crate::late_flushes::{self, TIMEOUT};
+use crate::world::World;
+
+/// A write may land after one that began up to so much later: the margin, and the ways of two
+/// attempts whose stamps came as slowly as any can.
+const LATENESS_MAX: Duration = Duration::from_millis(500);
+/// Each key is written for this long, so that few writes to it have another to hide behind.
+const KEY_LIFE_MS: u128 = 1_500;
+const KEYS_AT_ONCE: u32 = 12;
+
+pub(crate) fn run(seed: u64) -> [u64; 2] {
+    let (mut world, mut faults) = (World::new(seed, 3), Faults::default());
+    (world.clients.writing, world.clients.reading) = (false, false);
+    world.proof_odds = 0.7;
+    let timeout = [TIMEOUT, Duration::from_secs(2)][seed as usize % 2];
+    let mut gateways = [0, 1, 2].map(|it| Gateway::new(it, timeout).dating_from(Time::ZERO));
+    gateways.iter_mut().for_each(|gateway| gateway.is_remote = seed % 4 > 1);
+    let mut spared = 0;
+    for step in 0..1_200 {
+        if step < 700 {
+            late_flushes::strike(&mut world, &mut faults, &mut gateways);
+            write(&mut world, &mut gateways);
+        } else {
+            faults::heal(&mut world);
+        }
+        run_ms(&mut world, &mut gateways, 10);
+        if step % 10 == 0 {
+            check_agreement(&world, &gateways);
+            spared = check_values(&world, &gateways);
+        }
+    }
+    late_flushes::check_endings(&gateways, |ending| ending == Ending::Superseded);
+    [check_dropped(&gateways.each_ref()), spared]
+}
+
+pub(crate) fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
+    for (index, gateway) in gateways.iter_mut().enumerate() {
+        while random.random_bool(0.1) {
+            let (turn, slot) =
+                (now.as_millis() / KEY_LIFE_MS, random.random_range(0..KEYS_AT_ONCE));
+            let value = value(&format!("{index}-{}", gateway.sent.len()));
+            let change = match random.random_range(0..10) {
+                0..=4 => Change::Set(value),
+                5..=7 => Change::Delete,
+                8 => Change::Add(value),
+                _ => Change::Replace(value),
+            };
+            let retry = *[Retry::Briefly, Retry::Patiently].choose(random).unwrap();
+            gateway.push(Write::new(format!("shared-{turn}-{slot}"), change), retry, false, *now);
+        }
+    }
+}
+
+fn value(text: &str) -> Value {
+    Value { bytes: text.into(), ..Value::default() }
+}
+
+fn may_have_run(sent: &Sent) -> bool {
+    !matches!(sent.end, Some((Ending::Busy | Ending::Overtaken | Ending::Superseded, ..)))
+}
+
+/// Whether `earlier` would leave no trace, had it run just before `later`, which may have run.
+fn may_hide(later: &Sent, earlier: &Write) -> bool {
+    let has_stored = !matches!(later.end, Some((Ending::Saved(Reply::NotStored), ..)));
+    match (&later.write.change, &earlier.change) {
+        (Change::FlushAll(_), _) => true,
+        _ if later.write.key != earlier.key => false,
+        (Change::Set(_) | Change::Delete, _) => true,
+        (Change::Add(_), Change::Delete | Change::Replace(_)) => has_stored,
+        (Change::Replace(_), change) => has_stored && *change != Change::Delete,
+        _ => false,
+    }
+}
+
+/// Demands a later write that hides each which was dropped. Returns how many were.
+pub(crate) fn check_dropped(gateways: &[&Gateway]) -> u64 {
+    let all = || gateways.iter().flat_map(|gateway| &gateway.sent);
+    let mut count = 0;
+    for dropped in all() {
+        let Some((Ending::Superseded, ended_at, _)) = dropped.end else { continue };
+        let has_overtaken = |it: &Sent| {
+            // At a full shard, a gateway's own delete or flush also takes the place of its writes.
+            let may_stand = may_have_run(it) || matches!(it.end, Some((Ending::Superseded, ..)));
+            (dropped.at..ended_at).contains(&it.at)
+                && !std::ptr::eq(it, dropped)
+                && may_stand
+                && may_hide(it, &dropped.write)
+        };
+        let (write, at) = (&dropped.write, dropped.at);
+        assert!(dropped.retry == Retry::Patiently, "{write:?} of {at:?} was awaited");
+        assert!(all().any(has_overtaken), "{write:?} of {at:?} is dropped for nothing");
+        count += 1;
+    }
+    count
+}
+
+/// Demands that replicas at one position have dropped the same writes.
+pub(crate) fn check_agreement(world: &World, gateways: &[Gateway]) {
+    let views = Vec::from_iter(world.servers.iter().filter_map(|it| it.readable_view(world.now)));
+    for (view, other) in views.iter().zip(views.iter().cycle().skip(1)) {
+        let sent = gateways.iter().flat_map(|it| &it.sent).filter(|_| view.seen() == other.seen());
+        sent.for_each(|it| assert_eq!(view.get(&it.write.key), other.get(&it.write.key)));
+    }
+}
+
+/// Demands that the latest view has no value of a waiting write that a saved one had overtaken.
+/// Returns how many keys had such a pair.
+pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
+    let views = world.servers.iter().filter_map(|server| server.readable_view(world.now));
+    let Some(view) = views.max_by_key(View::position) else { return 0 };
+    let mut by_key = BTreeMap::<_, Vec<_>>::new();
+    for (index, gateway) in gateways.iter().enumerate() {
+        gateway
+            .sent
+            .iter()
+            .for_each(|it| by_key.entry(&it.write.key).or_default().push((index, it)));
+    }
+    let is_in_view = |sent: &Sent| matches!(sent.end, Some((Ending::Saved(_), _, seen)) if seen.position <= view.position());
+    let mut count = 0;
+    for (key, writes) in by_key {
+        let is_overtaken = |&(index, late): &(usize, &Sent)| {
+            // It must follow its gateway's earlier writes, even if one of those lands late.
+            let is_free_after = |at| {
+                let mut own = writes.iter().take_while(|it| !std::ptr::eq(it.1, late));
+                !own.any(|&(author, it)| {
+                    let has_ended = matches!(it.end, Some((Ending::Saved(_), end, _)) if end < at);
+                    author == index && may_have_run(it) && !has_ended
+                })
+            };
+            let overtakes = |&(author, it): &(usize, &Sent)| {
+                matches!(it.write.change, Change::Set(_) | Change::Delete)
+                    && (author != index && is_in_view(it) && it.has_stamp)
+                    && it.at > late.at + LATENESS_MAX
+                    && is_free_after(it.at)
+            };
+            late.retry == Retry::Patiently && late.has_stamp && writes.iter().any(overtakes)
+        };
+        for (_, late) in writes.iter().filter(|it| is_overtaken(it)) {
+            let (Change::Set(value) | Change::Add(value) | Change::Replace(value)) =
+                &late.write.change
+            else {
+                continue;
+            };
+            let has_landed = view.get(key).is_some_and(|item| item.value == value.bytes);
+            assert!(!has_landed, "{} has the value of {:?}", key.escape_ascii(), late.at);
+            count += u64::from(!is_in_view(late));
+        }
+    }
+    count
+}
+
+/// Two gateways, each of which has had a write saved.
+struct Scene {
+    world: World,
+    gateways: [Gateway; 2],
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut scene = Self::of_new_gateways();
+        (0..2).for_each(|index| scene.save(index, Write::set("k", "1")));
+        scene
+    }
+
+    fn of_new_gateways() -> Self {
+        let mut world = idle_world();
+        world.clients.reading = false;
+        Self { world, gateways: [0, 1].map(|it| Gateway::new(it, TIMEOUT).dating_from(Time::ZERO)) }
+    }
+
+    fn run_ms(&mut self, milliseconds: u64) {
+        run_ms(&mut self.world, &mut self.gateways, milliseconds);
+    }
+
+    fn save(&mut self, index: usize, write: Write) {
+        self.gateways[index].push(write, Retry::Briefly, false, self.world.now);
+        self.run_ms(40);
+        assert!(matches!(self.ending(index), Ending::Saved(_)));
+    }
+
+    /// Cuts a gateway off, and gives it a write that nobody awaits.
+    fn hold(&mut self, index: usize, change: Change) {
+        self.gateways[index].mute_until = Time::MAX;
+        self.gateways[index].push(Write::new("k", change), Retry::Patiently, false, self.world.now);
+        self.run_ms(200);
+    }
+
+    /// Ends the cut. Returns the key's value after that.
+    fn release(&mut self, index: usize) -> Option<String> {
+        self.gateways[index].mute_until = Time::ZERO;
+        self.run_ms(1_000);
+        let values = self.world.servers.iter().filter_map(|server| {
+            let view = server.readable_view(self.world.now)?;
+            Some(view.get(b"k").map(|item| item.value.escape_ascii().to_string()))
+        });
+        let mut values = Vec::from_iter(values);
+        values.dedup();
+        assert_eq!(values.len(), 1, "the replicas have {values:?}");
+        values.remove(0)
+    }
+
+    fn ending(&self, index: usize) -> Ending {
+        self.gateways[index].sent.last().unwrap().end.expect("it has ended").0
+    }
+}
+
+fn set(text: &str) -> Change {
+    Change::Set(value(text))
+}
+
+#[test]
+fn a_retried_write_gives_way_only_where_it_would_have_left_no_trace() {
+    use Change::{Add, Append, Delete, FlushAll, Increment, Replace, Touch};
+    let lease = || Change::edit(None, Edit::Lease(None));
+    for (has_value, late, later, expected) in [
+        (true, set("2"), Delete, None),
+        (false, set("2"), Delete, None),
+        (true, set("2"), set("3"), Some("3")),
+        (true, set("2"), FlushAll(Duration::ZERO), None),
+        (true, set("2"), Replace(value("3")), Some("3")),
+        (true, Delete, set("3"), Some("3")),
+        (true, Increment(1), set("3"), Some("3")),
+        (true, Append("0".into()), set("3"), Some("3")),
+        (true, Touch(Some(Duration::ZERO)), set("3"), Some("3")),
+        (true, Add(value("2")), Delete, None),
+        (false, Delete, Add(value("3")), Some("3")),
+        (false, Delete, lease(), Some("")),
+        // The later write's reply would have been another, had the late one come first.
+        (true, Increment(1), Increment(5), Some("7")),
+        (true, set("2"), Increment(5), Some("2")),
+        (true, set("2"), Touch(None), Some("2")),
+        (true, set("2"), Add(value("3")), Some("2")),
+        (false, set("2"), Add(value("3")), Some("2")),
+        (true, Delete, Replace(value("3")), None),
+        (true, set("2"), FlushAll(Duration::from_secs(100)), Some("2")),
+    ] {
+        let (mut scene, case) = (Scene::new(), format!("{late:?} and then {later:?}"));
+        if !has_value {
+            scene.save(1, Write::delete("k"));
+        }
+        scene.hold(0, late);
+        scene.save(1, Write::new("k", later));
+        assert_eq!(scene.release(0).as_deref(), expected, "{case}");
+    }
+}
+
+#[test]
+fn a_retried_write_lands_after_an_earlier_change_or_one_of_another_key() {
+    let mut scene = Scene::new();
+    scene.save(1, Write::delete("k"));
+    scene.hold(0, set("2"));
+    scene.save(1, Write::delete("other"));
+    assert_eq!(scene.release(0).as_deref(), Some("2"));
+}
+
+#[test]
+fn the_later_of_two_waiting_writes_stays_whichever_lands_first() {
+    for order in [[0, 1], [1, 0]] {
+        let mut scene = Scene::new();
+        scene.hold(0, set("earlier"));
+        scene.hold(1, set("later"));
+        assert_eq!(order.map(|index| scene.release(index))[1].as_deref(), Some("later"));
+    }
+}
+
+#[test]
+fn a_write_that_has_timed_out_and_is_held_back_overtakes_no_later_one() {
+    let mut scene = Scene::new();
+    scene.gateways[1].mute_until = Time::MAX;
+    scene.gateways[1].push(Write::delete("k"), Retry::Briefly, false, scene.world.now);
+    scene.run_ms(200);
+    scene.hold(0, set("later"));
+    for (rank, packet) in scene.gateways[1].lost.drain(..) {
+        scene.world.servers[rank].deliver(packet, scene.world.now);
+    }
+    scene.run_ms(50);
+    assert_eq!(scene.release(0).as_deref(), Some("later"));
+}
+
+#[test]
+fn an_attempt_that_the_network_holds_back_undoes_no_later_delete() {
+    let mut scene = Scene::new();
+    scene.hold(0, set("stale"));
+    scene.save(1, Write::delete("k"));
+    for (rank, packet) in scene.gateways[0].lost.drain(..) {
+        scene.world.servers[rank].deliver(packet, scene.world.now);
+    }
+    scene.run_ms(50);
+    assert_eq!((scene.release(0), scene.ending(0)), (None, Ending::Superseded));
+}
+
+#[test]
+fn a_write_never_gives_way_once_an_earlier_one_of_its_gateway_has_landed() {
+    let mut scene = Scene::new();
+    scene.save(1, Write::delete("k"));
+    scene.hold(0, set("2"));
+    scene.hold(0, Change::Delete);
+    scene.save(1, Write::new("k", Change::Add(value("3"))));
+    assert_eq!(scene.release(0), None);
+}
+
+#[test]
+fn a_delete_is_remembered_through_a_failover_snapshots_and_restarts() {
+    for killed in [&[0][..], &[0, 1, 2]] {
+        let mut scene = Scene::new();
+        scene.hold(0, set("stale"));
+        scene.save(1, Write::delete("k"));
+        (0..40).for_each(|_| scene.save(1, Write::set("filler", [0; 2_000])));
+        killed.iter().for_each(|&rank| scene.world.kill(rank));
+        scene.run_ms(500);
+        killed.iter().for_each(|&rank| scene.world.start(rank));
+        scene.run_ms(2_000);
+        assert_eq!(scene.release(0), None, "{killed:?}");
+    }
+}
+
+#[test]
+fn an_outage_that_log_time_misses_makes_no_write_seem_overtaken() {
+    for mut scene in [Scene::new(), Scene::of_new_gateways()] {
+        scene.save(1, Write::set("k", "earlier"));
+        scene.hold(0, set("later"));
+        (0..3).for_each(|rank| scene.world.crash(rank));
+        scene.run_ms(5_000);
+        for rank in 0..3 {
+            let server = &mut scene.world.servers[rank];
+            server.jump_wall_clock(-5_000, scene.world.now);
+            scene.world.start(rank);
+        }
+        scene.run_ms(2_000);
+        assert_eq!(scene.release(0).as_deref(), Some("later"));
+    }
+}
+
+#[test]
+fn a_leaders_clock_that_jumps_ahead_makes_no_write_seem_overtaken() {
+    let mut scene = Scene::new();
+    scene.world.servers.iter_mut().for_each(|it| it.clock_offset += Duration::from_secs(10));
+    scene.run_ms(1_000);
+    scene.save(1, Write::set("k", "earlier"));
+    scene.hold(0, set("later"));
+    assert_eq!(scene.release(0).as_deref(), Some("later"));
+}
+
+#[test]
+fn a_new_gateways_first_write_undoes_no_later_delete() {
+    let mut scene = Scene::of_new_gateways();
+    scene.hold(0, set("stale"));
+    scene.save(1, Write::delete("k"));
+    assert_eq!(scene.release(0), None);
+}
+
+#[test]
+#[ignore = "known bug: a-retried-write-undoes-a-later-change"]
+fn a_retried_write_undoes_no_delete_however_many_changes_follow_that() {
+    let mut scene = Scene::new();
+    scene.hold(0, set("stale"));
+    scene.save(1, Write::delete("k"));
+    for _ in 0..20 {
+        for _ in 0..100 {
+            scene.gateways[1].push(
+                Write::set("other", ""),
+                Retry::Patiently,
+                false,
+                scene.world.now,
+            );
+        }
+        scene.run_ms(20);
+    }
+    assert_eq!(scene.release(0), None);
+}
