@@ -15,7 +15,7 @@ pub(crate) const FIRST_IN_MAPS: u32 = 12;
 /// The first in which writes are dated, and shards remember their last changes.
 pub(crate) const DATED_WRITES: u32 = 13;
 /// Raise it whenever the last release would misread what this one can write.
-const OWN: u32 = 12;
+const OWN: u32 = 13;
 
 static NEWEST: AtomicU32 = AtomicU32::new(OWN);
 
