@@ -77,7 +77,7 @@ pub(crate) struct Age {
 pub(crate) struct LeastAge {
     pub(crate) ms: u32,
     /// It may be compared with the times of earlier terms too. Log time can lose part of an outage,
-    /// so that takes a reckoning from before the wait.
+    /// so that takes a reckoning from before the wait, on which log time has not gained since.
     pub(crate) spans_terms: bool,
 }
 
@@ -96,7 +96,8 @@ impl Waits {
             // A clock that has stopped or jumped makes only one of the two too long.
             least: wait.least_ms.map(|(waited_ms, began_ms)| LeastAge {
                 ms: began_ms.map_or(waited_ms, |began_ms| waited_ms.min(since(began_ms))),
-                spans_terms: began_ms.is_some(),
+                spans_terms: began_ms
+                    .is_some_and(|it| since(it).saturating_sub(waited_ms) < 2 * PROMPT_MS),
             }),
         };
         Ok(self.writes.iter().map(age).collect())

@@ -13,7 +13,7 @@ use super::window::WRITE_WEIGHT_BYTES;
 use super::{Output, Replica};
 use crate::dates::Dates;
 use crate::request::{REQUEST_LIFE_MS, REQUEST_WRITES_MAX};
-use crate::state::{Action, Applied, Changes, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
+use crate::state::{Action, Applied, Command, IDLE_ADVANCE_MAX_MS, is_name_of};
 use crate::wire::Known;
 use crate::{
     Answer, Delays, FlushWait, Holds, Refusal, Reply, Seen, Time, VALUE_BYTES_MAX, Waits, Write,
@@ -240,7 +240,7 @@ impl Replica {
         if waits.writes.len() != request.writes.len() {
             return Err(Refusal::Invalid);
         }
-        let changes_max = Changes::count_for(self.settings.limits.log_tail_bytes);
+        let changes_max = self.settings.limits.changes;
         Ok(Dates { changes_max, ages: waits.ages_at(self.log_time_ms())? })
     }
 

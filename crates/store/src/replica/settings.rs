@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::state::Changes;
 use crate::usage::headroom_bytes;
 use crate::{Member, Roster, Table, Time};
 
@@ -68,6 +69,8 @@ pub struct Limits {
     pub log_on_disk_bytes: u64,
     /// Clients that have written in the last few seconds. Further ones are refused.
     pub clients: usize,
+    /// Changes of the last minute that the shard remembers while this replica leads it.
+    pub changes: u32,
     /// Attempts and barriers that wait for an answer.
     pub waiting: usize,
     /// The size of the requests that wait for an answer.
@@ -84,7 +87,8 @@ impl Limits {
         let (usual, parts) = (Self::default(), (replicas as u64).div_ceil(3).clamp(1, 16));
         let (log_tail_bytes, log_on_disk_bytes) =
             (usual.log_tail_bytes / parts, usual.log_on_disk_bytes / parts);
-        Self { log_tail_bytes, log_on_disk_bytes, ..usual }
+        let changes = usual.changes >> parts.ilog2();
+        Self { log_tail_bytes, log_on_disk_bytes, changes, ..usual }
     }
 
     /// The same, cut so that the log which so many replicas always keep leaves most of the room
@@ -92,7 +96,8 @@ impl Limits {
     #[must_use]
     pub fn within(self, memory_limit_bytes: u64, replicas: usize) -> Self {
         let share_bytes = headroom_bytes(memory_limit_bytes) / 4 / replicas.max(1) as u64;
-        Self { log_tail_bytes: self.log_tail_bytes.min(share_bytes), ..self }
+        let changes = self.changes.min(Changes::count_within(share_bytes / 2));
+        Self { log_tail_bytes: self.log_tail_bytes.min(share_bytes), changes, ..self }
     }
 
     pub(super) fn log_for_present_bytes(&self) -> u64 {
@@ -107,6 +112,7 @@ impl Default for Limits {
             log_for_absent_bytes: 16 << 20,
             log_on_disk_bytes: 16 << 20,
             clients: 1 << 16,
+            changes: 1 << 17,
             waiting: 4096,
             waiting_bytes: 16 << 20,
             is_volatile: false,

@@ -23,13 +23,14 @@ use crate::{Change, Conditional, Edit, RETRY_TIME, Reply, Write, WriteRequest};
 pub(crate) const OVERTAKEN_REPLY: Reply = Reply::Flushed;
 
 const CHANGE_BYTES: u64 = size_of::<Noted>() as u64;
-const CHANGES_MIN: u64 = 1 << 10;
-/// Reading them all takes about half a millisecond.
-const CHANGES_MAX: u64 = 1 << 17;
 
-/// Oldest first.
 #[derive(Clone, Default)]
-pub(crate) struct Changes(VecDeque<Noted>);
+pub(crate) struct Changes {
+    /// Oldest first.
+    noted: VecDeque<Noted>,
+    /// As in the last entry that had dates.
+    pub(super) count_max: u32,
+}
 
 /// A write that has run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -77,26 +78,26 @@ struct Rivals {
 }
 
 impl Changes {
-    /// How many take about so much memory. The queue's room grows by doubling.
-    pub(crate) fn count_for(bytes: u64) -> u32 {
-        (bytes / CHANGE_BYTES).clamp(CHANGES_MIN, CHANGES_MAX).next_power_of_two() as u32
+    /// How many fit in so much memory. The queue's room grows by doubling.
+    pub(crate) fn count_within(bytes: u64) -> u32 {
+        1 << (bytes / CHANGE_BYTES).clamp(1, u32::MAX.into()).ilog2()
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        self.0.capacity() as u64 * CHANGE_BYTES
+        self.noted.capacity() as u64 * CHANGE_BYTES
     }
 
     pub(super) fn into_noted(self) -> impl Iterator<Item = Noted> {
-        self.0.into_iter()
+        self.noted.into_iter()
     }
 
     pub(super) fn restore(&mut self, noted: Noted) {
-        self.0.push_back(noted);
+        self.noted.push_back(noted);
     }
 
     pub(super) fn note_new_term(&mut self, saved_ms: u64) {
         let effect = Effect::NewTerm;
-        self.push(Noted { key_hash: 0, saved_ms, client: 0, age_ms: 0, effect }, self.0.len());
+        self.push(Noted { key_hash: 0, saved_ms, client: 0, age_ms: 0, effect });
     }
 
     /// Gives each write of the request to `run`, unless it is overtaken. Returns the replies.
@@ -108,7 +109,7 @@ impl Changes {
     ) -> Vec<Reply> {
         self.forget_before(saved_ms.saturating_sub(RETRY_TIME.as_millis() as u64));
         let ages = dates.map_or(&[][..], |dates| &dates.ages);
-        let count_max = dates.map_or(self.0.len(), |dates| dates.changes_max as usize);
+        self.count_max = dates.map_or(self.count_max, |dates| dates.changes_max);
         let mut rivals = self.rivals_of(request, ages, saved_ms);
         let reply_to = |(index, write): (usize, &Write)| {
             let (key_hash, age) = (xxh3_64(&write.key), ages.get(index));
@@ -124,23 +125,23 @@ impl Changes {
                 _ => _ = rivals.remove(&key_hash),
             }
             let age_ms = age.and_then(|age| age.most_ms.try_into().ok()).unwrap_or(u16::MAX);
-            self.push(Noted { key_hash, saved_ms, client, age_ms, effect }, count_max);
+            self.push(Noted { key_hash, saved_ms, client, age_ms, effect });
             reply
         };
         request.writes.iter().enumerate().map(reply_to).collect()
     }
 
-    fn push(&mut self, noted: Noted, count_max: usize) {
-        while self.0.len() >= count_max && self.0.pop_front().is_some() {}
-        if count_max > 0 {
-            self.0.push_back(noted);
+    fn push(&mut self, noted: Noted) {
+        while self.noted.len() >= self.count_max as usize && self.noted.pop_front().is_some() {}
+        if self.count_max > 0 {
+            self.noted.push_back(noted);
         }
     }
 
     fn forget_before(&mut self, time_ms: u64) {
-        while self.0.pop_front_if(|oldest| oldest.saved_ms < time_ms).is_some() {}
-        if self.0.len() < self.0.capacity() / 4 {
-            self.0.shrink_to(self.0.capacity() / 2);
+        while self.noted.pop_front_if(|oldest| oldest.saved_ms < time_ms).is_some() {}
+        if self.noted.len() < self.noted.capacity() / 4 {
+            self.noted.shrink_to(self.noted.capacity() / 2);
         }
     }
 
@@ -159,7 +160,7 @@ impl Changes {
             }
         }
         let (mut is_this_term, mut flushes) = (true, Rivals::default());
-        for noted in self.0.iter().rev().take_while(|noted| noted.saved_ms > from_ms) {
+        for noted in self.noted.iter().rev().take_while(|noted| noted.saved_ms > from_ms) {
             let is_own = noted.client.wrapping_sub(request.client as u32) < CLIENT_NAMES_MAX as u32;
             match noted.effect {
                 Effect::NewTerm => is_this_term = false,

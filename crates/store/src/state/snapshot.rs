@@ -53,7 +53,8 @@ enum Piece<'a> {
         hashes: Hashes,
     },
     Date(Date),
-    /// Only from format 13 on.
+    /// These two come only from format 13 on.
+    ChangesMax(u32),
     Change(Noted),
 }
 
@@ -96,7 +97,9 @@ impl Chunks {
         let start = encode(&Piece::Start { summary: &encode(&summary), epoch, hashes });
         let records = results.into_records().map(|record| encode(&Piece::Record(record)));
         let date = date.map(|date| encode(&Piece::Date(date)));
-        let changes = changes.into_noted().map(|noted| encode(&Piece::Change(noted)));
+        let limit = (changes.count_max > 0).then_some(Piece::ChangesMax(changes.count_max));
+        let changes = limit.into_iter().chain(changes.into_noted().map(Piece::Change));
+        let changes = changes.map(|piece| encode(&piece));
         let head =
             Box::new(std::iter::once(start).chain(date.clone()).chain(records).chain(changes));
         Self {
@@ -218,6 +221,7 @@ impl SnapshotReader {
                 (Piece::Record(record), 1..) => {
                     state.results.insert(record, state.summary.request_time_ms())
                 }
+                (Piece::ChangesMax(count), 1..) => state.changes.count_max = count,
                 (Piece::Change(noted), 1..) => state.changes.restore(noted),
                 (Piece::Item(header, body), 1..) => {
                     let item = Item::from_parts(header, body).ok_or(Malformed)?;

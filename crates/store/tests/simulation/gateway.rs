@@ -15,8 +15,9 @@ pub(crate) struct Sent {
     pub(crate) retry: Retry,
     pub(crate) is_dated: bool,
     pub(crate) at: Time,
-    /// Its attempts say how long it has waited, and its gateway could then tell the log time.
-    pub(crate) has_stamp: bool,
+    /// How far its gateway took log time to be ahead of the world's, when it began and when it
+    /// ended. That is known only if its attempts say how long it has waited.
+    pub(crate) leads_ms: [Option<i128>; 2],
     /// With when it ended, and a position that has it if it was saved.
     pub(crate) end: Option<(Ending, Time, Seen)>,
     /// For a flush, those of the attempts that left with such a flush before it ended.
@@ -83,12 +84,11 @@ impl Gateway {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
         let timed = (write.clone(), is_dated.then_some(Timing::of_dates(now)));
         let date = Some(now).filter(|_| self.dates_from <= now);
-        let stamp = self.writers.writer(0).hints().stamp;
-        let has_stamp = date.and(stamp).is_some_and(|stamp| stamp.reckon_ms(now).is_some());
+        let leads_ms = [date.and(lead_ms(self.writers.writer(0), now)), None];
         let number = self.writers.push_dated(timed, (date, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         let (end, tickets) = Default::default();
-        self.sent.push(Sent { write, retry, is_dated, at: now, has_stamp, end, tickets });
+        self.sent.push(Sent { write, retry, is_dated, at: now, leads_ms, end, tickets });
     }
 
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
@@ -129,16 +129,21 @@ impl Gateway {
             Step::Pause => self.is_paused[number] = true,
             Step::Wait => {}
         }
-        let seen = writer.progress().seen();
+        let (seen, lead_ms) = (writer.progress().seen(), lead_ms(writer, now));
         self.seen = self.seen.map(|it| it.max(seen));
         for (tag, ending) in self.writers.take_ended(number, now).0 {
             assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
+            self.sent[tag].leads_ms[1] = lead_ms;
         }
         for flush in flushes {
             let open = self.sent.iter_mut().filter(|it| it.end.is_none() && it.write == flush);
             open.for_each(|it| it.tickets.push(self.last_ticket));
         }
     }
+}
+
+fn lead_ms(writer: &Writer<Option<usize>>, now: Time) -> Option<i128> {
+    Some(i128::from(writer.hints().stamp?.reckon_ms(now)?) - now.as_millis() as i128)
 }
 
 pub(crate) fn run_ms(world: &mut World, gateways: &mut [Gateway], milliseconds: u64) {

@@ -28,7 +28,11 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
     let timeout = [TIMEOUT, Duration::from_secs(2)][seed as usize % 2];
     let mut gateways = [0, 1, 2].map(|it| Gateway::new(it, timeout).dating_from(Time::ZERO));
     gateways.iter_mut().for_each(|gateway| gateway.is_remote = seed % 4 > 1);
-    let mut spared = 0;
+    // Replicas must agree on what they forget, though each would remember another number.
+    let (is_forgetful, mut spared) = (seed.is_multiple_of(5), 0);
+    for server in world.servers.iter_mut().filter(|_| is_forgetful) {
+        server.changes_max = world.random.random_range(0..100);
+    }
     for step in 0..1_200 {
         if step < 700 {
             late_flushes::strike(&mut world, &mut faults, &mut gateways);
@@ -39,7 +43,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
         run_ms(&mut world, &mut gateways, 10);
         if step % 10 == 0 {
             check_agreement(&world, &gateways);
-            spared = check_values(&world, &gateways);
+            spared = if is_forgetful { 0 } else { check_values(&world, &gateways) };
         }
     }
     late_flushes::check_endings(&gateways, |ending| ending == Ending::Superseded);
@@ -85,6 +89,19 @@ fn may_hide(later: &Sent, earlier: &Write) -> bool {
     }
 }
 
+/// A line for each write to the key.
+fn story<'a>(gateways: impl Iterator<Item = &'a Gateway>, key: &[u8]) -> String {
+    let all =
+        gateways.enumerate().flat_map(|(index, it)| it.sent.iter().map(move |it| (index, it)));
+    let tell = |(index, Sent { write, retry, at, end, .. }): (usize, &Sent)| {
+        let change = format!("{:?}", write.change);
+        let (end, name) =
+            (end.map(|(ending, at, _)| (ending, at)), change.split('(').next().unwrap());
+        format!("\n  {at:?}: {name} of {} by {index}, {retry:?}, {end:?}", key.escape_ascii())
+    };
+    all.filter(|(_, sent)| sent.write.key == key).map(tell).collect()
+}
+
 /// Demands a later write that hides each which was dropped. Returns how many were.
 pub(crate) fn check_dropped(gateways: &[&Gateway]) -> u64 {
     let all = || gateways.iter().flat_map(|gateway| &gateway.sent);
@@ -101,7 +118,8 @@ pub(crate) fn check_dropped(gateways: &[&Gateway]) -> u64 {
         };
         let (write, at) = (&dropped.write, dropped.at);
         assert!(dropped.retry == Retry::Patiently, "{write:?} of {at:?} was awaited");
-        assert!(all().any(has_overtaken), "{write:?} of {at:?} is dropped for nothing");
+        let story = || story(gateways.iter().copied(), &write.key);
+        assert!(all().any(has_overtaken), "the write of {at:?} is dropped for nothing:{}", story());
         count += 1;
     }
     count
@@ -114,6 +132,13 @@ pub(crate) fn check_agreement(world: &World, gateways: &[Gateway]) {
         let sent = gateways.iter().flat_map(|it| &it.sent).filter(|_| view.seen() == other.seen());
         sent.for_each(|it| assert_eq!(view.get(&it.write.key), other.get(&it.write.key)));
     }
+}
+
+/// Whether log time has kept pace while these two waited. If it has missed an outage, jumped, or
+/// begun again with a volatile shard, their order is in doubt, and both run.
+fn has_kept_time(writes: [&Sent; 2]) -> bool {
+    let leads_ms = writes.iter().flat_map(|sent| sent.leads_ms);
+    matches!((leads_ms.clone().min(), leads_ms.max()), (Some(Some(low)), Some(Some(high))) if high - low < 40)
 }
 
 /// Demands that the latest view has no value of a waiting write that a saved one had overtaken.
@@ -142,11 +167,12 @@ pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
             };
             let overtakes = |&(author, it): &(usize, &Sent)| {
                 matches!(it.write.change, Change::Set(_) | Change::Delete)
-                    && (author != index && is_in_view(it) && it.has_stamp)
+                    && (author != index && is_in_view(it))
+                    && has_kept_time([late, it])
                     && it.at > late.at + LATENESS_MAX
                     && is_free_after(it.at)
             };
-            late.retry == Retry::Patiently && late.has_stamp && writes.iter().any(overtakes)
+            late.retry == Retry::Patiently && writes.iter().any(overtakes)
         };
         for (_, late) in writes.iter().filter(|it| is_overtaken(it)) {
             let (Change::Set(value) | Change::Add(value) | Change::Replace(value)) =
@@ -155,7 +181,12 @@ pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
                 continue;
             };
             let has_landed = view.get(key).is_some_and(|item| item.value == value.bytes);
-            assert!(!has_landed, "{} has the value of {:?}", key.escape_ascii(), late.at);
+            assert!(
+                !has_landed,
+                "the value of {:?} stays:{}",
+                late.at,
+                story(gateways.iter(), key)
+            );
             count += u64::from(!is_in_view(late));
         }
     }
@@ -368,7 +399,7 @@ fn a_retried_write_undoes_no_delete_however_many_changes_follow_that() {
     let mut scene = Scene::new();
     scene.hold(0, set("stale"));
     scene.save(1, Write::delete("k"));
-    for _ in 0..20 {
+    for _ in 0..200 {
         for _ in 0..100 {
             scene.gateways[1].push(
                 Write::set("other", ""),

@@ -19,6 +19,7 @@ const LIMITS: Limits = Limits {
     log_for_absent_bytes: 10_000,
     log_on_disk_bytes: 30_000,
     clients: 64,
+    changes: 1 << 14,
     waiting: 64,
     waiting_bytes: 1 << 20,
     is_volatile: false,
@@ -70,6 +71,8 @@ pub(crate) struct Server {
     pub(crate) snapshots_installed: u64,
     /// When it read, as leader, each attempt that has a flush but no `FlushWait`. By ticket.
     pub(crate) plain_flushes_read_at: BTreeMap<u64, Time>,
+    /// As in the [`Limits`] of its next start.
+    pub(crate) changes_max: u32,
     /// If set, its shard is volatile.
     pub(crate) quota_bytes: Option<u64>,
 }
@@ -103,6 +106,7 @@ impl Server {
             snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
             plain_flushes_read_at: BTreeMap::new(),
+            changes_max: LIMITS.changes,
             quota_bytes: None,
         }
     }
@@ -145,7 +149,8 @@ impl Server {
 
     pub(crate) fn settings(&self, initial: Table) -> Settings {
         let Self { rank, replicas, member, .. } = *self;
-        let limits = Limits { is_volatile: self.quota_bytes.is_some(), ..LIMITS };
+        let (is_volatile, changes) = (self.quota_bytes.is_some(), self.changes_max);
+        let limits = Limits { is_volatile, changes, ..LIMITS };
         Settings { rank, replicas, member, roster: self.map.0, initial, limits }
     }
 

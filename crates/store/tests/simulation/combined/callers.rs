@@ -62,10 +62,7 @@ impl Callers {
         if world.now.as_millis().is_multiple_of(100) {
             late_flushes::check(world, &self.gateways, &mut self.erased);
             late_writes::check_agreement(world, &self.rivals);
-            // A clock's jump sets the two sides' dates apart, and a write in doubt runs.
-            if plan.keeps_time() {
-                late_writes::check_values(world, &self.rivals);
-            }
+            late_writes::check_values(world, &self.rivals);
         }
     }
 
@@ -100,6 +97,7 @@ impl Callers {
             (0..100).for_each(|_| self.run_1_ms(trial, plan));
         }
         late_flushes::check(&trial.world, &self.gateways, &mut self.erased);
+        late_writes::check_values(&trial.world, &self.rivals);
         // A write that is in doubt cannot be tried again once its shard has forgotten its client.
         let may_forget =
             plan.has(Strike::JumpClock) || matches!(plan.cache, Cache::Volatile { .. });

@@ -64,6 +64,7 @@ impl Plan {
             Strike::JumpClock => cache != Cache::Flushed,
             _ => true,
         });
+        let is_jump = |it: &(_, _)| matches!(it.0, Strike::JumpClock | Strike::JumpWallClock);
         let keeps_time = !strikes.iter().any(is_jump);
         // A volatile shard takes seconds to begin again.
         let slowness = if is_volatile { 2 } else { 1 };
@@ -92,17 +93,9 @@ impl Plan {
         }
     }
 
-    pub(super) fn keeps_time(&self) -> bool {
-        !self.strikes.iter().any(is_jump)
-    }
-
     pub(super) fn has(&self, strike: Strike) -> bool {
         self.strikes.iter().any(|it| it.0 == strike)
     }
-}
-
-fn is_jump((strike, _): &(Strike, u32)) -> bool {
-    matches!(strike, Strike::JumpClock | Strike::JumpWallClock)
 }
 
 fn draw_strikes(random: &mut StdRng, is_fair: impl Fn(Strike) -> bool) -> Vec<(Strike, u32)> {
