@@ -11,12 +11,12 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::seats::Seats;
 use crate::stats::Counter;
-use crate::{Shared, serve_tcp, tcp};
+use crate::{Shared, clock, serve_tcp, tcp};
 
 /// Long enough for some connections to close, when there are no file descriptors left.
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
-/// Many round trips within a data centre. Whoever knocks in this time is refused a second later.
+/// Many round trips within a data centre.
 const HANDSHAKE_TIME: Duration = Duration::from_millis(5);
 
 pub(crate) struct Door<'a> {
@@ -59,7 +59,9 @@ impl<'a> Door<'a> {
     }
 
     async fn admit_backlog(&mut self, listener: TcpListener) -> io::Result<()> {
-        tcp::stop_handshakes(&listener)?;
+        if let Err(error) = tcp::stop_handshakes(&listener) {
+            tracing::warn!("a client that connects just as the port closes will be reset: {error}");
+        }
         tokio::time::sleep(HANDSHAKE_TIME).await;
         // Tokio's would say that it is empty on what it last heard from the kernel.
         let listener = listener.into_std()?;
@@ -74,7 +76,7 @@ impl<'a> Door<'a> {
     }
 
     async fn admit(&mut self, stream: TcpStream) {
-        let is_full = !self.seats.make_room(oncue::now()).await;
+        let is_full = !self.seats.make_room(clock::now()).await;
         if !std::mem::replace(&mut self.was_full, is_full) && is_full {
             let limit = self.shared.connections_max;
             tracing::warn!("turning away connections beyond {limit}; raise --connections-max");
@@ -87,7 +89,7 @@ impl<'a> Door<'a> {
             return;
         }
         let (session, shared) = (self.session.clone(), Arc::clone(self.shared));
-        self.seats.take(oncue::now(), |progress| async move {
+        self.seats.take(clock::now(), |progress| async move {
             if let Err(error) = serve_tcp(stream, session, &shared, progress).await {
                 let is_cut_off = error.kind() == io::ErrorKind::OutOfMemory;
                 shared.stats.add(Counter::CutOffConnections, is_cut_off.into());
