@@ -12,8 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// That of a map which names none. The release before it could not be upgraded gradually.
 pub(crate) const FIRST_IN_MAPS: u32 = 12;
-/// The first in which writes are dated, and shards remember their last changes.
-pub(crate) const DATED_WRITES: u32 = 13;
 /// Raise it whenever the last release would misread what this one can write.
 const OWN: u32 = 13;
 

@@ -10,7 +10,6 @@ use oncue_sync::plain::Mutex;
 use super::gates::Gates;
 use super::pause;
 use super::place::ShardPlace;
-use crate::format::DATED_WRITES;
 use crate::wire::{Methods, Whereabouts};
 use crate::{Class, Error, ShardMap};
 
@@ -69,7 +68,7 @@ impl Cache {
             gates: Arc::default(),
             barrier_gates: Arc::default(),
             answered_at_caller: Arc::default(),
-            dates_writes: Arc::new((map.format() >= DATED_WRITES).into()),
+            dates_writes: Arc::new(map.has_format_13().into()),
             timeouts: None,
         })
     }
@@ -98,7 +97,7 @@ impl Cache {
         for (shard, place) in places {
             place.follow(cache.epoch(shard), Whereabouts::of(map, cache, shard));
         }
-        self.dates_writes.store(map.format() >= DATED_WRITES, Ordering::Relaxed);
+        self.dates_writes.store(map.has_format_13(), Ordering::Relaxed);
         *before = map.clone();
         Ok(())
     }

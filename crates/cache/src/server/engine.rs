@@ -30,7 +30,6 @@ use super::slot::Slot;
 use super::turned_away::Bound;
 use super::wall_clock::{self, WallClock};
 use super::workers::Retired;
-use crate::format::DATED_WRITES;
 
 /// A fuller inbox is left to the engine's own thread.
 const VISITED_BYTES_MAX: usize = 32 << 10;
@@ -295,12 +294,8 @@ impl Engine {
     }
 
     fn read_attempt(&mut self, payload: &[u8]) -> Result<(WriteRequest, Delays), Refusal> {
-        let may_log_dates = self.shared.map.load().format() >= DATED_WRITES;
-        let decode = |bytes: &[u8]| {
-            let (request, delays) =
-                WriteRequest::decode_attempt(bytes).map_err(|_| Refusal::Invalid)?;
-            Ok((request, Delays { writes: delays.writes.filter(|_| may_log_dates), ..delays }))
-        };
+        let decode =
+            |bytes: &[u8]| WriteRequest::decode_attempt(bytes).map_err(|_| Refusal::Invalid);
         let (header, start) = Addressed::ref_from_prefix(payload).map_err(|_| Refusal::Invalid)?;
         if start.len() > PART_BYTES_MAX {
             return Err(Refusal::Invalid);

@@ -128,7 +128,8 @@ impl Replica {
         } else if let Err(refusal) = self.check_write(&request, delays.flush) {
             return self.answer(ticket, Err(refusal));
         } else {
-            let dates = match delays.writes.map(|it| self.date_writes(&request, &it)).transpose() {
+            let waits = delays.writes.filter(|_| self.has_format_13());
+            let dates = match waits.map(|it| self.date_writes(&request, &it)).transpose() {
                 Ok(dates) => dates,
                 Err(refusal) => return self.answer(ticket, Err(refusal)),
             };

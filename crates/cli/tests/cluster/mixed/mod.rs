@@ -14,6 +14,7 @@ mod journal;
 mod load;
 mod operator;
 mod releases;
+mod rivals;
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use rand::{Rng, SeedableRng};
 use self::faults::{FAULTS, Machines};
 use self::load::Load;
 use self::operator::CHORES;
+use self::rivals::Rivals;
 use crate::support::Cluster;
 
 #[test]
@@ -45,7 +47,7 @@ fn mix(flags: &[&str]) {
     operator::add_caches(&cluster);
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
-    let operator = load.operator();
+    let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(FAULTS.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (FAULTS, CHORES);
@@ -53,11 +55,13 @@ fn mix(flags: &[&str]) {
         let (fault, chore) =
             (deal(&mut faults, round, &mut random), deal(&mut chores, round, &mut random));
         println!("round {round}: {fault:?} during {chore:?}");
-        std::thread::scope(|scope| {
-            let (operator, mut own) = (&operator, SmallRng::from_rng(&mut random));
-            scope.spawn(move || operator.carry_out(chore, &mut own));
-            std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
-            machines.inflict(fault, &mut random);
+        rivals.write_through(fault, || {
+            std::thread::scope(|scope| {
+                let (operator, mut own) = (&operator, SmallRng::from_rng(&mut random));
+                scope.spawn(move || operator.carry_out(chore, &mut own));
+                std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
+                machines.inflict(fault, &mut random);
+            })
         });
         load.await_progress(&mut machines);
     }
