@@ -112,10 +112,7 @@ impl<Tag> Writer<Tag> {
             Refusal::NoRoom | Refusal::NoMemory if flight.is_patient && flight.unknown > 0 => {
                 flight.withhold_after(0)
             }
-            Refusal::Unstamped { stamp_ms } => {
-                self.new_stamp = Some((stamp_ms, flight.sent_at));
-                flight.take_stamp(stamp_ms);
-            }
+            Refusal::Unstamped { stamp_ms } => self.new_stamp = Some(flight.take_stamp(stamp_ms)),
             Refusal::Overtaken if flight.unknown > 0 => flight.withhold_after(0),
             Refusal::Overtaken => self.give_up_overdue_flush(),
             // So it does here, and a flush that is denied can then fail alone.

@@ -132,10 +132,12 @@ impl<Tag> Flight<Tag> {
         })
     }
 
-    /// The next attempt goes without a rest, in which the stamp would grow old.
-    pub(super) fn take_stamp(&mut self, stamp_ms: u64) {
+    /// The next attempt goes without a rest, in which the stamp would grow old. Returns it,
+    /// with when it was asked for.
+    pub(super) fn take_stamp(&mut self, stamp_ms: u64) -> (u64, Time) {
         self.stale_stamps += u32::from(self.stamp_ms.is_some());
         (self.stamp_ms, self.held_until) = (Some(stamp_ms), self.sent_at);
+        (stamp_ms, self.sent_at)
     }
 
     /// Shortens a request that may have run, and so must keep its ID.

@@ -207,7 +207,7 @@ fn a_shared_writer_that_has_been_idle_for_seconds_probes_only_for_a_write_that_m
 #[test]
 fn expiries_follow_a_time_that_has_gone_back_unless_an_attempt_may_still_arrive() {
     let (week_ms, ms) = (604_800_000, Time::from_millis);
-    let before = Hints { leader: 0, time_ms: week_ms, heard_at: Some(ms(1)) };
+    let before = Hints { leader: 0, time_ms: week_ms, heard_at: Some(ms(1)), stamp: None };
     let done = Answer::Done(vec![Reply::Deleted], Progress { time_ms: 50, ..Progress::default() });
     let expiry = |writer: &mut Writer<()>, now, answer: &Answer| {
         writer.push(Write::delete("k"), now + ms(22), ());
