@@ -12,7 +12,7 @@ use crate::expiry::Watch;
 use crate::gateway::Gateway;
 use crate::volatile::Trial;
 use crate::world::World;
-use crate::{late_flushes, late_writes};
+use crate::{late_flushes, late_writes, versions};
 
 pub(super) struct Callers {
     gateways: Vec<Gateway>,
@@ -98,6 +98,9 @@ impl Callers {
         }
         late_flushes::check(&trial.world, &self.gateways, &mut self.erased);
         late_writes::check_values(&trial.world, &self.rivals);
+        if !matches!(plan.cache, Cache::Volatile { .. }) {
+            versions::check(&trial.world, &self.gateways);
+        }
         // A write that is in doubt cannot be tried again once its shard has forgotten its client.
         let may_forget =
             plan.has(Strike::JumpClock) || matches!(plan.cache, Cache::Volatile { .. });
