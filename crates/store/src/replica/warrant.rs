@@ -1,7 +1,7 @@
 //! How long a pair may serve without its third replica.
 //!
 //! An operator may trust that third while the pair is frozen or cut off. Whoever would know of that
-//! can give the pair a *warrant*: the third itself, or an outsider that the host asks. It counts
+//! can give the pair a *warrant*: the third itself, or outsiders that the host asks. It counts
 //! from when the question was sent. The operator tells them all first, and then waits
 //! [`WARRANT_WAIT`], so the pair has stopped before the new epoch begins.
 //!
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::message::Standing;
+use super::recovery_election::Attendance;
 use super::settings::{BEAT, STALENESS_MAX};
 use crate::{REPLICAS_MAX, Time};
 
@@ -47,21 +48,29 @@ pub(super) struct Warrants {
 impl Replica {
     /// A host that sets any but the default must serve [`Status::wants_warrant`](super::Status).
     pub fn set_warrant_need(&mut self, need: WarrantNeed) {
+        let had_warrant = !self.lacks_warrant();
         let before = std::mem::replace(&mut self.warrants.need, need);
-        if (before, need) == (WarrantNeed::AfterPauses, WarrantNeed::Always) {
-            // The map that says so has just come from etcd.
+        if had_warrant && (before, need) == (WarrantNeed::AfterPauses, WarrantNeed::Always) {
+            // Without this map it would have served on, so it may while it first asks.
             self.take_warrant(self.now);
         }
     }
 
-    /// Takes the word of an outsider that was asked at this time. Its news must come first.
+    /// Takes the word of enough outsiders, who were asked at this time. Their news must come first.
     pub fn take_warrant(&mut self, asked_at: Time) {
         self.warrants.from_outside = self.warrants.from_outside.max(Some(asked_at));
     }
 
     /// Takes the standing of a peer of this epoch. One that awaits a later one is not confirmed.
+    ///
+    /// One whose disk misses saved writes is no witness of them, so recorders must stand in for it.
     pub(super) fn take_warrant_of(&mut self, rank: usize, sender: &Standing, echo: u64) {
-        if let Some(last) = self.warrants.from_peers.get_mut(rank).filter(|_| sender.confirmed) {
+        let misses_writes = self.has_format_13()
+            && self.warrants.need == WarrantNeed::Always
+            && sender.space.is_stuck()
+            && sender.applied < self.node.raft.raft_log.committed;
+        let counts = sender.confirmed && !misses_writes;
+        if let Some(last) = self.warrants.from_peers.get_mut(rank).filter(|_| counts) {
             *last = self.send_times.sent_at(echo).max(*last);
         }
     }
@@ -88,6 +97,12 @@ impl Replica {
     /// While it does, it gives up the lead and counts no vote.
     pub(super) fn lacks_warrant(&self) -> bool {
         self.needs_warrant_within(WARRANT)
+    }
+
+    /// If it lacks a warrant, the peers that are absent, and those whose disks are stuck.
+    pub(super) fn ranks_that_give_no_warrant(&self, attendance: &Attendance) -> Vec<usize> {
+        let saves = |rank| attendance.iter().any(|it| it.0 == rank && !it.1.space.is_stuck());
+        self.peer_ranks().filter(|&rank| self.lacks_warrant() && !saves(rank)).collect()
     }
 
     /// One that is waking goes on without an answer, but asks first.
