@@ -180,7 +180,7 @@ impl Changes {
 
 /// Its least age, if it is late enough to have been overtaken. Flushes are judged before they are
 /// logged, and a release belongs to whichever value has its claim.
-fn lateness(write: &Write, age: &Age) -> Option<LeastAge> {
+pub(super) fn lateness(write: &Write, age: &Age) -> Option<LeastAge> {
     let is_exempt = match &write.change {
         Change::Conditional(change) => change.edit == Edit::Release,
         change => matches!(change, Change::FlushAll(_)),

@@ -2,12 +2,14 @@
 //!
 //! A log has requests, and not their outcomes. After a loss, any key may hold anything, any flush
 //! may be pending, and the count of versions is unknown. So whether an `add`, `append` or `cas`
-//! stored, and what, can no longer be worked out.
+//! stored, and what, can no longer be worked out. Nor can whether a late write was overtaken.
 
 use raft::eraftpb::Entry;
 use rustc_hash::FxHashSet;
 
+use super::changes::lateness;
 use super::{Action, Command, State};
+use crate::dates::Age;
 use crate::{Change, Conditional, Edit, Malformed, Write, WriteRequest};
 
 /// What to make of a write that comes after a loss, and whose outcome depends on what is lost.
@@ -50,10 +52,11 @@ impl Replay {
         let mut command = Command::of(entry)?;
         if let Some(loss) = &mut self.loss {
             let has_same_leader = *loss.term.get_or_insert(entry.term) == entry.term;
-            if let Some(Command { action: Action::Write(request), .. }) = &mut command
+            if let Some(Command { action: Action::Write(request), dates, .. }) = &mut command
                 && state.settled(request).is_none()
             {
-                loss.sift(request, has_same_leader, self.unsure);
+                let ages = dates.as_ref().map_or(&[][..], |dates| &dates.ages);
+                loss.sift((request, ages), has_same_leader, self.unsure);
             }
         }
         state.run_command(entry, command);
@@ -62,12 +65,19 @@ impl Replay {
 }
 
 impl Loss {
-    fn sift(&mut self, request: &mut WriteRequest, has_same_leader: bool, unsure: Unsure) {
+    fn sift(
+        &mut self,
+        (request, ages): (&mut WriteRequest, &[Age]),
+        has_same_leader: bool,
+        unsure: Unsure,
+    ) {
         // A later leader may have logged a lost request again, and that copy did not run.
         let has_run = !self.clients.insert(request.client) || has_same_leader;
-        for write in &mut request.writes {
+        for (index, write) in request.writes.iter_mut().enumerate() {
+            let is_prompt = ages.get(index).and_then(|age| lateness(write, age)).is_none();
             let is_sure = self.absent_keys.remove(&write.key) || is_independent(&write.change);
-            if has_run && write.change == Change::Delete {
+            let is_sure = is_sure && is_prompt;
+            if has_run && is_prompt && write.change == Change::Delete {
                 self.absent_keys.insert(write.key.clone());
             }
             match unsure {

@@ -35,6 +35,23 @@ fn value(text: &str, ttl_ms: Option<u64>) -> Value {
 }
 
 #[test]
+fn an_export_leaves_out_a_late_write_that_a_lost_entry_may_have_overtaken() {
+    use crate::dates::{Age, LeastAge};
+    for (age_ms, expected) in [(1, "late"), (1_000, "41")] {
+        let (mut state, mut replay) = (State::new(two_keys()), Replay::new(Unsure::LeftOut));
+        replay.note_loss(&state);
+        let writes = vec![Write::set("old", "late")];
+        let action =
+            Action::Write(WriteRequest { client: 1, sequence: 1, expires_ms: 1 << 40, writes });
+        let least = Some(LeastAge { ms: age_ms, spans_terms: true });
+        let dates = Some(Dates { changes_max: 8, ages: vec![Age { most_ms: age_ms, least }] });
+        let data = encode(&Command { time_ms: 5_000, action, skipped_ms: 0, dates }).into();
+        replay.apply(&mut state, &Entry { index: 1, term: 1, data, ..Entry::default() }).unwrap();
+        assert_eq!(get(&state, "old").unwrap(), expected);
+    }
+}
+
+#[test]
 fn operations_mean_what_they_do_in_memcached() {
     let state = &mut State::new(two_keys());
     let steps = [
