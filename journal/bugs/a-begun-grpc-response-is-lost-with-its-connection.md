@@ -24,8 +24,9 @@ Three timers ended such a connection: the 20 s for a response, `TCP_USER_TIMEOUT
 a response is given up only if over half of the memory is in use, and a connection only if every place is taken or the gateway is stopping. A connection whose calls were all refused is owed nothing, and is held to the limits as before.
 Two other ways were considered. To keep the cut-off at 20 s and only wait longer with the resets would have changed no test, but turns a good response into `INTERNAL` for no need. To switch the kernel's limit on under pressure would end a long-frozen connection at its next probe, which can be at once or two minutes away.
 
-**What cannot be helped.** A gateway that is killed, that cannot reach its client, or that must stop or free a place before the client reads, leaves the client's library to make the code.
+**What cannot be helped.** A gateway that is killed, or that cannot reach its client, leaves the client's library to make the code.
 In one history the write runs, and the gateway is killed before the client reads the response. In the other the gateway is killed just before it forwards the write. The client has read the same bytes in both, so its library gives the same code. Stock tonic and grpcio servers both gave `UNAVAILABLE` when they were killed so.
+Another model checked this. Giving a client up in a stop, or for want of a place, is not covered by it: that is the price of a stop that ends, and of a gateway that frozen clients cannot shut others out of.
 
 **Test.** `a_client_that_is_cut_off_is_waited_for_as_long_as_it_reads`, `a_write_whose_response_has_begun_has_an_outcome_when_the_time_to_leave_ends`, `calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off`, `a_silent_client_whose_kernel_has_taken_its_outcome_is_not_reset`, `a_gateway_that_stops_waits_until_a_slow_reader_has_its_outcomes`, and `a_stop_does_not_wait_for_ever_for_a_client_that_reads_nothing` for the cost.
 For a frozen client, `a_write_has_an_outcome_however_long_its_client_takes_to_read`.

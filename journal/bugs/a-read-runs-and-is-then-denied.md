@@ -17,5 +17,6 @@ The second cannot be refined away. A caller whose first attempt met silence, and
 
 **The promise was wrong, and now says so.** In one history a read's first attempt goes to a replica that is already dead. In the other that replica runs it, while the caller is allowed, and dies before its answer leaves. The policy then changes, and the second attempt is denied.
 The caller and the surviving replica have received the same in both. To say `Busy` in both hides the denial from every caller that was never allowed and has met one dead replica or lost datagram. So for as long as reads are retried, a denied read may have run while it was allowed. grpcio 1.51 with retries did the same on real processes.
+Another model checked this. It proves that two promises conflict, and which to keep is a choice. So is the case of a server that would run a read again for want of room: that server knows of the first run, and denies the second all the same, so that `Denied` has one meaning.
 
 **Tests.** `a_denied_read_may_have_run_while_it_was_allowed_and_a_denied_write_has_not`, `a_hedged_read_that_is_denied_ran_only_while_it_was_allowed`, `a_read_that_is_revoked_while_it_waits_to_run_again_does_not_run_again` and `a_caller_that_was_never_allowed_is_told_so_although_its_reads_are_hedged`.

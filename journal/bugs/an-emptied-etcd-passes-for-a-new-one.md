@@ -20,3 +20,5 @@ A newcomer of one shard gets no wait at all. That is a choice: the wait would co
 **Test.** `an_emptied_etcd_takes_no_caller_off_a_whole_division`, `a_new_caller_gives_old_hosts_time_to_return_to_an_emptied_etcd`, `a_host_that_returns_too_late_to_an_emptied_etcd_takes_no_caller_back`, `a_running_caller_waits_out_the_trial_of_a_whole_division`. `a_new_caller_never_follows_a_newcomer_to_an_emptied_etcd` is expected to fail.
 
 **Cost.** A sharded service is first called 5 s after its first host ever has announced it, unless its caller has been waiting for 10 s. Each service's key is written once more.
+
+**What is open.** A newcomer with one shard needs no command, so it [still passes for a new service](../shard-count.md#what-is-left). `a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back` is expected to fail.

@@ -166,6 +166,22 @@ fn a_newcomer_of_one_shard_has_new_callers_only_until_a_host_that_knows_the_coun
 }
 
 #[test]
+#[ignore = "known bug: an-emptied-etcd-passes-for-a-new-one"]
+fn a_newcomer_of_one_shard_gets_no_caller_while_sound_hosts_are_on_their_way_back() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    let (names, gate) = etcd.names_behind_gate();
+    let (_old, cut) = (etcd.first_host(&names, 2), gate.lock());
+    etcd.empty();
+    let _new = announce_whole(&etcd.names(), 1);
+    std::thread::scope(|scope| {
+        let count = scope.spawn(|| etcd.count_of_a_new_caller());
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        drop(cut);
+        assert_eq!(count.join().unwrap(), 2);
+    });
+}
+
+#[test]
 fn a_waiting_host_of_one_shard_brings_the_count_back_before_it_lists_itself() {
     let Some(etcd) = Etcd::start_and_wait() else { return };
     let (names, gate) = etcd.names_behind_gate();
