@@ -195,7 +195,7 @@ impl Feed {
     }
 
     /// Takes all that the source says now. It fails if that has hosts, and none can be called.
-    /// `agreed` is the shard count that all callers are to use, with its rank, if the source has one.
+    /// `agreed` is the shard count for all callers, with its rank, if the source has one.
     pub(crate) fn update(
         &mut self,
         mut listing: Listing,
