@@ -44,6 +44,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("log_reader", disk::log::run),
     ("snapshot_reader", disk::snapshot::run),
     ("folder", disk::folder::run),
+    ("export", disk::export::run),
     // A backup's file behind its checksums, and the parts of a scan that it is made from.
     ("backup", backup::run),
     ("backup_order", backup::run_order),

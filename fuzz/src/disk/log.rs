@@ -34,9 +34,16 @@ pub(crate) fn run(input: &[u8]) {
     else {
         return;
     };
+    for format in [12, 13] {
+        write_and_check(format, &writes, &harms);
+    }
+}
+
+fn write_and_check(format: u32, writes: &[Write], harms: &[Harm]) {
     let folder = scratch();
     let log = Log::open(folder.path()).unwrap();
-    let mut history = vec![<[Shard; SHARDS]>::default()];
+    log.set_identity(encode(&format)).unwrap();
+    let mut history = vec![<[Shard; SHARDS]>::default(); 2];
     for (number, write) in (1..).zip(writes.iter().take(WRITES_MAX)) {
         let mut shards = history.last().unwrap().clone();
         let save = apply(write, number, &mut shards[usize::from(write.shard)]);
@@ -44,7 +51,7 @@ pub(crate) fn run(input: &[u8]) {
         history.push(shards);
     }
     drop(log);
-    harm_file(&folder.path().join("0000000000000001.raftlog"), &harms);
+    harm_file(&folder.path().join("0000000000000001.raftlog"), harms);
 
     // The library keeps each thread's last block, whichever log that was from.
     std::thread::scope(|scope| {

@@ -1,6 +1,7 @@
 //! Random bytes never pass a checksum. So these write a sound file, harm it as the input says, and
 //! check that what is read back is either what was written or is known not to be.
 
+pub(crate) mod export;
 pub(crate) mod folder;
 pub(crate) mod log;
 pub(crate) mod snapshot;

@@ -14,15 +14,21 @@ pub(crate) fn run(input: &[u8]) {
         return;
     };
 
+    for format in [12, 13] {
+        check(format, snapshot.clone(), &harms);
+    }
+}
+
+fn check(format: u32, snapshot: Snapshot, harms: &[Harm]) {
     let folder = scratch();
     let path = folder.path().join("snapshot");
-    snapshots::write(&path, 1, snapshot.clone(), || false).unwrap();
+    snapshots::write_paced(&path, (1, format), snapshot.clone(), || false, || false).unwrap();
     let chunks = |snapshot: Snapshot| Vec::from_iter(snapshot.into_chunks());
     let read = |shard_id| snapshots::read(&path, shard_id, 1);
     let written = chunks(read(1).unwrap().unwrap());
     assert_eq!(written.concat().len(), chunks(snapshot).concat().len());
     assert!(read(2).is_err());
-    harm_file(&path, &harms);
+    harm_file(&path, harms);
     match read(1) {
         Ok(found) => assert_eq!(chunks(found.unwrap()), written),
         Err(error) => assert_is_corruption(&error),

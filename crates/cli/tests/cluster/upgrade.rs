@@ -160,6 +160,17 @@ fn a_cluster_of_format_12_that_was_killed_finishes_its_move() {
     check_move(&Released::unpack("format-12/moving"));
 }
 
+/// `0d5881fc` wrote it, whose promises and records have more fields than those of the others.
+#[test]
+fn a_cluster_of_format_12_that_was_killed_opens_whole_and_stays_in_that_format() {
+    let released = Released::unpack("format-12/killed");
+    released.check_upgrade(|_| {});
+    assert_eq!(ShardMap::load(&released.folder.path().join("map.toml")).unwrap().format(), 12);
+    for server in ["s0", "s1", "s2", "s3"] {
+        assert_eq!(fs::read(released.folder.path().join(server).join("owner")).unwrap()[0], 12);
+    }
+}
+
 #[test]
 fn a_backup_of_the_release_with_format_12_is_restored_whole() {
     let (released, folder) = (Released::unpack("format-12/stopped"), Scratch::new().unwrap());

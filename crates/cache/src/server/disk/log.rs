@@ -269,7 +269,8 @@ impl Log {
         Some(format::raise(&saved).unwrap_or(saved))
     }
 
-    pub(super) fn set_identity(&self, identity: Vec<u8>) -> io::Result<()> {
+    /// Saves whose log it is, in a record that begins with the format to write from now on.
+    pub fn set_identity(&self, identity: Vec<u8>) -> io::Result<()> {
         if self.identity().as_ref() == Some(&identity) {
             return Ok(());
         }
