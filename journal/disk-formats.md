@@ -36,12 +36,19 @@ Later additions fit in the same way. A cache's class is a field of the summary, 
 A server that converted its folder as it started could never be taken back, and would send entries that its peers cannot read. So from format 12 on, the map names the format to write, and `oncue cluster upgrade` raises it once every server reports that it reads the new one.
 Raising it automatically, as soon as the last server is upgraded, would end the way back just when an operator begins to watch the new release.
 
-No format 13 exists, so nothing is held back by the number yet. The rolling test runs this release with a hidden flag, which only claims one more version of the wire and of the format. It shows that the numbers are agreed and enforced, and not that a future addition will heed them.
+One rolling test runs this release with a hidden flag, which only claims one more version of the wire and of the format. It shows that the numbers are agreed and enforced, and not that a future addition will heed them.
+
+## Format 13
+
+It is the first that waits for the map. Code asks `ShardMap::has_format_13` or `Replica::has_format_13`. Each server hears of the new map at its own moment, and can restart on an older copy. So those say only what may be written, and what an entry does never depends on them.
+
+The disk goes by the identity in its log, and not by the map in memory. So no file of format 13 is written before an earlier release would refuse the folder. The `owner` file is raised first, [since that release looks only there in time](bugs/an-earlier-release-changed-a-later-folder.md).
+On the disk, the format adds [a secret to each snapshot's chunk and each entry](doubtful-values.md#records-that-a-value-cannot-pass-for). Nothing is rewritten for it, so older snapshots and entries stay as they are until they are replaced.
 
 ## The tests
 
 `crates/cache/tests/released/make.py` had `67ca83f` write four clusters: stopped, killed, about to flush, and in the middle of a move. Each has snapshots, a log after them, a past `trust`, and damaged copies. Each takes about 120 KB packed and 113 MB unpacked, since a snapshot needs 16 MiB of log.
-`0be6ce6b` wrote the same with format 12, and a backup. Those take 1.6 MB each, so only the stopped and the moving one are kept.
+`0be6ce6b` wrote the same with format 12, and a backup. Those take 1.6 MB each, so only the stopped and the moving one are kept. `0d5881fc` has the same files with more fields, and wrote the killed one.
 The archives also hold what that release answered and exported, and the tests hold this one to it.
 
 A unit test builds each state that a crash can leave. The real program was also killed with `strace`, once at each of the 15 writes, flushes, allocations and renames of its first start. It kept its proof and all its keys every time.

@@ -55,7 +55,7 @@ the earlier one may erase later writes. The options were:
 2. Give every item the flush's time as its expiry. That copies the whole shard.
 3. Note the last version when the flush *may* be due, and erase up to that version when it *surely* is.
 
-We chose 3. Such a flush looks at every item once, on the engine's thread, and may spare a value that was stored just before it was really due.
+We chose 3. Such a flush looks at every item once, on the engine's thread, and may spare a value that was stored just before it was really due, so [reads of what it spares fail](doubtful-values.md#a-flush-in-doubt).
 The leader logs the doubt as a `Gap` entry. Until that is committed it takes no write and shares no clock, since a successor could otherwise inherit the clock without the doubt.
 
 At first the clock was shared only after the entry was applied, and so after the messages that told of its commit. One seed in 12,000 of the search (8071) killed every process in between.

@@ -11,4 +11,4 @@
 **Test.** `a_value_that_looks_like_a_log_never_says_whose_a_damaged_folder_is`.
 
 **Cost.** If the very first batch of a log is damaged, or a copy before the identity, the log may name no owner. A wrong server then took the folder, until [a second record](one-flipped-bit-gives-a-folder-away.md) was added.
-An export of such a file could still [take a crafted value for entries](an-export-takes-a-value-for-entries.md).
+An export of such a file could at that time still [take a crafted value for entries](an-export-takes-a-value-for-entries.md).
