@@ -59,10 +59,11 @@ A flush whose moment an outage has blurred comes when it is surely due, and spar
 | **Views and leaders heed the number, and the log's effect is unchanged** | Chosen. It works in format 12, whose readers pass over the new field. |
 
 A view already fails the read of a value that is overdue while its log is stuck, and a doubtful value takes the same path. So every client and gateway ends the read as `Busy`. A leader refuses an `add`, `append`, `touch` or the like of such a key, after splitting it from the rest of its request. Otherwise its reply would tell of the value, and an `append` would make it sure.
+That refusal was `Invalid` at first. With a gateway of `0d5881fc`, a `noreply` count then held up its key for a minute, and the cure with it. It is now that of a full disk, behind which a `delete` or a flush replaces the waiting write. A `set` still waits.
 
 - A `delete` must run, since it is a cure, and replies as if the value was there.
 - A write that a leader took just before the flush can wait in its line until just after. It then acts on the spared value.
 - Until the flush comes, every value is read. So a flush can be late, as any expiry can after such an outage.
 - A backup has no place for a mark, and keeps the values, since to drop them could lose saved writes.
 
-The combined search's first check of this failed in 14 of 400 seeds with no outage at all. A waiting flush is reported as saved when a later one replaces it, even if that one is then given up. The check now allows for that.
+The combined search's first check of this failed in 14 of 400 seeds with no outage at all. A waiting flush is reported as saved when a later one replaces it, even if that one is then given up. Three more in 6,000 had a replacement that was still waiting. The check now takes no such flush as evidence.

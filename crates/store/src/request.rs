@@ -138,7 +138,7 @@ pub enum Refusal {
     Overloaded,
     /// Running all the writes at once would hold up every other client. Send only this many.
     TooHeavy(usize),
-    /// A disk is full.
+    /// A disk is full, or the write depends on a value that a flush has left in doubt.
     NoRoom,
     /// The request breaks a limit, or a later one of the same client has run.
     Invalid,

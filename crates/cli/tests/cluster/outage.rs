@@ -114,3 +114,29 @@ fn an_export_leaves_out_what_has_expired_since_its_server_stopped() {
     assert_eq!(key, b"pass");
     assert!((900..994).contains(&value.ttl.unwrap().as_secs()), "{value:?}");
 }
+
+/// One clock cannot show that the flush was not due in the reboot.
+#[test]
+fn a_value_that_a_flush_may_have_been_due_to_take_is_neither_read_nor_missed() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let folder = Scratch::new().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--servers", "1", "--shards", "1"]);
+    let (server, mut client) = (&cluster.nodes.servers[0], cluster.connect(0));
+    client.expect("set old 0 0 1\r\n1\r\nflush_all 10\r\n", "STORED\r\nOK\r\n");
+    signal(server.pid, Signal::SIGKILL);
+    wait_until("it is dead", || is_gone(server.pid));
+    let _process = reboot(&cluster, server);
+    wait_until("it is back", || client.first_line("ms spared 1\r\n1\r\n") == "HD\r\n");
+    client.expect("mg old\r\n", "HD\r\n");
+    wait_until("the flush has come", || client.first_line("mg old\r\n") == "EN\r\n");
+
+    for request in ["mg spared v", "get old spared", "incr spared 1", "add spared 0 0 1\r\n2"] {
+        let replies = cluster.connect(0).until_no_op(&format!("{request}\r\n"));
+        assert!(replies[0].starts_with("SERVER_ERROR "), "{request}: {replies:?}");
+    }
+    // The count would be tried for a minute.
+    client.expect("incr spared 1 noreply\r\ndelete spared\r\n", "DELETED\r\n");
+    client.expect("add spared 0 0 1\r\n3\r\nincr spared 1\r\n", "STORED\r\n4\r\n");
+}

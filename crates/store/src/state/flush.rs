@@ -72,7 +72,8 @@ impl State {
         };
         match writes.iter().position(is_refused) {
             None => Ok(()),
-            Some(_) if writes.len() == 1 => Err(Refusal::Invalid),
+            // Clients of any release let a delete or a flush replace a write that waits for room.
+            Some(_) if writes.len() == 1 => Err(Refusal::NoRoom),
             Some(before) => Err(Refusal::TooHeavy(before.max(1))),
         }
     }

@@ -129,22 +129,16 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<V
     let last_due_at = due.map(|it| due_at(it) + leeway(it)).max();
     let emptied_at =
         flushes.iter().filter(|it| it.write == flush(0) && is_in_view(it)).map(due_at).max();
-    // Each flush that may have run after a saved one may have brought that forward.
-    let came_at = |saved: &&Sent| {
+    let past = flushes.iter().filter(|it| is_in_view(it) && !view.awaits_flush());
+    let flushed_at = past.filter(|it| !may_be_replaced(it, &flushes)).filter_map(|saved| {
+        // Any flush that may have run after it may have brought it forward.
         let may_follow = |other: &&&Sent| match other.end {
             Some((Ending::Timeout, at, _)) => saved.at <= at + ATTEMPT_LIFE_MAX,
-            Some((Ending::Overtaken, ..)) => {
-                saved.at <= other.at && saved.end.is_some_and(|it| other.at < it.1)
-            }
-            Some((Ending::Busy, ..)) if other.retry == Retry::Briefly => false,
-            end => end.is_none_or(|(_, at, _)| saved.at <= at),
+            end => may_run(other) && end.is_none_or(|(_, at, _)| saved.at <= at),
         };
-        // One that waited may have been replaced by another just before that was given up.
-        let due_at = |it: &&Sent| may_run(it).then(|| due_at(it));
-        flushes.iter().filter(may_follow).map(due_at).min().flatten()
-    };
-    let past = flushes.iter().filter(|it| is_in_view(it) && !view.awaits_flush());
-    let flushed_at = past.filter_map(came_at).max();
+        flushes.iter().filter(may_follow).map(due_at).min()
+    });
+    let flushed_at = flushed_at.max();
     let is_durable = world.servers[0].quota_bytes.is_none();
     for sent in counts {
         let (key, name) = (&sent.write.key, sent.write.key.escape_ascii());
@@ -164,6 +158,17 @@ pub(crate) fn check(world: &World, gateways: &[Gateway], erased: &mut BTreeSet<V
             erased.insert(key.clone());
         }
     }
+}
+
+/// A delayed flush that waits ends as saved, and never runs, if a patient one comes meanwhile.
+fn may_be_replaced(saved: &Sent, flushes: &[&Sent]) -> bool {
+    let waited = saved.at..saved.end.map_or(Time::MAX, |(_, at, _)| at);
+    let came_meanwhile = |other: &&Sent| {
+        other.retry == Retry::Patiently
+            && !std::ptr::eq(*other, saved)
+            && waited.contains(&other.at)
+    };
+    saved.write != flush(0) && flushes.iter().any(came_meanwhile)
 }
 
 /// A flush that has timed out may yet run, by an attempt that was already on its way. It then runs
