@@ -36,6 +36,8 @@ memcached has the same with no copies: it counts from 1 again at each start.
 
 Without such a record, no rule is both exact and keeps a log within 32 bits for over two billion writes. The trusted replica cannot tell a lost part that wrote nothing from one that wrote that many, and two such logs do not fit below 2³² together.
 
+**Checked.** A model that wrote neither argument found the first to be a proof, and the second a trade-off, which so stays listed.
+
 **The chance.** A stale `cas` matches at most once in 2¹⁶, and once in 2²¹ in a young shard. It takes a loss of saved writes first.
 
 **Tests.** `a_log_that_has_gone_back_takes_no_stale_cas_whatever_its_leader_draws` is expected to fail. `random_forced_recoveries_give_only_versions_above_those_that_they_give_up` searches what is exact, and the combined search checks that no two saved writes of a durable shard have one version.

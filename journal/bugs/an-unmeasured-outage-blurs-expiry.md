@@ -26,3 +26,5 @@ Each change of leader sets log time back by a message's delay, and a replica tha
 
 Both give the same two estimates, and nobody has measured the loss, since a leader knows only when a reading arrived. No bound on it holds either, so no set of doubtful values can be named.
 The outage could go uncounted instead, which would make every value late by its whole length. That was not chosen.
+
+A model that did not write this found it to be a proof that a value is early in one history or late in the other. The choice of early is the promise's limit.
