@@ -21,6 +21,8 @@ mod logs;
 mod memory;
 mod meta;
 mod mixed;
+mod monitoring;
+mod names;
 mod noreply;
 mod outage;
 mod pipelines;

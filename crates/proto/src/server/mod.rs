@@ -8,10 +8,11 @@
 //! | `session`, `receive`, `transmit`, `path_mtu` | speaking to one caller |
 //! | `reads`, `replies` | reads that need no record, and their answers |
 //! | `access` | answering at once those who may not call a method |
-//! | `admit` | whether a request may go on now |
-//! | `defer`, `followers` | what becomes of one that may not, and of the rest of its batch |
-//! | `watch` | what each service's controller of overload is told, and whom it excludes |
-//! | `grant` | when its bytes may come |
+//! | `admission`, `forecast` | **whether a request may start, and when**; what that is judged by |
+//! | `admit`, `defer`, `grant` | carrying those verdicts out |
+//! | `tail` | the calls of a batch that wait behind its first |
+//! | `grant_queue`, `outbox` | the order of grants; the order of sends |
+//! | `shedder`, `watch` | whom an overload excludes; what its controller sees |
 //! | `peers`, `room` | keeping any one caller or service from taking it all; waiting for memory |
 //! | `orphans`, `tend` | handlers that outlive their callers; what dead callers leave behind |
 //! | `notes` | one-way messages |
@@ -21,15 +22,18 @@
 //! | `drain`, `tally`, `error_code` | stopping; counting |
 
 mod access;
+mod admission;
 mod admit;
 mod defer;
 mod drain;
 mod error_code;
-mod followers;
+mod forecast;
 mod gaps;
 mod grant;
+mod grant_queue;
 mod notes;
 mod orphans;
+mod outbox;
 mod path_mtu;
 mod peers;
 mod reads;
@@ -38,7 +42,9 @@ mod replies;
 mod request;
 mod room;
 mod session;
+mod shedder;
 mod stalled;
+mod tail;
 mod tally;
 mod tend;
 mod transmit;
@@ -55,20 +61,21 @@ use rand::rngs::StdRng;
 use slab::Slab;
 
 pub use self::access::FindDenial;
+use self::admission::Bounds;
 pub use self::drain::Drain;
 pub use self::error_code::ErrorCode;
-use self::followers::Lease;
-use self::grant::Line;
+use self::grant_queue::GrantQueue;
 pub use self::notes::{NOTE_BYTES_MAX, Note};
 use self::orphans::Orphans;
+use self::outbox::Outbox;
 use self::reads::Reads;
 use self::replies::Replies;
 use self::request::{Request, Stage};
 use self::room::Aside;
 use self::session::Sessions;
+use self::shedder::Shedder;
 use self::tally::Tallies;
 pub use self::tally::{Histogram, Tally};
-use self::watch::LastPage;
 pub use self::workers::{Answer, Claim, Commitment, Job, Ready, RequestHandle, Target, Workers};
 use crate::credit::{Class, SendQueue, Unbooked};
 use crate::support::{Backlog, Timers};
@@ -81,6 +88,7 @@ use crate::{Arrival, Counters, Downlink, Machine, Settings, Status, Time, Transm
 /// Every attempt that a caller makes becomes [`Ready`] at most once, whatever the network does.
 pub struct Server {
     settings: Settings,
+    bounds: Bounds,
     lane: usize,
     workers: Arc<dyn Workers>,
     link: Arc<Downlink>,
@@ -89,19 +97,16 @@ pub struct Server {
     sessions: Sessions,
     requests: Slab<Request>,
     timers: Timers,
-    line: Line,
+    grant_queue: GrantQueue,
+    shedder: Shedder,
+    outbox: Outbox,
     send_queue: SendQueue,
     backlog: Backlog,
-    /// When it last did anything in its spare time.
-    spared_at: Time,
-    spare_time_at: Time,
-    last_page: LastPage,
     jobs: VecDeque<Job>,
     reads: Reads,
     replies: Replies,
-    leases: Vec<Lease>,
-    /// The request that has gained followers since its claim was made, if one has.
-    last_leader: Option<usize>,
+    /// The batch head whose tail has grown since its claim was made, if one has.
+    last_head: Option<usize>,
     notes: VecDeque<Note>,
     orphans: Orphans,
     aside: Aside,
@@ -125,25 +130,24 @@ impl Server {
     ) -> Self {
         Self {
             settings,
+            bounds: Bounds::new(&settings, link.lanes()),
             lane,
             workers,
+            shedder: Shedder::new(Arc::clone(&link), lane),
             link,
             find_denial: None,
             random: StdRng::from_seed(seed),
             sessions: Sessions::new(settings.marks),
             requests: Slab::new(),
             timers: Timers::default(),
-            line: Line::default(),
+            grant_queue: GrantQueue::default(),
+            outbox: Outbox::default(),
             send_queue: SendQueue::default(),
             backlog: Backlog::default(),
-            spared_at: Time::ZERO,
-            spare_time_at: Time::NEVER,
-            last_page: LastPage::default(),
             jobs: VecDeque::new(),
             reads: Reads::default(),
             replies: Replies::default(),
-            leases: Vec::new(),
-            last_leader: None,
+            last_head: None,
             notes: VecDeque::new(),
             orphans: Orphans::default(),
             aside: Aside::default(),
@@ -258,12 +262,12 @@ impl Machine for Server {
         self.release_overdue_replies(now);
         // A reply needs its session.
         if self.replies.next_session().is_none() {
-            self.sessions.expire(now);
+            self.sessions.expire(now, &mut self.outbox);
         }
     }
 
     fn poll_transmit(&mut self, now: Time, transmit: &mut Transmit) -> bool {
-        self.recall_aside(now);
+        self.queue_aside(now);
         self.grant(now);
         self.pack(now, transmit)
             || {
@@ -278,12 +282,10 @@ impl Machine for Server {
 
     fn due_at(&self) -> Time {
         // There is no time to spare while reads wait to be run.
-        let spare_time_at = if self.has_brief_reads() { Time::NEVER } else { self.spare_time_at };
-        let lines_at =
-            self.line.reconsider_at.min(self.send_queue.reconsider_at).min(spare_time_at);
-        let timers_at = self.leases.iter().map(|it| it.ends_at).fold(self.timers.next(), Time::min);
-        let sends_at = self.sessions.due_at().min(self.replies.due_at());
-        timers_at.min(lines_at).min(sends_at).min(self.aside.due_at())
+        let outbox_at = self.outbox.due_at(!self.has_brief_reads());
+        let queues_at = self.grant_queue.due_at().min(self.send_queue.reconsider_at);
+        let sends_at = outbox_at.min(self.sessions.due_at()).min(self.replies.due_at());
+        self.timers.next().min(queues_at).min(sends_at).min(self.aside.due_at())
     }
 
     fn counters(&self) -> Counters {

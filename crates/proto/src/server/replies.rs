@@ -11,11 +11,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Server;
+use super::outbox::Urgency;
 use super::reads::Read;
 use super::transmit::Reporter;
 use crate::credit::Event;
-use crate::support::scale;
-use crate::tuning::{ADMISSION_SHARE, REFUSAL_MARGIN_PARTS, UPLINK_LEAD};
+use crate::tuning::{REFUSAL_MARGIN_PARTS, UPLINK_LEAD};
 use crate::wire::{Announce, Frame, Packer, Reason};
 use crate::{Buffer, Status, Time};
 
@@ -191,8 +191,8 @@ impl Server {
         body: Buffer,
     ) {
         let &Read { session, ref announce, announced_at, target, wait, .. } = read;
-        self.count(target, Event::Served, 1);
-        let load = (self.link.service(target).overload.meter.load() * 255.0) as u8;
+        self.shedder.count(target, Event::Served, 1);
+        let load = self.shedder.load(target);
         self.tallies.count(Some(target), |tally| {
             tally.answered += 1;
             tally.latency.record(now - announced_at);
@@ -205,7 +205,7 @@ impl Server {
         };
         let batch = &mut self.replies.batches[position];
         // A batch that is being served gets a grant sooner than this.
-        let longest = scale(self.settings.core_wait_max, ADMISSION_SHARE);
+        let longest = self.bounds.unasked();
         let spare = (announced_at + announce.timeout - now) / REFUSAL_MARGIN_PARTS;
         batch.send_by = batch.send_by.min(now + longest.min(spare));
         batch.held_bytes += reply.body.len();
@@ -226,7 +226,7 @@ impl Server {
             self.release_batch(now, position);
             self.replies.batches.swap_remove(position);
             if !self.sessions[read.session].sending.is_empty() {
-                self.sessions.ready.join(read.session);
+                self.outbox.send(read.session, Urgency::Now);
             }
         }
     }
@@ -270,6 +270,6 @@ impl Server {
         } else {
             self.counters.unanswered += 1;
         }
-        self.answer_in_spare_time(now, session);
+        self.outbox.send(session, Urgency::InSpareTime(now));
     }
 }

@@ -2,6 +2,7 @@
 //! has left behind goes soon, however far off its deadline is.
 
 use super::Server;
+use super::outbox::Urgency;
 use super::request::{Request, Stage};
 use crate::Time;
 use crate::tuning::TEND_EVERY;
@@ -42,12 +43,12 @@ impl Server {
         match &mut request.stage {
             Stage::Arriving(arriving) if arriving.claim.is_none() => {
                 arriving.inbound.ask_again();
-                self.rejoin_line(now, key);
+                self.requeue(now, key);
                 true
             }
             Stage::Answered(answered) => {
                 answered.owes_reply = true;
-                self.send_later(now, key);
+                self.send(key, Urgency::InSpareTime(now));
                 false
             }
             _ => false,
