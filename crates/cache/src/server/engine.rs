@@ -13,7 +13,7 @@ use oncue::{Buffer, Times};
 use oncue_store::gate::Visit;
 use oncue_store::wire::{Addressed, NO_RANK, PART_BYTES_MAX, Place};
 use oncue_store::{
-    Answer, Conditions, FlushWait, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time,
+    Answer, Conditions, Delays, NewEpoch, Refusal, Replica, ReplicaChanged, Surroundings, Time,
     Usage, WriteRequest,
 };
 use zerocopy::FromBytes;
@@ -293,10 +293,7 @@ impl Engine {
         });
     }
 
-    fn read_attempt(
-        &mut self,
-        payload: &[u8],
-    ) -> Result<(WriteRequest, Option<FlushWait>), Refusal> {
+    fn read_attempt(&mut self, payload: &[u8]) -> Result<(WriteRequest, Delays), Refusal> {
         let decode =
             |bytes: &[u8]| WriteRequest::decode_attempt(bytes).map_err(|_| Refusal::Invalid);
         let (header, start) = Addressed::ref_from_prefix(payload).map_err(|_| Refusal::Invalid)?;

@@ -15,6 +15,9 @@ pub(crate) struct Sent {
     pub(crate) retry: Retry,
     pub(crate) is_dated: bool,
     pub(crate) at: Time,
+    /// How far its gateway took log time to be ahead of the world's, when it began and when it
+    /// ended. That is known only if its attempts say how long it has waited.
+    pub(crate) leads_ms: [Option<i128>; 2],
     /// With when it ended, and a position that has it if it was saved.
     pub(crate) end: Option<(Ending, Time, Seen)>,
     /// For a flush, those of the attempts that left with such a flush before it ended.
@@ -41,6 +44,8 @@ pub(crate) struct Gateway {
     pub(crate) seen: Option<Seen>,
     /// Its attempts cross the network, and not its own link.
     pub(crate) is_remote: bool,
+    /// From then on its map has a format in which attempts say how long their writes have waited.
+    dates_from: Time,
 }
 
 impl Gateway {
@@ -49,7 +54,8 @@ impl Gateway {
     }
 
     pub(crate) fn to_shard_of(replicas: usize, number: u64, timeout: Duration) -> Self {
-        let name = (number + 1) << 40;
+        // Real names are random, and so differ in their low bits too.
+        let name = (number + 1) << 40 | number << 8;
         let (mute_until, deaf_until, lost, sent, attempts, is_paused) = Default::default();
         let writers = WriterSet::new(Writer::new(name.into(), replicas).shared(true));
         Self {
@@ -65,16 +71,24 @@ impl Gateway {
             last_writer: 0,
             seen: None,
             is_remote: false,
+            dates_from: Time::MAX,
         }
+    }
+
+    pub(crate) fn dating_from(self, dates_from: Time) -> Self {
+        Self { dates_from, ..self }
     }
 
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
         let timed = (write.clone(), is_dated.then_some(Timing::of_dates(now)));
-        let number = self.writers.push_timed(timed, deadline, retry, self.sent.len());
+        let date = Some(now).filter(|_| self.dates_from <= now);
+        let leads_ms = [date.and(lead_ms(self.writers.writer(0), now)), None];
+        let number = self.writers.push_dated(timed, (date, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
-        self.sent.push(Sent { write, retry, is_dated, at: now, end: None, tickets: Vec::new() });
+        let (end, tickets) = Default::default();
+        self.sent.push(Sent { write, retry, is_dated, at: now, leads_ms, end, tickets });
     }
 
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
@@ -96,11 +110,11 @@ impl Gateway {
         }
         let mut flushes = Vec::new();
         match writer.poll(now) {
-            Step::Send(Attempt { replica, request, flush_wait, deadline, spare, .. }) => {
+            Step::Send(Attempt { replica, request, delays, deadline, spare, .. }) => {
                 self.last_ticket += 1;
                 flushes.extend(request.writes.iter().filter(|it| it.key == b"*").cloned());
                 self.attempts[number] = Some((self.last_ticket, deadline));
-                let (attempt, time) = ((request.clone(), flush_wait), deadline - spare - now);
+                let (attempt, time) = ((request.clone(), delays), deadline - spare - now);
                 let header = self.seen.map(|seen| (world.known(), seen));
                 let packet = Packet::Attempt { ticket: self.last_ticket, attempt, header, time };
                 let holder = world.roster.members[replica].server as usize;
@@ -115,16 +129,21 @@ impl Gateway {
             Step::Pause => self.is_paused[number] = true,
             Step::Wait => {}
         }
-        let seen = writer.progress().seen();
+        let (seen, lead_ms) = (writer.progress().seen(), lead_ms(writer, now));
         self.seen = self.seen.map(|it| it.max(seen));
         for (tag, ending) in self.writers.take_ended(number, now).0 {
             assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
+            self.sent[tag].leads_ms[1] = lead_ms;
         }
         for flush in flushes {
             let open = self.sent.iter_mut().filter(|it| it.end.is_none() && it.write == flush);
             open.for_each(|it| it.tickets.push(self.last_ticket));
         }
     }
+}
+
+fn lead_ms(writer: &Writer<Option<usize>>, now: Time) -> Option<i128> {
+    Some(i128::from(writer.hints().stamp?.reckon_ms(now)?) - now.as_millis() as i128)
 }
 
 pub(crate) fn run_ms(world: &mut World, gateways: &mut [Gateway], milliseconds: u64) {

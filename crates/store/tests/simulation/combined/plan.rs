@@ -39,6 +39,8 @@ pub(super) struct Plan {
     pub(super) has_hot_key: bool,
     pub(super) gateways: u64,
     pub(super) gateway_timeout: Duration,
+    /// When gateways begin to date their writes, as after an upgrade. Two more then share keys.
+    pub(super) dates_from: Option<Duration>,
 }
 
 impl Plan {
@@ -84,6 +86,10 @@ impl Plan {
             has_hot_key: random.random(),
             gateways: random.random_range(u64::from(cache == Cache::Flushed)..=2),
             gateway_timeout: *[TIMEOUT, Duration::from_secs(2)].choose(random).unwrap(),
+            dates_from: [None, Some(0), Some(0), Some(3)]
+                .choose(random)
+                .unwrap()
+                .map(Duration::from_secs),
         }
     }
 
