@@ -22,6 +22,7 @@ The first run leaves out each write whose value depends on what is lost, and its
 
 We first meant to trust a key again once it had been set after the loss. That is wrong. The lost part may hold a delayed flush, which can come between the `set` and an `append`. The count of versions is lost too, so no `cas` can be judged. Only a key that was deleted is known, since a flush leaves it so.
 Even a delete may be a retry that a later leader logged again, and that did not run. So after a change of leader, a client's first request makes no key known.
+A late write is dropped if a later change has overtaken it, and that change may be lost. So even a late `set` is doubtful.
 
 Two cases are taken as they look. An entry that was never committed counts, at the end of a log or just before a loss, since the last saved writes look the same. So does a request that arrived after a later one of its client, if that one is lost. The client of either was told only that the write may have run.
 
@@ -67,3 +68,4 @@ That refusal was `Invalid` at first. With a gateway of `0d5881fc`, a `noreply` c
 - A backup has no place for a mark, and keeps the values, since to drop them could lose saved writes.
 
 The combined search's first check of this failed in 14 of 400 seeds with no outage at all. A waiting flush is reported as saved when a later one replaces it, even if that one is then given up. Three more in 6,000 had a replacement that was still waiting. The check now takes no such flush as evidence.
+With the fix taken out, that check failed in at most one of 400 seeds, since random strikes seldom leave a flush in doubt. So each run of a flushed cache now ends with a power cut that no clock measures, and 26 of 100 seeds fail without the fix.

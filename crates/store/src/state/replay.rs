@@ -115,3 +115,33 @@ fn drop_condition(change: &mut Change) {
         _ => {}
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dates::{Dates, LeastAge};
+    use crate::{Table, Value, encode};
+
+    /// A `delete` and an `add` of one client follow a loss in term 1.
+    fn is_add_sure(term: u64, late_ms: u32) -> bool {
+        let (mut state, mut replay) = (State::new(Table::new(1)), Replay::new(Unsure::LeftOut));
+        state.summary.term = 1;
+        replay.note_loss(&state);
+        for (index, change) in (1..).zip([Change::Delete, Change::Add(Value::default())]) {
+            let writes = vec![Write::new("k", change)];
+            let action =
+                Action::Write(WriteRequest { client: 1, sequence: index, expires_ms: 1, writes });
+            let least = (index == 1).then_some(LeastAge { ms: late_ms, spans_terms: false });
+            let dates = Some(Dates { changes_max: 8, ages: vec![Age { most_ms: late_ms, least }] });
+            let data = encode(&Command { time_ms: 0, action, skipped_ms: 0, dates }).into();
+            replay.apply(&mut state, &Entry { index, term, data, ..Entry::default() }).unwrap();
+        }
+        state.table.get(b"k", 0).is_some()
+    }
+
+    #[test]
+    fn a_delete_makes_its_key_known_unless_it_may_be_a_repeat_or_overtaken() {
+        assert!(is_add_sure(1, 0));
+        assert!(!is_add_sure(2, 0) && !is_add_sure(1, 5_000));
+    }
+}

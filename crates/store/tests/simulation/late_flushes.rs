@@ -19,7 +19,7 @@ const LATENESS_MAX: Duration = Duration::from_millis(80);
 const ATTEMPT_LIFE_MAX: Duration = Duration::from_secs(4);
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(40);
 
-fn flush(delay_ms: u64) -> Write {
+pub(crate) fn flush(delay_ms: u64) -> Write {
     Write::new("*", Change::FlushAll(Duration::from_millis(delay_ms)))
 }
 

@@ -21,7 +21,7 @@ const URGENT_UNFLUSHED_BYTES_MAX: usize = 2 << 20;
 const FREED_BYTES_MAX: u64 = 8 << 20;
 const FREEING_PAUSE: Duration = Duration::from_millis(4);
 
-/// Replaces the file in this release's format, so that a crash leaves either the old snapshot or the new.
+/// Replaces the file in this release's format. A crash leaves either the old snapshot or the new.
 pub fn write(
     path: &Path,
     shard_id: u64,

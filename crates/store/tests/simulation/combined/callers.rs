@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oncue_store::{Ending, RETRY_TIME, Seen, Time};
+use oncue_store::{Ending, RETRY_TIME, Retry, Seen, Time};
 use rand::prelude::*;
 
 use super::hot::HotSession;
@@ -87,14 +87,41 @@ impl Callers {
         self.gateways.iter().chain(&self.rivals)
     }
 
-    /// Returns the writes saved late and dropped, the flushes, the values that expired and the
-    /// shared reads.
-    pub(super) fn finish(&mut self, trial: &mut Trial, plan: &Plan) -> [u64; 5] {
-        self.are_writing = false;
+    fn await_endings(&mut self, trial: &mut Trial, plan: &Plan) {
         let give_up_at = trial.world.now + RETRY_TIME;
         while self.all_gateways().flat_map(|it| &it.sent).any(|sent| sent.end.is_none()) {
             assert!(trial.world.now < give_up_at, "a write never ends");
             (0..100).for_each(|_| self.run_1_ms(trial, plan));
+        }
+    }
+
+    /// A power cut that no clock measures, while a flush is pending, and then writes on both sides
+    /// of its moment. The strikes alone seldom bring all that about.
+    fn blur_a_flush(&mut self, trial: &mut Trial, plan: &Plan) {
+        self.gateways[0].push(late_flushes::flush(2_000), Retry::Patiently, false, trial.world.now);
+        self.await_endings(trial, plan);
+        let world = &mut trial.world;
+        let running =
+            Vec::from_iter((0..world.servers.len()).filter(|&it| world.status(it).is_some()));
+        for &index in &running {
+            world.crash(index);
+            (world.servers[index].tells_clocks, world.servers[index].has_proof) = (false, false);
+        }
+        running.iter().for_each(|&index| world.start(index));
+        for _ in 0..30 {
+            late_flushes::write(&mut trial.world, &mut self.gateways, 0.0);
+            (0..100).for_each(|_| self.run_1_ms(trial, plan));
+        }
+        self.await_endings(trial, plan);
+    }
+
+    /// Returns the writes saved late and dropped, the flushes, the values that expired and the
+    /// shared reads.
+    pub(super) fn finish(&mut self, trial: &mut Trial, plan: &Plan) -> [u64; 5] {
+        self.are_writing = false;
+        self.await_endings(trial, plan);
+        if plan.cache == Cache::Flushed {
+            self.blur_a_flush(trial, plan);
         }
         late_flushes::check(&trial.world, &self.gateways, &mut self.erased);
         late_writes::check_values(&trial.world, &self.rivals);
