@@ -24,6 +24,8 @@ Two came from the gateway's own inventions:
 Silence means success to such a client, and memcached lets it end a batch with any request that is sure to be answered. So the next such request for a key replies `timeout` while a quiet write is unsaved, where the write itself used to.
 The prototype did that behind a `noreply` write too, which would have let a dead shard fail a live one's `mg`. The queue now keeps the two kinds apart.
 
+At first a write to a stalled shard left the queue at once, as binary ones had. If the shard came back while its fence still waited, an `NS` then cost the connection. A quiet write of either protocol now keeps its place until its deadline if such a request is behind it.
+
 **A delay counts from when its flush is read.** A flush that then waits in the gateway is judged as before, from when it was due.
 
 Less was left idle than had been hoped. A flush with no delay must still erase nothing that was saved while it lay in its socket. That needs the stamps, both lists of authors, the pulse and the count of segments, so they stay. So does the moving of a delayed flush that falls due while it waits.

@@ -16,4 +16,6 @@
 
 **Tests.** `a_gateway_that_stops_saves_the_writes_of_clients_that_wait_to_be_accepted`. Under root, all the tests in its file now run their gateway as `nobody`, and seven of them failed without the fix.
 
+**What else only root had tried.** The command's tests of both gateways, `up`, restarts, backups, secrets and the fleet were run whole as `nobody`, servers included. Of 163, one failed, since it writes beside the program. Those that need namespaces or mounts skip themselves. No other socket in the product is given a filter for TCP.
+
 **Cost.** None. A client that connects during a stop is now refused at once, where the filter made it wait a second.

@@ -384,6 +384,21 @@ async fn no_reply_passes_for_the_success_of_a_quiet_write_that_waits() {
     }
 }
 
+/// It would not be waited for, since its shard has stalled, but for the request behind it.
+#[tokio::test(start_paused = true)]
+async fn a_quiet_write_has_its_result_if_that_comes_while_a_later_request_waits_for_it() {
+    for (behind, expected) in [("mn\r\n", "NS\r\nMN\r\n"), ("mg k\r\n", "NS\r\nEN\r\n")] {
+        let limits = Limits { timeout: 3000 * MS, ..Limits::default() };
+        let rig = Rig::with(|_| Shared::new(limits, Recorder::default()));
+        let shard = shard_of(SLOW_KEY.as_bytes(), 2);
+        let _stalled = Share::new(&rig.shared.background).admit(shard, 0, Time::ZERO);
+        let (mut client, mut replies) = (rig.connect_in_memory().0, String::new());
+        send(&mut client, format!("ms {SLOW_KEY} 1 q ME\r\nv\r\n{behind}quit\r\n")).await;
+        client.read_to_string(&mut replies).await.unwrap();
+        assert_eq!(replies, expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_quiet_write_whose_result_comes_too_late_to_be_told_ends_its_connection() {
     let (mut client, mut replies) = (Rig::new(None).connect_in_memory().0, String::new());

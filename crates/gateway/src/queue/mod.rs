@@ -268,6 +268,17 @@ impl Queue {
         self.slots.back_mut().expect("it has just been pushed").failure = Some(Failure::Busy);
     }
 
+    /// Whether the oldest request, a write that has not ended, is waited for no longer. A quiet one
+    /// keeps its place while a reply would wait for it anyway, so that its result can be told.
+    fn may_oldest_leave(&self, now: Time) -> bool {
+        let oldest = &self.slots[0];
+        let is_awaited = || {
+            let next = self.slots.iter().find(|slot| !slot.is_in_background());
+            next.is_some_and(|slot| slot.is_fence() || slot.implies_success())
+        };
+        oldest.leaves_at <= now && (oldest.noreply || oldest.deadline <= now || !is_awaited())
+    }
+
     /// As [`Pipeline::put_replies`](crate::pipeline::Pipeline::put_replies).
     pub(crate) fn put_replies(
         &mut self,
@@ -279,7 +290,7 @@ impl Queue {
         let (mut has_put, now) = (false, LazyCell::new(clock::now));
         while output.len() < bytes_max
             && let Some(slot) = self.slots.front()
-            && (slot.open_steps == 0 || slot.is_in_background() && slot.leaves_at <= *now)
+            && (slot.open_steps == 0 || slot.is_in_background() && self.may_oldest_leave(*now))
         {
             let is_skipped = self.go_on_with_failed_batch(output, shared);
             let slot = &self.slots[0];
