@@ -8,6 +8,6 @@
 
 **Fix.** The list is now optional. With the map in etcd, an answer without it is no warrant. With a map file it still is, since no other outsider could end a pair's wait after a pause.
 
-**Test.** `a_recorder_of_an_earlier_release_gives_no_warrant_beside_etcd`.
+**Test.** `an_answer_of_0d5881fc_warrants_only_the_shards_that_it_is_sure_of`. No server older than that may now run in the cluster, so the rule for one has gone with its test.
 
 **Cost.** While its recorders are of the last release, an upgraded pair needs etcd. `can-stop` heeds that.

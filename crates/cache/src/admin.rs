@@ -230,21 +230,18 @@ pub async fn report(
 }
 
 /// How much of a server's disk its snapshots and more log could take, if it shed all that it has.
-/// An earlier release answers [`ErrorKind::UnknownMethod`].
 pub async fn usable_disk_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
     let outcome = call(client, server, DISK_ROOM, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// By how much a server, as a shard's leader, lets restored keys pass the memory limit. An earlier
-/// release answers [`ErrorKind::UnknownMethod`].
+/// By how much a server, as a shard's leader, lets restored keys pass the memory limit.
 pub async fn restore_excess_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
     let outcome = call(client, server, RESTORE_EXCESS, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Whether a flush of a server's disk has stalled within the last few seconds. An earlier release
-/// answers [`ErrorKind::UnknownMethod`].
+/// Whether a flush of a server's disk has stalled within the last few seconds.
 pub async fn is_disk_slow(client: &Client, server: SocketAddr) -> Outcome<bool> {
     let outcome = call(client, server, SLOW_DISK, &[]).await;
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
@@ -260,7 +257,7 @@ pub struct Warrantor {
 }
 
 /// Those whom a server has asked for warrants within `age`, and who gave some. The call has it ask
-/// them all, so repeat it. An earlier release answers [`ErrorKind::UnknownMethod`].
+/// them all, so repeat it.
 pub async fn warrantors(
     client: &Client,
     server: SocketAddr,
@@ -271,7 +268,6 @@ pub async fn warrantors(
 }
 
 /// Fails with [`ErrorKind::Denied`] unless the caller has `admin` access to a cache or a service.
-/// An earlier release answers [`ErrorKind::UnknownMethod`].
 pub async fn check_admin(client: &Client, server: SocketAddr, service: &str) -> Outcome<()> {
     call(client, server, CHECK_ADMIN, &encode(&service)).await.and_then(|_| Ok(()))
 }
@@ -288,7 +284,6 @@ pub struct SetAside {
 }
 
 /// A server's most advanced such copy of each of these shards. It reads them, which takes time.
-/// An earlier release answers [`ErrorKind::UnknownMethod`].
 pub async fn set_aside(
     client: &Client,
     server: SocketAddr,
@@ -374,8 +369,8 @@ pub(crate) struct Exchange {
     pub(crate) roll_call: Option<roll_call::Question>,
 }
 
-/// The answer to an [`Exchange`]. Its lists are by shard id. An earlier release sends
-/// fewer fields, and ignores those that it does not know.
+/// The answer to an [`Exchange`]. Its lists are by shard id. Add fields at the end, where an
+/// earlier release ignores them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Exchanged {
     /// The records that are news to the caller.
@@ -384,11 +379,9 @@ pub(crate) struct Exchanged {
     pub(crate) report: Option<(ReportReceipt, Vec<(u64, Checkpoint)>)>,
     pub(crate) roll_call: Option<roll_call::Answer>,
     /// For a roll call, the ids of the caller's shards whose records the answering server has lost.
-    #[serde(default)]
     pub(crate) lost_records: Vec<u64>,
-    /// The ids of the caller's shards of which it may have missed or forgotten a new epoch. An
-    /// earlier release does not tell.
-    #[serde(default)]
+    /// The ids of the caller's shards of which it may have missed or forgotten a new epoch. It is
+    /// never `None`, but `0d5881fc` sends and expects the tag of an `Option`.
     pub(crate) unsure_of: Option<Vec<u64>>,
 }
 
@@ -452,8 +445,7 @@ pub async fn reach(
 }
 
 /// Tells a server of `cluster` that no shard has ever had data, so its empty folder has lost no
-/// records. Returns whether it has that on its disk yet. Repeat the call until it has. An earlier
-/// release answers [`ErrorKind::UnknownMethod`].
+/// records. Returns whether it has that on its disk yet. Repeat the call until it has.
 pub async fn note_new_cluster(
     client: &Client,
     cluster: &str,

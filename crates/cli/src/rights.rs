@@ -9,7 +9,7 @@ use pollster::block_on;
 
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 
-/// Takes the word of the first of these servers that can tell. An earlier release cannot.
+/// Takes the word of the first of these servers that answers.
 pub(crate) fn check_admin<'a>(
     client: &Client,
     servers: impl IntoIterator<Item = &'a ServerEntry>,

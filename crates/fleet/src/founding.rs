@@ -141,8 +141,7 @@ fn declare_new(map: &ShardMap, survey: &Survey, client: &Client) -> Result<(), E
     while Instant::now() < give_up_at {
         let calls = untold.into_iter().map(async |server| {
             let outcome = admin::note_new_cluster(client, &map.cluster, server).await;
-            // An earlier release fails the call, and needs no telling.
-            (!matches!(outcome, Outcome::Response(Ok(true) | Err(_)))).then_some(server)
+            (!matches!(outcome, Outcome::Response(Ok(true)))).then_some(server)
         });
         let answers = block_on(crate::call_all(calls.collect(), SERVERS_TOLD_AT_ONCE));
         untold = answers.into_iter().flatten().collect();

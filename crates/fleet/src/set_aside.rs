@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_lite::future::block_on;
-use oncue::{Client, ErrorKind, Outcome, Unanswered};
+use oncue::{Client, Outcome};
 use oncue_cache::{ReplicaStatus, ServerEntry, ShardMap, admin};
 
 use crate::{Error, call_all, invalid};
@@ -22,7 +22,7 @@ pub const ADVICE: &str = "If the data folders were put back from copies, put the
     export PATH`, and then move each such copy out of set-aside/";
 
 /// A line for each copy on `servers` that is ahead of its shard's replica among `best`. It fails if
-/// one of them does not answer, and passes over those of a release that cannot tell.
+/// one of them does not answer.
 pub fn better_copies(
     client: &Client,
     servers: &[&ServerEntry],
@@ -40,12 +40,9 @@ pub fn better_copies(
     });
     let mut lines = Vec::new();
     for (server, outcome) in block_on(call_all(calls.collect(), ASKED_AT_ONCE)) {
-        let copies = match outcome.into_result() {
-            Err(Unanswered::Error(error)) if error.kind == ErrorKind::UnknownMethod => continue,
-            answer => answer.map_err(|why| {
-                invalid(format!("{server} has not said what it set aside ({why}); try again"))
-            })?,
-        };
+        let copies = outcome.into_result().map_err(|why| {
+            invalid(format!("{server} has not said what it set aside ({why}); try again"))
+        })?;
         for admin::SetAside { shard_id, path, position } in copies {
             if let Some(ReplicaStatus { cache, shard, epoch, log_end: (_, index), .. }) =
                 best.get(&shard_id)

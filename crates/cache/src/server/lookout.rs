@@ -109,16 +109,15 @@ async fn ask(
         let request = Exchange { shards, ..Exchange::default() };
         let answer = admin::exchange(client, &shared.cluster, server, &request).await;
         let answer = answer.into_result().ok()?;
-        let is_sure = |slot: &Arc<Slot>| is_sure(&answer, slot.id, map.etcd.is_some());
+        let is_sure = |slot: &Arc<Slot>| is_sure(&answer, slot.id);
         let verdicts = slots.iter().map(|it| is_sure(it).then_some(()).ok_or(Withheld::Unsure));
         Vouched { verdicts: verdicts.collect(), news: answer.news }
     };
     exchange::take(shared, &news).ok().map(|()| verdicts)
 }
 
-/// An earlier release may have any old map. Without etcd, though, a pair can get no better word.
-fn is_sure(answer: &Exchanged, shard_id: u64, has_etcd: bool) -> bool {
-    answer.unsure_of.as_ref().map_or(!has_etcd, |ids| !ids.contains(&shard_id))
+fn is_sure(answer: &Exchanged, shard_id: u64) -> bool {
+    answer.unsure_of.as_ref().is_some_and(|ids| !ids.contains(&shard_id))
 }
 
 /// See [`Server::renew_warrants`](super::Server::renew_warrants).
@@ -157,11 +156,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_recorder_of_an_earlier_release_gives_no_warrant_beside_etcd() {
-        // No news, no report and no roll call.
-        let old: Exchanged = decode_record(&[0, 0, 0]).unwrap();
-        assert!(!is_sure(&old, 1, true) && is_sure(&old, 1, false));
-        let new = decode_record(&encode(&Exchanged { unsure_of: Some(vec![2]), ..old })).unwrap();
-        assert!(is_sure(&new, 1, true) && !is_sure(&new, 2, true));
+    fn an_answer_of_0d5881fc_warrants_only_the_shards_that_it_is_sure_of() {
+        // No news, report, roll call or lost record, and a doubt about shard 2.
+        let bytes = [0, 0, 0, 0, 1, 1, 2];
+        let answer: Exchanged = decode_record(&bytes).unwrap();
+        assert!(is_sure(&answer, 1) && !is_sure(&answer, 2));
+        assert_eq!(encode(&answer), bytes);
     }
 }

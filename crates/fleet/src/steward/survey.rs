@@ -32,7 +32,7 @@ pub struct Survey {
     /// What each of those servers can take.
     pub capacities: BTreeMap<String, Capacity>,
     /// The [usable bytes](admin::usable_disk_bytes) of each one's disk, or `None` if that answer
-    /// was lost. They are asked only while shards must move, and an earlier release has no entry.
+    /// was lost. They are asked only while shards must move.
     pub disks: BTreeMap<String, Option<u64>>,
     /// Nobody was asked that, so no move may start on this survey.
     pub skips_disks: bool,
@@ -211,8 +211,7 @@ impl Survey {
     }
 }
 
-/// By name, each server's answer, or `None` if it gave none. One of a release that lacks the method
-/// has no entry.
+/// By name, each server's answer, or `None` if it gave none.
 async fn ask_each<T, Call: Future<Output = Outcome<T>>>(
     mut unsure: Vec<&ServerEntry>,
     call: impl Fn(SocketAddr) -> Call,
@@ -226,7 +225,6 @@ async fn ask_each<T, Call: Future<Output = Outcome<T>>>(
                 Outcome::Response(Ok(answer)) => {
                     answers.insert(server.name.clone(), Some(answer));
                 }
-                Outcome::Response(Err(error)) if error.kind == ErrorKind::UnknownMethod => {}
                 _ => unsure.push(server),
             }
         }

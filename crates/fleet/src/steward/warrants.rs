@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_channel::mpsc;
 use futures_lite::StreamExt;
 use futures_util::future::join_all;
-use oncue::{Buffer, Client, ErrorKind, Outcome, Sink};
+use oncue::{Buffer, Client, Outcome, Sink};
 use oncue_cache::{ReplicaStatus, Roster, ServerEntry, ServerState, ShardMap, admin};
 
 use super::cuts::Pair;
@@ -68,8 +68,6 @@ pub(super) async fn shards_without_warrants(
                 });
                 giving.count() >= warrantors(&roster).1
             }
-            // An earlier release needs none.
-            Outcome::Response(Err(error)) => error.kind == ErrorKind::UnknownMethod,
             _ => false,
         };
         pairs.retain(|(id, pair)| !pair.servers.iter().all(|it| is_warranted(it, *id)));

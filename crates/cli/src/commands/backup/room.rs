@@ -126,11 +126,7 @@ impl Needs<'_> {
             let written = if capacity.has_disk_room { written } else { u64::MAX };
             let need = Footprint::from_iter(sizes).disk_bytes(written);
             let index = map.server_index(server)?;
-            let fits = match survey.disks.get(server) {
-                // An earlier release says only whether its disk is full now.
-                None => capacity.has_disk_room,
-                Some(answer) => answer.is_some_and(|usable_bytes| need <= usable_bytes),
-            };
+            let fits = matches!(survey.disks.get(server), Some(&Some(usable)) if need <= usable);
             roomy.extend(fits.then_some(index));
         }
         for (shard, servers) in cache.shards.iter().enumerate() {

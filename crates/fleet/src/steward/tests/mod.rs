@@ -39,7 +39,7 @@ struct Fleet {
     shard_bytes: u64,
     /// Those that are not the default.
     capacities: BTreeMap<String, Capacity>,
-    /// The others are of a release that does not say.
+    /// The others' disks set no limit.
     disks: BTreeMap<String, Option<u64>>,
     /// While set, a newcomer that is up is still being filled.
     are_fills_slow: bool,
