@@ -1,6 +1,6 @@
 # A drain that begins while etcd is silent goes unheard
 
-**Mended.** Now [an operator sets the shard count](../shard-count.md), so nothing depends on etcd hearing of a drain. The command waits out that host's lease while the others serve: `a_drain_that_etcd_never_heard_of_delays_a_change_but_fences_no_host`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
+**Mended.** Now [an operator sets the shard count](../shard-count.md), so nothing depends on etcd hearing of a drain. The command waits out that host's lease while the others serve: `a_drain_that_etcd_never_heard_of_delays_a_change_but_fences_no_host`. The host tells its callers itself: `a_drain_fails_no_read_although_etcd_is_paused_or_dead`. The rest of this page is of `0d5881fc`, whose mechanism has gone with its tests.
 
 **How it showed.** A new division was whole. etcd paused for 2.5 s, and an old host was drained 0.2 s into that. It exited after a second, and calls for its shard failed for 38 to 42 s, in 3 runs of 3.
 

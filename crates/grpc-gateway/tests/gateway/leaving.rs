@@ -159,11 +159,14 @@ async fn calls_are_reset_if_their_client_is_too_slow_even_for_a_cut_off() {
     let (patience, internal_error) = (2 * PATIENCE, [0, 0, 0, 2]);
     // Its responses take over half of this, and its place is not wanted.
     let limits = Limits { patience, buffer_bytes: 20 << 20, ..Limits::default() };
-    let mut site = Site::new(None, limits).await;
-    let (mut stream, _running) = fill_the_sockets(&mut site).await;
-    let_pass(50 * patience).await;
-    let resets = read_every_outcome(&mut stream).await;
-    assert!(!resets.is_empty() && resets.iter().all(|it| *it == internal_error), "{resets:?}");
+    // The memory is freed early, and the resets are kept however late they are read.
+    for pause in [5 * patience, 50 * patience] {
+        let mut site = Site::new(None, limits).await;
+        let (mut stream, _running) = fill_the_sockets(&mut site).await;
+        let_pass(pause).await;
+        let resets = read_every_outcome(&mut stream).await;
+        assert!(!resets.is_empty() && resets.iter().all(|it| *it == internal_error), "{resets:?}");
+    }
 }
 
 #[tokio::test]

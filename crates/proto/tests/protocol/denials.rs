@@ -43,6 +43,7 @@ fn a_denied_read_may_have_run_while_it_was_allowed_and_a_denied_write_has_not() 
         world.run_for(TIMEOUT);
         assert!(matches!(world.records[call].runs[..], [at] if at <= revoked_at));
         assert_eq!(is_denied(&world, call), method == READ, "{:?}", world.records[call].ending);
+        assert!(!world.is_refused(call), "it ran, so it is not busy");
         let next = world.call(0, method, (8, 8));
         world.assert_drains();
         assert!(is_denied(&world, next) && world.records[next].runs.is_empty());
@@ -100,5 +101,6 @@ fn a_read_that_is_revoked_while_it_waits_to_run_again_does_not_run_again() {
     world.run_for(micros(310_000));
     assert!(world.records.iter().all(|it| it.runs.len() == 1));
     assert!(revoke_and_drain(&mut world, LONG_TIMEOUT) > 0);
+    assert!(world.records.iter().all(|it| it.runs.len() == 1), "one ran again");
     assert!(is_denied(&world, 40), "its response should have found no room");
 }

@@ -45,6 +45,13 @@ impl Story {
             let found = read(&mut client, "k0").inspect(|found| assert_eq!(found, saved));
             found.is_some() || self.cluster.http(0, "/ready").contains(BEHIND)
         });
+        // One replica can say that before the others have started.
+        let started = Instant::now();
+        for (key, saved) in
+            self.saved.iter().cycle().take_while(|_| started.elapsed() < 3 * STANDSTILL)
+        {
+            read(&mut client, key).inspect(|found| assert_eq!(found, saved, "{key}"));
+        }
     }
 }
 
@@ -77,9 +84,9 @@ fn an_etcd_that_goes_back_with_two_disks_loses_no_write() {
     story.assert_old_disks_do_no_harm();
 }
 
-/// The third replica answers, but keeps no trace of the writes.
-#[test]
-fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
+/// The third replica answers, but keeps no trace of the writes. Until it has missed one, it is as
+/// good a witness as any, so `lose_recorder` also has it miss one.
+fn fill_the_third_replica(lose_recorder: fn(&mut Story)) {
     if !require(Need::Shaping) {
         return;
     }
@@ -96,14 +103,31 @@ fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
         io::copy(&mut io::repeat(0), &mut ballast).unwrap_err();
         story.cluster.http(2, "/ready").contains("full")
     });
-    // Until it has missed a write, it is as good a witness as any.
-    story.save("missed", "first");
-    story.stop(3, SIGKILL);
+    lose_recorder(&mut story);
     story.offer_unrecorded_writes();
     story.stop(2, SIGKILL);
     disk.mount("remount,size=400m");
     story.assert_old_disks_do_no_harm();
     story.stop(2, SIGKILL);
+}
+
+#[test]
+fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
+    fill_the_third_replica(|story| {
+        story.save("missed", "first");
+        story.stop(3, SIGKILL);
+    });
+}
+
+#[test]
+fn with_no_recorder_a_pair_stops_one_warrant_after_its_full_third_misses_a_write() {
+    fill_the_third_replica(|story| {
+        story.stop(3, SIGKILL);
+        let mut client = story.cluster.connect(0);
+        wait_until("it is saved", || {
+            client.first_line("set missed 0 0 1\r\nx\r\n") == "STORED\r\n"
+        });
+    });
 }
 
 #[test]
@@ -122,6 +146,7 @@ fn a_recorder_that_cannot_save_gives_no_warrant_even_after_a_restart() {
     std::thread::sleep(WARRANT_WAIT);
     story.assert_stands_still_for(story.cluster.connect(0));
     story.restart(3, Kept);
+    story.await_page(3, "HTTP/1.0");
     story.assert_pair_has_stopped();
     fs::remove_dir(&obstacle).unwrap();
     story.assert_all_are_read();
