@@ -1,9 +1,7 @@
 //! What `oncue backup` is sent, and what `oncue restore` reads.
 
-// The command has no library.
-#[path = "../../crates/cli/src/commands/backup/archive.rs"]
+// The command has no library, so these are links to its files. A package gets copies of them.
 mod archive;
-#[path = "../../crates/cli/src/commands/backup/order.rs"]
 mod order;
 
 use archive::{Frame, Saved, SavedCache, Writer};

@@ -1,0 +1,1 @@
+../../../crates/cli/src/commands/backup/order.rs
