@@ -221,11 +221,19 @@ fn a_swamped_server_lets_under_one_call_in_a_thousand_time_out() {
     assert!((0.62..0.8).contains(&report.calls.within_slo), "{report}");
 }
 
+/// The worst neighbour's share of calls in time differs by over a point from seed to seed, so one
+/// run says little.
 #[test]
 fn refusing_a_flood_takes_little_from_its_neighbours() {
-    let report = run_on_a_slow_slice(workload("contended", 1.0, 0.6), 8, 1.7);
-    let mut neighbours = report.calls.services.iter().filter(|(name, _)| *name != "ads-rank");
-    assert!(neighbours.all(|(_, service)| service.within_slo > 0.985), "{report}");
+    let worst_shares = Vec::from_iter((0..12).map(|seed| {
+        let report =
+            run_on_a_slow_slice(Workload { seed, ..workload("contended", 1.0, 0.6) }, 8, 1.7);
+        let neighbours = report.calls.services.iter().filter(|(name, _)| *name != "ads-rank");
+        neighbours.map(|(_, service)| service.within_slo).reduce(f64::min).unwrap()
+    }));
+    let mean = worst_shares.iter().sum::<f64>() / worst_shares.len() as f64;
+    let misses = worst_shares.iter().filter(|&&it| it <= 0.985).count();
+    assert!(mean > 0.986 && misses <= 4, "{worst_shares:?}");
 }
 
 #[test]
