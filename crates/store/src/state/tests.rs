@@ -11,7 +11,7 @@ fn two_keys() -> Table {
 }
 
 fn apply(state: &mut State, time_ms: u64, action: Action) -> Option<Result<Vec<Reply>, Refusal>> {
-    let data = encode(&Command { time_ms, action, skipped_ms: 0 }).into();
+    let data = encode(&Command { time_ms, action, skipped_ms: 0, dates: None }).into();
     let entry = Entry { index: state.summary.index + 1, term: 1, data, ..Entry::default() };
     state.apply(&entry).unwrap().map(|applied| applied.result)
 }
@@ -32,6 +32,23 @@ fn get(state: &State, key: &str) -> Option<String> {
 
 fn value(text: &str, ttl_ms: Option<u64>) -> Value {
     Value { bytes: text.into(), flags: 9, ttl: ttl_ms.map(Duration::from_millis) }
+}
+
+#[test]
+fn an_export_leaves_out_a_late_write_that_a_lost_entry_may_have_overtaken() {
+    use crate::dates::{Age, LeastAge};
+    for (age_ms, expected) in [(1, "late"), (1_000, "41")] {
+        let (mut state, mut replay) = (State::new(two_keys()), Replay::new(Unsure::LeftOut));
+        replay.note_loss(&state);
+        let writes = vec![Write::set("old", "late")];
+        let action =
+            Action::Write(WriteRequest { client: 1, sequence: 1, expires_ms: 1 << 40, writes });
+        let least = Some(LeastAge { ms: age_ms, spans_terms: true });
+        let dates = Some(Dates { changes_max: 8, ages: vec![Age { most_ms: age_ms, least }] });
+        let data = encode(&Command { time_ms: 5_000, action, skipped_ms: 0, dates }).into();
+        replay.apply(&mut state, &Entry { index: 1, term: 1, data, ..Entry::default() }).unwrap();
+        assert_eq!(get(&state, "old").unwrap(), expected);
+    }
 }
 
 #[test]

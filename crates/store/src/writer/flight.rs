@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use super::REQUEST_BYTES_MAX;
 use super::backlog::is_flush;
+use super::date::WriteDate;
 use super::pending::{Callers, Due, Ended, Pending};
 use super::queue::Queue;
 use crate::request::REQUEST_WRITES_MAX;
-use crate::{FlushWait, Time, Write, WriteRequest};
+use crate::{FlushWait, Stamp, Time, Waits, Write, WriteRequest};
 
 #[derive(Debug)]
 pub(super) struct Flight<Tag> {
@@ -121,10 +122,22 @@ impl<Tag> Flight<Tag> {
         })
     }
 
-    /// The next attempt goes without a rest, in which the stamp would grow old.
-    pub(super) fn take_stamp(&mut self, stamp_ms: u64) {
+    /// What an attempt that leaves `now` says of its writes, if any of them is dated.
+    pub(super) fn waits(&self, stamp: Option<Stamp>, now: Time) -> Option<Waits> {
+        let dates = self.callers[..self.request.writes.len()].iter().map(|it| it.date);
+        (self.probe.is_none() && dates.clone().any(|date| date.is_some())).then(|| Waits {
+            left_ms: stamp.and_then(|stamp| stamp.reckon_ms(now)),
+            round_trip_ms: stamp.map_or(0, Stamp::round_trip_ms),
+            writes: dates.map(|date| WriteDate::wait(date, now)).collect(),
+        })
+    }
+
+    /// The next attempt goes without a rest, in which the stamp would grow old. Returns it,
+    /// with when it was asked for.
+    pub(super) fn take_stamp(&mut self, stamp_ms: u64) -> (u64, Time) {
         self.stale_stamps += u32::from(self.stamp_ms.is_some());
         (self.stamp_ms, self.held_until) = (Some(stamp_ms), self.sent_at);
+        (stamp_ms, self.sent_at)
     }
 
     /// Shortens a request that may have run, and so must keep its ID.
