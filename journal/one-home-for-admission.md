@@ -110,6 +110,6 @@ To compare the two, the transport was made slower than the test's factor of 1.7,
 The first row is worked out from the table above. No fault was planted in the product's code.
 
 Suppose that a product misses 98.5% on half of all seeds. The old test passed it half of the time, and the count of runs alone passes it 19% of the time. At seven seeds in ten, those are 30% and 1%.
-The new test is the more lenient only for a product that misses on under about a third of the seeds, as `0d5881fc` does.
+The new test is the more lenient only for a product that misses on under three seeds in ten, as `0d5881fc` does.
 
 A floor of 97.5% for every run was tried, and dropped. Seed 20 gives 97.73, so one run's luck would have decided again.
