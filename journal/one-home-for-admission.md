@@ -78,7 +78,7 @@ They are of the `dev` profile, which is optimised and keeps its assertions. A re
 
 The gain is probably from working the bounds out once. It is not even: `answer` rose by up to 3%, and `poll_transmit` by 2% in `call_cost`.
 
-## The query for wire version 10 stays, for now
+## The query for wire version 10
 
 `31c53e67` deleted the query, which only serves programs older than `0d5881fc`. We expected it to change only runs with dead servers, and of the 540 it changed 116 of the swarm and one burst.
 But a flood's callers also send it, to a server that has not yet answered them. Without those datagrams the run takes another course, and `refusing_a_flood_takes_little_from_its_neighbours` failed.
@@ -90,7 +90,7 @@ That test demands over 98.5% of each neighbour's calls in time, on seed 3. The w
 | without | 98.75 | 99.13 | 98.60 | **98.13** | 99.02 | 99.19 | 99.12 | 98.83 | 98.81 | 99.15 | 99.06 | 99.03 | 98.90 |
 
 So the deletion shows no harm. The product misses that figure on some seeds either way, and any change of behaviour can make seed 3 one of them.
-A failing test is not given another seed or limit, so the commit was reverted. The test was wrong to judge by one run, and was then replaced.
+A failing test is not given another seed or limit, so the commit was reverted. The test was wrong to judge by one run, so it was replaced, and the query was then deleted again.
 
 ### A test of twelve seeds
 

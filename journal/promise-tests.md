@@ -251,7 +251,7 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
 | No one machine's work grows with the fleet's calls. | `etcds_work_grows_with_time_and_not_with_calls`†; the stewards' is [measured](stewards.md) |
 | A data folder of format 11 opens whole, and its copies can be exported. | `a_cluster_of_format_11_*`, `a_crash_at_any_step_of_a_conversion_*`, `a_conversion_on_a_full_disk_*` |
 | Two hosts use the newest wire version that both speak, and skip frames that they do not know. | `a_pair_agrees_on_its_newest_common_version_*`‡, `rolling_forward_and_back_on_a_bad_wire_*`‡, `frames_and_fields_that_are_not_known_are_skipped`‡ |
-| Another wire version, or a disk format that cannot be read, gets a clear error. | `a_server_with_no_version_in_common_*`, `a_server_of_version_10_*`, `a_server_names_the_sender_and_both_versions_*`, `a_folder_of_another_format_is_an_error_and_is_left_alone`, `a_log_of_another_format_is_left_alone_*` |
+| Another wire version, or a disk format that cannot be read, gets a clear error. | `a_server_with_no_version_in_common_*`, `a_server_names_the_sender_and_both_versions_*`, `a_folder_of_another_format_is_an_error_and_is_left_alone`, `a_log_of_another_format_is_left_alone_*` |
 | A rolling restart fails no read. | `a_rolling_restart_under_load_fails_no_call`, `a_server_hands_over_the_lead_before_it_stops`, and for the calls that a server sends elsewhere, `crates/oncue/tests/hosts/drain.rs` |
 
 ## Names

@@ -1,9 +1,8 @@
 //! Hosts of different releases.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use aegis::aegis256::Aegis256;
 use futures_lite::future::block_on;
 use oncue::{Config, Host, Outcome, Secret, Silence};
 use oncue_proto::{Versions, WIRE_VERSION};
@@ -50,35 +49,6 @@ fn a_server_with_no_version_in_common_is_reported_as_that() {
         assert_eq!(Silence::of(server.address()), Silence::WireVersion(theirs));
         assert!(server.stats().wrong_version > 0 && server.stats().calls_answered == 0);
     }
-}
-
-/// As a server of version 10 does, it ignores other versions, and resets a session that it lacks.
-fn reset_one_session_in_version_10(socket: &UdpSocket, key: &[u8; 32]) {
-    let mut datagram = [0; 2000];
-    let mut read = || socket.recv_from(&mut datagram).map(|(_, from)| (datagram, from)).unwrap();
-    let is_stale = |(it, _): &([u8; 2000], _)| it[0] == 10 && it[28..40] != [0; 12];
-    let (query, from) = std::iter::repeat_with(&mut read).find(is_stale).unwrap();
-    let header = [&[10, 2, query[3], 1], &[0; 8][..], &query[12..24], &[0; 4], &[7; 16]].concat();
-    let nonce = [&[7; 16][..], &[0; 8], &[2], &[0; 7]].concat().try_into().unwrap();
-    let (mut reset, associated) = ([11], [&header[..], &[0; 18]].concat());
-    let tag = Aegis256::<16>::new(key, &nonce).encrypt_in_place(&mut reset, &associated);
-    socket.send_to(&[&header[..], &reset, &tag].concat(), from).unwrap();
-}
-
-#[test]
-fn a_server_of_version_10_is_reported_as_that() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "05".repeat(32)).unwrap();
-    let secret = Secret::follow(file.path()).unwrap();
-    let caller = start(Config { secret, ..config() }, [WIRE_VERSION; 2]);
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let address = socket.local_addr().unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| reset_one_session_in_version_10(&socket, &[5; 32]));
-        call_until_another_version_answers(&caller, address);
-    });
-    assert_eq!(Silence::of(address), Silence::WireVersion(10));
 }
 
 #[test]

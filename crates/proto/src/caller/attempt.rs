@@ -373,7 +373,7 @@ impl<T> Caller<T> {
         }
         let lost = session.lost();
         session.mtu.note_overdue(now, lost);
-        if session.owes_a_lone_datagram(now) {
+        if session.mtu.owes_probe(now) {
             self.sessions.ready.join(attempt.session);
         }
         attempt.rounds

@@ -19,7 +19,7 @@ use super::{Origin, Route};
 use crate::credit::Probation;
 use crate::support::{Rota, Seen, Timers, Window};
 use crate::tuning::{
-    GONE_AFTER, PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY, TEND_EVERY,
+    GONE_AFTER, PING_EVERY, RETRANSMISSION_MARGIN, ROUND_TRIP_SAMPLES, SPEAK_EVERY,
 };
 use crate::wire::{Header, Incarnation, Report, caller_incarnation};
 use crate::{Callees, Settings, Time};
@@ -62,8 +62,6 @@ pub(super) struct Session {
     pub(super) sending: VecDeque<u64>,
     pub(super) cancels: Vec<u64>,
     pub(super) owes_ping: bool,
-    pub(super) owes_version_query: bool,
-    next_version_query_at: Time,
     /// Whether it must tell its server that it is still there, if only by its floor.
     pub(super) owes_word: bool,
     /// Whether its timer is set for that.
@@ -149,23 +147,15 @@ impl Session {
         oldest(&self.attempts).min(oldest(&self.batches))
     }
 
-    /// Those go once it has nothing else to say.
-    pub(super) fn owes_a_lone_datagram(&self, now: Time) -> bool {
-        self.mtu.owes_probe(now) || self.owes_version_query
-    }
-
     /// The datagrams that are known to have been lost, either way, modulo 2³².
     pub(super) fn lost(&self) -> u32 {
         self.lost_on_the_way_out.wrapping_add(self.seen.lost())
     }
 
-    /// An attempt has stayed overdue. Its path may be small, or its server of an old release.
+    /// An attempt has stayed overdue. Its path may be small.
     pub(super) fn note_stall(&mut self, now: Time) {
         self.mtu.note_stall(now, self.heard_at);
         self.overdue_at = now;
-        if !self.route.has_answered() && now >= self.next_version_query_at {
-            (self.owes_version_query, self.next_version_query_at) = (true, now + TEND_EVERY);
-        }
     }
 
     pub(super) fn cancel(&mut self, attempt: u64) {
@@ -283,8 +273,6 @@ impl Sessions {
                 sending: VecDeque::new(),
                 cancels: Vec::new(),
                 owes_ping: false,
-                owes_version_query: false,
-                next_version_query_at: Time::ZERO,
                 owes_word: false,
                 has_long_attempts: false,
                 heard_at: Time::ZERO,

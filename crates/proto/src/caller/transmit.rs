@@ -6,9 +6,7 @@ use super::attempt::Attempt;
 use super::call::OpenCall;
 use super::{Call, Caller};
 use crate::credit::{Clearance, Message};
-use crate::wire::{
-    DATAGRAM_BYTES_DEFAULT, Frame, Header, Kind, LAST_SILENT_VERSION, Packer, short_micros,
-};
+use crate::wire::{DATAGRAM_BYTES_DEFAULT, Frame, Kind, Packer, short_micros};
 use crate::{Time, Transmit};
 
 impl<T> Caller<T> {
@@ -28,25 +26,8 @@ impl<T> Caller<T> {
                 self.pack_mtu_probe(now, session, transmit);
                 return true;
             }
-            if std::mem::take(&mut self.sessions[session].owes_version_query) {
-                self.pack_version_query(session, transmit);
-                return true;
-            }
         }
         false
-    }
-
-    /// It names an incarnation that no server has, so one that speaks its version sends a `Reset`.
-    #[cold]
-    fn pack_version_query(&mut self, key: usize, transmit: &mut Transmit) {
-        let session = &mut self.sessions[key];
-        let version = LAST_SILENT_VERSION;
-        let mut header = Header { version, is_short: false, server: 1, ..session.header };
-        let path = session.path;
-        let mut packer = Packer::new(transmit, &mut header, path, session.mtu.bytes());
-        packer.begin();
-        packer.finish();
-        session.header.number = header.number;
     }
 
     /// A probe has a send to itself. A virtual link may pass or drop a segmented send as a whole,
@@ -65,7 +46,7 @@ impl<T> Caller<T> {
             packer.pad();
         }
         packer.finish();
-        if session.owes_a_lone_datagram(now) {
+        if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
     }
@@ -198,7 +179,7 @@ impl<T> Caller<T> {
         if let Some(bytes) = self.unbooked_sent.add(transmit.wire_bytes()) {
             session.origin.link.uplink.note_sent(now, self.settings.transfer_time(bytes));
         }
-        if session.has_something_to_say() || session.owes_a_lone_datagram(now) {
+        if session.has_something_to_say() || session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
     }

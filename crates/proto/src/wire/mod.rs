@@ -21,7 +21,6 @@ pub use packer::{Transmit, split_frames};
 pub use pairs::{Callees, Mark, Marks, PairKeys};
 pub(crate) use pairs::{caller_incarnation, server_incarnation};
 pub use seal::{KEYS_MAX, Key, Keys, Rejection};
-pub(crate) use version::LAST_SILENT_VERSION;
 pub use version::{Versions, WIRE_VERSION, is_version_query};
 
 /// Machines leave room here for the tag that sealing adds.

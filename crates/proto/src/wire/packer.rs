@@ -176,11 +176,6 @@ impl<'a> Packer<'a> {
         length
     }
 
-    /// Begins a datagram, although no frame may follow.
-    pub(crate) fn begin(&mut self) {
-        self.make_room(1);
-    }
-
     /// Fills the open datagram with padding.
     pub(crate) fn pad(&mut self) {
         self.advance(self.limit - self.transmit.len).fill(0);

@@ -6,10 +6,6 @@ use super::{TRAILER_BYTES, header_bytes};
 /// The newest version that this release speaks.
 pub const WIRE_VERSION: u8 = 11;
 
-/// A host of this version ignores every other, where later ones answer with their own. It can be
-/// told from a host with another secret only by a [query](is_version_query) in its version.
-pub(crate) const LAST_SILENT_VERSION: u8 = 10;
-
 /// The versions that a host speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
@@ -38,8 +34,8 @@ impl Versions {
     }
 }
 
-/// Whether `datagram` has no frames. Such a one only asks whether its receiver has the version that
-/// it names, so it says nothing of its sender's.
+/// Whether `datagram` has no frames. Release `0d5881fc` sends such a one to a silent server, to ask
+/// whether it is of version 10. It says nothing of its sender's version, so it is not reported.
 pub fn is_version_query(datagram: &[u8]) -> bool {
     datagram.len() == LONG_HEADER_BYTES + TRAILER_BYTES
         && header_bytes(datagram) == LONG_HEADER_BYTES

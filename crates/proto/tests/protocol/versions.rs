@@ -112,14 +112,18 @@ fn frames_and_fields_that_are_not_known_are_skipped() {
 }
 
 #[test]
-fn only_a_server_that_has_never_answered_is_asked_whether_it_is_of_version_10() {
-    for (is_warm, expected) in [(false, &[10][..]), (true, &[])] {
+fn the_last_releases_query_for_version_10_gets_no_answer() {
+    fn as_query(datagram: &mut Vec<u8>) {
+        datagram[0] = 10;
+        datagram.drain(header_bytes(datagram)..datagram.len() - 16);
+        assert!(is_version_query(datagram));
+    }
+    let with_frames: fn(&mut Vec<u8>) = |datagram| datagram[0] = 10;
+    for (tamper, is_answered) in [(with_frames, true), (as_query, false)] {
         let mut world = World::new(1, Settings::default(), 1);
-        is_warm.then(|| world.warm_up());
-        (world.is_down, world.recording) = (true, Some(Vec::new()));
+        (world.clients[0].tamper, world.recording) = (tamper, Some(Vec::new()));
         world.call(0, READ, (8, 8));
         world.assert_drains();
-        let queries = world.recording.iter().flatten().filter(|it| is_version_query(it));
-        assert_eq!(Vec::from_iter(queries.map(|datagram| datagram[0])), expected);
+        assert_eq!(world.recording.iter().flatten().any(|it| it[1] == 2), is_answered);
     }
 }
