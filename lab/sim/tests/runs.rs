@@ -233,7 +233,7 @@ fn refusing_a_flood_takes_little_from_its_neighbours() {
     }));
     let mean = worst_shares.iter().sum::<f64>() / worst_shares.len() as f64;
     let misses = worst_shares.iter().filter(|&&it| it <= 0.985).count();
-    assert!(mean > 0.986 && misses <= 4, "{worst_shares:?}");
+    assert!(mean > 0.986 && misses <= 3, "{worst_shares:?}");
 }
 
 #[test]
