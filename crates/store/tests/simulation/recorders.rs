@@ -131,7 +131,7 @@ impl Outsider {
     }
 
     /// Reboots it on a folder, and a map, from any earlier time.
-    fn put_back(&mut self, random: &mut StdRng) {
+    pub(crate) fn put_back(&mut self, random: &mut StdRng) {
         self.folder = self.copies.choose(random).unwrap().clone();
         if random.random() {
             (self.folder.steward, self.folder.epochs) = Default::default();

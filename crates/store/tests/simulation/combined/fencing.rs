@@ -84,20 +84,29 @@ fn overrule(run: &mut Run, random: &mut StdRng) -> u64 {
     }
     world.run_ms(random.random_range(1..3_000));
 
+    // Otherwise the first that is handed the epoch tells the pair, and no later fault matters.
+    if random.random_bool(0.8) {
+        let outsiders = &mut world.recorders.as_mut().unwrap().outsiders;
+        outsiders.iter_mut().for_each(|it| it.cut_from.extend(&others));
+    }
     let epoch = fence(world, (chosen, newcomer), random);
     for _ in 0..100 {
         for &index in &others {
             let serves = world.status(index).is_some_and(|it| it.ready && it.epoch < epoch);
             assert!(!serves, "{index} serves although it is overruled");
         }
-        strike_outside(world, random);
+        strike_outside_at_times(world, random);
+        let outsider = world.recorders.as_mut().unwrap().outsiders.choose_mut(random).unwrap();
+        if random.random_bool(0.3) && others.iter().all(|it| outsider.cut_from.contains(it)) {
+            outsider.put_back(random);
+            outsider.cut_from = [chosen].into();
+        }
         if let Some(&index) = others.choose(random).filter(|_| random.random_bool(0.03))
             && world.status(index).is_some()
         {
             world.kill(index);
             world.start(index);
         }
-        world.run_ms(100);
     }
     10
 }
@@ -149,11 +158,7 @@ fn hand_out(world: &mut World, epoch: Epoch, random: &mut StdRng) -> bool {
 
 fn strike_outside_at_times(world: &mut World, random: &mut StdRng) {
     if random.random_bool(0.1) {
-        strike_outside(world, random);
+        with_recorders(world, |recorders, world| recorders.strike(world, false, random));
     }
     world.run_ms(100);
-}
-
-fn strike_outside(world: &mut World, random: &mut StdRng) {
-    with_recorders(world, |recorders, world| recorders.strike(world, false, random));
 }
