@@ -1,6 +1,7 @@
 //! What each of a caller's frames does.
 
 use super::Server;
+use super::outbox::Urgency;
 use super::reads::Read;
 use super::request::{Answered, Request, Stage};
 use super::session::Lookup;
@@ -22,8 +23,8 @@ impl Server {
             }
             return None;
         }
-        let (from, replies) = ((&header, arrival), &self.replies);
-        let session = match self.sessions.look_up(now, from, lanes, replies, &mut self.random) {
+        let (from, sends) = ((&header, arrival), (&self.replies, &mut self.outbox));
+        let session = match self.sessions.look_up(now, from, lanes, sends, &mut self.random) {
             Lookup::Found(session) => session,
             Lookup::Replayed => {
                 self.counters.replayed += 1;
@@ -58,7 +59,7 @@ impl Server {
                     self.pong(now, session, sent_at);
                     if header.server == 0 {
                         // A write waits for this answer.
-                        self.sessions.ready.join(session);
+                        self.outbox.send(session, Urgency::Now);
                     }
                 }
                 Frame::MaxDatagram { bytes } => {
@@ -77,7 +78,7 @@ impl Server {
                 }
                 Frame::MtuProbe { round } => {
                     self.sessions[session].mtu.note_probe(round, datagram.len());
-                    self.answer_in_spare_time(now, session);
+                    self.outbox.send(session, Urgency::InSpareTime(now));
                 }
                 _ => _ = self.on_request_frame(now, arrival, session, frame, bytes),
             }
@@ -124,11 +125,11 @@ impl Server {
             }
             (Frame::Grant { limit, .. }, Stage::Answered(answered)) => {
                 answered.outbound.grant(limit);
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             (Frame::Resend { start, end, .. }, Stage::Answered(answered)) => {
                 answered.outbound.resend(start..end);
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             // Under heavy loss the record stays, since the watermark might pass a lost attempt.
             (Frame::Cancel { .. }, _) if self.sessions[session].gaps.are_many() => {
@@ -170,7 +171,7 @@ impl Server {
             match self.sessions[session].requests.get(announce.attempt) {
                 Some(key) => self.on_probe(now, arrival.at, key),
                 None if announce.attempt < self.sessions[session].floor => {}
-                None if self.remind_of_follower(session, announce.attempt) => {}
+                None if self.remind_of_tail(session, announce.attempt) => {}
                 None if announce.kind != Kind::Write => {
                     self.on_probe_of_read((now, arrival.at), session, announce)
                 }
@@ -193,8 +194,8 @@ impl Server {
         bytes: &[u8],
     ) -> bool {
         let (mut announce, mut announced_at) = (*new, at);
-        let age = self.take_recalled(at, session, new).filter(|_| self.is_batched(new));
-        // A follower is dated from when it first came. Its deadline and the echo of its caller's
+        let age = self.take_granted_tail(at, session, new).filter(|_| self.is_batched(new));
+        // A tail's call is dated from when it first came. Its deadline and the echo of its caller's
         // clock stay as they are. An empty request would be admitted by that earlier time.
         if let Some(age) = age.filter(|_| new.size > 0) {
             announce.sent_at = new.sent_at.wrapping_sub((Time::ZERO + age).stamp());
@@ -206,7 +207,7 @@ impl Server {
             && self.denial(session, target).is_none()
         {
             let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
-            if self.follow(now, &read) || self.open_read((now, at), read, bytes) {
+            if self.join_tail(now, &read) || self.open_read((now, at), read, bytes) {
                 return true;
             }
         }
@@ -245,16 +246,16 @@ impl Server {
             Stage::Arriving(arriving) => {
                 arriving.inbound.ask_again();
                 if arriving.inbound.holds_credit() {
-                    self.send(key);
+                    self.send(key, Urgency::Now);
                 } else {
                     self.pong(now, session, announce.sent_at);
-                    self.rejoin_line(now, key);
+                    self.requeue(now, key);
                 }
             }
             Stage::Answered(answered) => {
                 answered.owes_reply = true;
                 answered.outbound.resend(0..u32::MAX);
-                self.send(key);
+                self.send(key, Urgency::Now);
             }
             Stage::Running { .. } | Stage::Refused(_) => self.tell(now, key),
         }
@@ -281,11 +282,6 @@ impl Server {
     /// A pong lets its caller send more, so a lane that is behind sends none.
     pub(super) fn pong(&mut self, now: Time, session: usize, echo: u16) {
         self.sessions[session].owes_pong = Some(echo);
-        self.answer_in_spare_time(now, session);
-    }
-
-    pub(super) fn answer_in_spare_time(&mut self, now: Time, session: usize) {
-        self.sessions.unhurried.join(session);
-        self.spare_time_at = now;
+        self.outbox.send(session, Urgency::InSpareTime(now));
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state: what a shard's log amounts to.
 
 mod authors;
+mod changes;
 mod claims;
 mod edits;
 mod eviction;
@@ -8,6 +9,7 @@ mod flush;
 mod growth;
 mod offers;
 mod operations;
+mod replay;
 mod results;
 mod scan;
 mod snapshot;
@@ -18,11 +20,14 @@ use std::sync::Arc;
 
 use authors::Authors;
 pub(crate) use authors::is_name_of;
+pub(crate) use changes::{Changes, OVERTAKEN_REPLY};
 use claims::Claims;
 pub(crate) use eviction::Eviction;
 use flush::FlushDoubt;
 pub(crate) use offers::Wants;
 use raft::eraftpb::Entry;
+pub(crate) use replay::Replay;
+pub use replay::Unsure;
 use results::{Record, Results};
 pub use scan::{ScanCursor, ScanPart};
 use serde::{Deserialize, Serialize};
@@ -30,6 +35,7 @@ pub(crate) use snapshot::Chunks;
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;
+use crate::dates::Dates;
 use crate::history::{History, Holds, Seen, hash_after};
 use crate::replica::{Admissions, Admitted, ENTRIES_APART, Seated};
 use crate::table::{Age, FIRST_CAS, Hits, Item, NEVER_MS};
@@ -58,6 +64,9 @@ pub(crate) struct Command {
     /// How far request time is behind log time.
     #[serde(default)]
     pub(crate) skipped_ms: u64,
+    /// When its writes began. It is left out before format 13, and so must stay last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) dates: Option<Dates>,
 }
 
 impl Command {
@@ -137,6 +146,9 @@ pub(crate) struct Summary {
     /// How many keys have been evicted.
     #[serde(default)]
     pub(crate) evictions: u64,
+    /// The last version that a flush has left in doubt, or 0; see `flush`.
+    #[serde(default)]
+    pub(crate) doubtful_cas_max: u64,
 }
 
 impl Summary {
@@ -159,6 +171,7 @@ pub(crate) struct State {
     pub(crate) table: Table,
     pub(crate) authors: Authors,
     claims: Claims,
+    pub(crate) changes: Changes,
 }
 
 /// A shard as of one position in its log. It never changes, and any thread may read it.
@@ -170,6 +183,7 @@ pub struct View {
     time_ms: u64,
     flush_ms: u64,
     flush_doubt: FlushDoubt,
+    doubtful_cas_max: u64,
     /// When it was made, by its replica's clock. `None` if nothing in it ever goes.
     made_at: Option<Time>,
     /// The log time then. After an outage or a slow commit, that is well past `time_ms`.
@@ -184,18 +198,24 @@ pub struct View {
 }
 
 impl View {
-    /// Looks up a key, with no lock and no allocation.
+    /// Looks up a key, with no lock and no allocation. Neither a value nor a miss may be told to a
+    /// reader if the key [is overdue](Self::is_overdue).
     pub fn get(&self, key: &[u8]) -> Option<ItemRef<'_>> {
         self.read(key).map(Item::as_ref)
     }
 
     #[inline]
     fn read(&self, key: &[u8]) -> Option<&Item> {
-        let item = self.table.get(key, self.time_ms)?;
+        let item = self.table.get(key, self.time_ms).filter(|item| !self.is_doubtful(item))?;
         if let Some(hits) = self.hits.as_ref().filter(|_| item.warm(self.age)) {
             hits.add(&self.table, key);
         }
         Some(item)
+    }
+
+    #[inline]
+    fn is_doubtful(&self, item: &Item) -> bool {
+        item.header().cas <= self.doubtful_cas_max
     }
 
     /// Makes the look-ups of these keys that follow cheaper.
@@ -220,17 +240,27 @@ impl View {
         self.made_ms + age.as_millis() as u64
     }
 
-    /// Whether `key` would have gone by now if the log had moved on. It cannot say that the
-    /// key is gone either, since only the log decides that.
+    /// Whether `key` would have gone by now if the log had moved on, or may have been due to go in
+    /// a flush that spared it. It cannot say that the key is gone either, so its read must fail.
     #[inline]
     pub fn is_overdue(&self, key: &[u8], now: impl FnOnce() -> Time) -> bool {
+        let has =
+            |test: &dyn Fn(&Item) -> bool| self.table.get(key, self.time_ms).is_some_and(test);
+        if self.doubtful_cas_max > 0 && has(&|item| self.is_doubtful(item)) {
+            return true;
+        }
         if self.made_at.is_none() {
             return false;
         }
         let due_by_ms = self.log_time_ms(now()).saturating_sub(LATENESS_MAX_MS);
-        let is_due =
-            |item: &Item| self.flush_doubt.end_ms(self.flush_ms, &item.header()) <= due_by_ms;
-        due_by_ms > self.time_ms && self.table.get(key, self.time_ms).is_some_and(is_due)
+        due_by_ms > self.time_ms
+            && has(&|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
+    }
+
+    /// Whether a delayed flush is still to come, for a simulation's checks.
+    #[doc(hidden)]
+    pub fn awaits_flush(&self) -> bool {
+        self.flush_ms != NEVER_MS
     }
 
     /// Whether `key`'s own time is up `at` that moment, though it may be read a little longer.
@@ -299,9 +329,10 @@ impl State {
             skipped_ms: 0,
             age: 0,
             evictions: 0,
+            doubtful_cas_max: 0,
         };
-        let (results, authors, claims) = Default::default();
-        Self { summary, results, table, authors, claims }
+        let (results, authors, claims, changes) = Default::default();
+        Self { summary, results, table, authors, claims, changes }
     }
 
     pub(crate) fn view(
@@ -312,7 +343,7 @@ impl State {
     ) -> View {
         let (table, time_ms) = (self.table.clone(), self.summary.time_ms);
         let history = self.summary.history.clone();
-        let Summary { flush_ms, flush_doubt, .. } = self.summary;
+        let Summary { flush_ms, flush_doubt, doubtful_cas_max, .. } = self.summary;
         let (made_at, made_ms) = (self.next_due_ms().map(|_| now), time_ms + lateness_ms);
         View {
             table,
@@ -321,6 +352,7 @@ impl State {
             time_ms,
             flush_ms,
             flush_doubt,
+            doubtful_cas_max,
             made_at,
             made_ms,
             epoch,
@@ -353,7 +385,10 @@ impl State {
         self.summary.hash = hash_after(self.summary.hash, entry);
         let opens_span = command.as_ref().is_none_or(|it| matches!(it.action, Action::Open { .. }));
         self.summary.history.push(entry.index, self.summary.hash, opens_span);
-        let Command { time_ms, action, skipped_ms } = command?;
+        let Some(Command { time_ms, action, skipped_ms, dates }) = command else {
+            self.changes.note_new_term(self.summary.time_ms);
+            return None;
+        };
         let request_time_ms =
             self.summary.request_time_ms().max(time_ms.saturating_sub(skipped_ms));
         self.summary.time_ms = self.summary.time_ms.max(time_ms);
@@ -383,8 +418,8 @@ impl State {
                 self.summary.history.pin(entry.index.saturating_sub(ENTRIES_APART));
             }
             Action::Write(request) => {
-                let result =
-                    self.settled(&request).unwrap_or_else(|| Ok(self.run_request(&request)));
+                let settled = self.settled(&request);
+                let result = settled.unwrap_or_else(|| Ok(self.run_request(&request, dates)));
                 return Some(Applied {
                     client: request.client,
                     sequence: request.sequence,
@@ -406,9 +441,12 @@ impl State {
         }
     }
 
-    fn run_request(&mut self, request: &WriteRequest) -> Vec<Reply> {
+    fn run_request(&mut self, request: &WriteRequest, dates: Option<Dates>) -> Vec<Reply> {
         let cas_before = self.summary.last_cas;
-        let replies: Vec<Reply> = request.writes.iter().map(|write| self.run(write)).collect();
+        let (mut changes, time_ms) = (std::mem::take(&mut self.changes), self.summary.time_ms);
+        let replies =
+            changes.run_unless_overtaken((request, dates.as_ref()), time_ms, |it| self.run(it));
+        self.changes = changes;
         let &WriteRequest { client, sequence, expires_ms, .. } = request;
         if self.summary.last_cas != cas_before {
             self.authors.note(client, self.summary.time_ms);

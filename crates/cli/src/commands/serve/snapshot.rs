@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use oncue_cache::{ReplicaStatus, ScrubStats};
+use oncue_cache::{DiskStats, ReplicaStatus, ScrubStats};
+use oncue_fleet::MapSource;
 use oncue_operate::Report;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +23,30 @@ pub(crate) struct Snapshot {
     #[serde(default)]
     pub(crate) scrub: ScrubStats,
     #[serde(default)]
+    pub(crate) disk: DiskStats,
+    #[serde(default)]
     pub(crate) memory_limit_bytes: u64,
     #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
+    #[serde(default)]
+    pub(crate) map: MapState,
+}
+
+/// How a server stands with the shard map.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MapState {
+    pub(crate) cluster: String,
+    pub(crate) version: u64,
+    pub(crate) is_in_etcd: bool,
+    pub(crate) is_current: bool,
+}
+
+impl MapState {
+    fn of(source: &MapSource) -> Self {
+        let (map, is_current) = (source.latest(), source.is_current());
+        let (cluster, is_in_etcd) = (map.cluster.clone(), map.etcd.is_some());
+        Self { cluster, version: map.version, is_in_etcd, is_current }
+    }
 }
 
 impl Running {
@@ -37,8 +59,10 @@ impl Running {
             turned_away: turned_away.map(|(bound, count)| (bound.into(), count)).collect(),
             engine_waits: self.server.engine_waits(),
             scrub: self.server.scrub_stats(),
+            disk: self.server.disk_stats(),
             memory_limit_bytes: self.memory_limit_bytes,
             replicas: self.server.status(),
+            map: MapState::of(&self.source),
         }
     }
 }
