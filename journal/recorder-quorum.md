@@ -42,6 +42,7 @@ The rules were first argued, and then built while another model put them in `lab
 - **No record has been unsaved for 10 s.** That clock began again at each restart. The rule now asks for something that is on the disk, and is from this life of the process.
 - **An answer from a replica that is not ready is as good as a record.** It reported no entry. One that lacks only its warrant now does.
 - **Four servers are four that take shards.** An operator who adds a fourth because one of three has died would have stopped every shard. So a server counts only once it is filled, it stays `filling` while another is silent, and a recorder is refused then.
+- **200 ms are enough for a recorder's call.** One that was 110 ms away gave no warrant for 30 shards, and nothing said so until a server died. These calls now have 750 ms, and a round of questions no longer waits for the last.
 
 ## What was weighed and left
 
@@ -54,9 +55,19 @@ Little could be deleted. Three servers, and a cluster that is not yet upgraded, 
 
 ## What stays
 
-A pair goes by its own map, so one that has fewer than four active servers, or format 12, keeps the old rules. A pair that is cut off together with its recorders serves on if those are drained to get past `trust`. So may one whose recorder and trusted replica have both lost their disks.
+A pair goes by its own map, so one that has fewer than four active servers, or format 12, keeps the old rules. A pair that is cut off together with its recorders serves on if those are drained, replaced or given stand-ins to get past `trust`. A model that tested this on real processes lost writes by following the manual, which advised stand-ins. The manual and the command now say to make sure that those machines are off. So may one whose recorder and trusted replica have both lost their disks.
 
 ## Tests
 
 `any_mix_beside_recorders_stops_an_overruled_pair_and_no_sound_one` runs the combined search beside eight outsiders that use the product's `Vouching`. Their maps differ on the recorders and on the upgrade, and they lose racks, disks and links. Each seed ends by overruling a pair, or by killing a replica and a rack.
-SEARCH_RESULTS
+
+Its first version was clean for 4,000 seeds, and also passed with a recorder that was always sure: some other recorder had told the pair by then. Now the pair is mostly cut off while `trust` runs, and first reaches recorders that have gone back.
+
+| the search, with | seeds that fail |
+|---|---|
+| the rules as built | none of 4,400 |
+| a recorder that is always sure | 66 of 400 |
+| no epoch handed out (first version) | 135 of 400 |
+| the newcomer of a move not told | 1 of 400 |
+
+Its rounds, its choice of recorders and its `trust` are the simulation's own, and its recorders hold no shard. It does not check how far the record lags. The model and real processes cover those.

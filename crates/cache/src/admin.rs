@@ -19,8 +19,8 @@ use crate::wire::{
 };
 use crate::{ServerEntry, ShardMap};
 
-/// What keeps a replica from reads or writes, for programs. It is sent to operators, so add variants
-/// at the end.
+/// What keeps a replica from reads or writes, for programs. It is sent to operators, so add
+/// variants at the end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum ReplicaState {

@@ -281,8 +281,9 @@ impl Choice {
         })
     }
 
-    /// Two replicas with whole logs leave no pair elsewhere, unless one is a copy of a disk.
-    fn may_overrule_a_pair(&self) -> bool {
+    /// Whether two other replicas may still run. Two with whole logs that have answered leave no
+    /// pair elsewhere, unless one is a copy of a disk.
+    pub fn may_overrule_a_pair(&self) -> bool {
         let is_whole = |it: &&ReplicaStatus| it.disk == Disk::Whole && it.log_end.1 > 0;
         self.others.iter().chain([&self.replica]).filter(is_whole).count() < 2
     }

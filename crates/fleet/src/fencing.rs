@@ -1,7 +1,7 @@
 //! Making sure that a pair which is frozen or cut off has stopped, before it is overruled.
 //!
-//! Such a pair serves on the word of its third replica, of recorders, or in a small cluster of etcd.
-//! So all of those must know of the new epoch, and the last word that they gave must have run out.
+//! Such a pair serves on the word of its third replica, of recorders, or in a small cluster of
+//! etcd. So all of those must know of the new epoch, and their last word must have run out.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Latest, Time};
 
-/// Two rounds may be lost in this time.
+/// A round may be lost in this time.
 const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
 /// The longest that a host may rest between two saves of its records.
 pub const RECORDS_REST_MAX: Duration = Duration::from_secs(7);
@@ -58,7 +58,7 @@ pub struct Vouching {
     /// What the next save will hold.
     ready: RecordsSave,
     saved: RecordsSave,
-    /// The shards on which it has caught up since it started, each with the epoch that it then knew.
+    /// The shards on which it has caught up since it started, with the epoch that it then knew.
     sure_of: BTreeMap<u64, Epoch>,
     /// While it catches up on a shard, the servers that have known no later epoch than this.
     agreeing: BTreeMap<u64, (Epoch, BTreeSet<u32>)>,

@@ -11,8 +11,9 @@ use oncue::Failure;
 use oncue_store::{Checkpoint, Epoch, Latest, Problem, Status, Withheld};
 
 use super::inbox::Input;
-use super::recorder::record_of;
+use super::records::Records;
 use super::shared::Shared;
+use super::status;
 use crate::admin::{Exchange, Exchanged, ShardRecord, Vouched};
 
 /// What a server that starts says of the shards that it holds.
@@ -50,7 +51,19 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     })
 }
 
-/// The same for a server that asks for warrants.
+/// All that this server tells of a shard, of which its map or its replica knows the `latest`.
+pub(super) fn record_of(
+    shared: &Shared,
+    records: &Records,
+    (id, latest): (u64, Latest),
+) -> (u64, ShardRecord) {
+    let latest = shared.vouching.lock().latest(id, latest);
+    // A newcomer becomes a member before the map says so.
+    let is_member = shared.slots.held(id).is_some_and(|slot| status::is_member(&slot));
+    (id, records.of_shard(id, latest, is_member))
+}
+
+/// Does what [`answer`] does, for a server that asks for warrants.
 pub(super) fn vouch(
     shared: &Shared,
     (asker, shards): (u32, Vec<(u64, ShardRecord)>),
@@ -92,8 +105,8 @@ pub(super) fn take(shared: &Shared, news: &[(u64, ShardRecord)]) -> Result<(), F
     check(shared, news, false).map(drop)
 }
 
-/// Returns the last entry of each replica that is ready but for a warrant, and whose log continues the record. Such a
-/// replica is not disturbed. The engine is told of any other record, and judges it.
+/// Returns the last entry of each replica that is ready, or lacks only a warrant, and whose log
+/// continues the record. Such a replica is not disturbed. The engine judges any other record.
 fn check(
     shared: &Shared,
     theirs: &[(u64, ShardRecord)],

@@ -1,11 +1,17 @@
 //! Who gives this server warrants. It finds out before it needs one, if another is to be stopped.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
+
+use oncue_store::Withheld;
 
 use crate::admin::Warrantor;
 
 /// Outlasts the pause between two looks at whether to ask etcd.
 const INQUIRY_TIME: Duration = Duration::from_millis(500);
+
+/// By name, the recorders that have given no warrant, with the reason of each that has answered.
+pub(super) type Refusals = BTreeMap<String, Option<Withheld>>;
 
 #[derive(Default)]
 pub(super) struct Inquiry {

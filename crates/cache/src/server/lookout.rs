@@ -5,11 +5,10 @@
 //! [warrant](oncue_store::WarrantNeed) to go on. In a cluster that has no [quorum of
 //! recorders](ShardMap::has_recorder_quorum), so does a map that was just read from etcd.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_lite::future::block_on;
+use futures_lite::future::{block_on, poll_once};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use oncue::{Client, Failure};
@@ -17,6 +16,7 @@ use oncue_store::{Time, Withheld};
 
 use super::exchange;
 use super::inbox::Input;
+use super::inquiry::Refusals;
 use super::recorder::{CALL_TIME, ROUND, rest};
 use super::shared::Shared;
 use super::slot::Slot;
@@ -25,9 +25,10 @@ use crate::{ServerEntry, ShardMap};
 
 /// A replica that wakes waits only 300 ms for an answer.
 const PAUSE: Duration = Duration::from_millis(80);
-
-/// By name, the recorders that have given no warrant, with the reason of each that has answered.
-pub(super) type Refusals = BTreeMap<String, Option<Withheld>>;
+/// Between two looks for answers.
+const ANSWER_PAUSE: Duration = Duration::from_millis(10);
+/// Between two rounds of questions for a warrant.
+const RETRY_TIME: Duration = Duration::from_millis(200);
 
 /// One shard's part in one round of questions.
 struct Tally {
@@ -36,16 +37,23 @@ struct Tally {
     lacking: usize,
 }
 
-/// Blocks until the server stops.
+/// Blocks until the server stops. No round of questions waits for another.
 pub(super) fn keep_asking(shared: &Shared, client: &Client) {
     let (client, mut asked_at) = (&client.with_timeout(CALL_TIME), Time::ZERO);
+    let mut rounds = FuturesUnordered::new();
     while !shared.is_stopping() {
-        rest(shared, Instant::now() + PAUSE);
+        let until = Instant::now() + PAUSE;
+        while !rounds.is_empty() && Instant::now() < until && !shared.is_stopping() {
+            if block_on(poll_once(rounds.next())).is_none() {
+                rest(shared, Instant::now() + ANSWER_PAUSE);
+            }
+        }
+        rest(shared, until);
         let now = crate::now();
         let is_inquiry = shared.inquiry.lock().begin().is_some();
         let wants_warrant = |slot: &Slot| is_inquiry || wants_warrant(slot);
         let is_due = |slot: &Arc<Slot>| {
-            wants_warrant(slot) && now >= asked_at + CALL_TIME
+            wants_warrant(slot) && now >= asked_at + RETRY_TIME
                 || lacks_a_replica(slot) && now >= asked_at + ROUND
         };
         if !shared.held_slots().any(|slot| is_due(&slot)) {
@@ -53,12 +61,13 @@ pub(super) fn keep_asking(shared: &Shared, client: &Client) {
         }
         asked_at = now;
         let slots = shared.held_slots().filter(|slot| wants_warrant(slot) || lacks_a_replica(slot));
-        block_on(ask_all(shared, client, &Vec::from_iter(slots)));
+        rounds.push(ask_all(shared, client, slots.collect()));
     }
 }
 
 /// A warrant counts from before the first question, and is given as soon as enough have answered.
-async fn ask_all(shared: &Shared, client: &Client, slots: &[Arc<Slot>]) {
+async fn ask_all(shared: &Shared, client: &Client, slots: Vec<Arc<Slot>>) {
+    let slots = &slots[..];
     let (asked_at, inquired_at) = (crate::now(), shared.inquiry.lock().begin());
     let map = &*shared.map.load_full();
     let warrantors = map.warrantors();

@@ -16,15 +16,18 @@ use oncue::Client;
 use oncue_store::{Epoch, HandedEpochs, Latest, RECORDS_REST_MAX, Withheld};
 
 use super::disk::Disk;
+use super::exchange::record_of;
 use super::records::Records;
 use super::shared::Shared;
-use super::status;
 use crate::admin::{self, Exchange, Exchanged, ShardRecord};
 use crate::{ServerEntry, ShardMap};
 
 /// A pair that has gone back stops within two seconds, even if one call to it is lost.
 pub(super) const ROUND: Duration = Duration::from_millis(800);
-pub(super) const CALL_TIME: Duration = Duration::from_millis(200);
+/// A call for many shards takes several round trips, and a recorder may be in another region.
+pub(super) const CALL_TIME: Duration = Duration::from_millis(750);
+/// The next round waits for these calls.
+const CATCH_UP_TIME: Duration = Duration::from_millis(200);
 /// The files are written whole, so large ones are written less often than once a round.
 const SAVED_BYTES_PER_SECOND: f64 = 512e3;
 /// The most shards on which it catches up with the other recorders in one round.
@@ -109,18 +112,6 @@ fn compare_with_map(shared: &Shared, handed: &HandedEpochs) {
     shared.map_has_handed_epochs.store(handed.iter().all(is_in_map), Ordering::Release);
 }
 
-/// All that this server tells of a shard, of which its map or its replica knows the `latest`.
-pub(super) fn record_of(
-    shared: &Shared,
-    records: &Records,
-    (id, latest): (u64, Latest),
-) -> (u64, ShardRecord) {
-    let latest = shared.vouching.lock().latest(id, latest);
-    // A newcomer becomes a member before the map says so.
-    let is_member = shared.slots.held(id).is_some_and(|slot| status::is_member(&slot));
-    (id, records.of_shard(id, latest, is_member))
-}
-
 /// Whether an answer has no later epoch or roster of a shard than the question had. No map names
 /// the first epoch of an imported shard.
 fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
@@ -163,6 +154,7 @@ fn catch_up_with_recorders(
     let asked = &Vec::from_iter(unsure.take(CATCH_UPS_MAX));
     let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
     let others = recorders.filter(|it| it.name != shared.name && !asked.is_empty());
+    let client = &client.with_timeout(CATCH_UP_TIME);
     // It wants no warrant, so it names no server as the asker.
     let calls = others.map(|it| admin::ask_for_warrants(client, (&shared.cluster, it), 0, asked));
     for answer in block_on(join_all(calls)).into_iter().filter_map(|it| it.into_result().ok()) {

@@ -197,8 +197,9 @@ fn explain_lack_of_warrant(shared: &Shared, slot: &Slot, unheard: &str) -> Strin
     });
     format!(
         "it has no warrant, since {unheard} is silent or does not save, and too few recorders say \
-         that the shard has not gone on without it{}; bring those back, or run `oncue cluster drain NAME \
-         --no-wait --map FILE` for each server that is dead for good",
+         that the shard has not gone on without it{}; bring those back, or if {unheard} is dead \
+         for good, start a stand-in or run `oncue cluster replace`. To go on at once without a \
+         recorder's guard, run `oncue cluster drain RECORDER --no-wait --map FILE`",
         String::from_iter(reasons)
     )
 }

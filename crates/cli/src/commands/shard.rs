@@ -291,6 +291,13 @@ fn trust(source: &MapSource, client: &Client, choice: epochs::Choice, force: boo
         }
         false => loss,
     };
+    let loss = match choice.may_overrule_a_pair() && !choice.replica.is_volatile {
+        true => format!(
+            "{loss}. Make sure that every server which was drained, replaced or given a stand-in is \
+             off: those that are only cut off can go on acknowledging writes, which are then lost"
+        ),
+        false => loss,
+    };
     ensure!(force, "{loss}. Nothing was changed; add --force to accept that");
     let done = format!("{cache}/{shard} goes on from the replica on {server}");
     let map = source.latest();

@@ -120,7 +120,7 @@ fn pairs_left<'a>(map: &'a ShardMap, survey: &Survey, name: &str) -> Vec<Pair<'a
     shards_of(map, name).filter(|&shard| !is_new(map, survey, shard)).filter_map(pair).collect()
 }
 
-/// The shard's id and roster, and its servers, if it is durable, and only two of three are ready and stay.
+/// The shard's id, roster and servers, if it is durable, and only two of three are ready and stay.
 fn durable_pair<'a>(
     map: &'a ShardMap,
     survey: &Survey,

@@ -1,6 +1,6 @@
 //! Who can tell a pair that it has not been overruled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,6 +40,30 @@ pub(super) fn has_every_epoch(map: &ShardMap, survey: &Survey) -> bool {
 pub fn awaited_by_a_fourth<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&'a ServerEntry> {
     let mut active = map.servers.iter().filter(|it| it.state == ServerState::Active);
     map.is_one_short_of_quorum().then(|| active.find(|it| !survey.hears(&it.name)))?
+}
+
+/// A line for the operator, if too few recorders answer for some shards to outlive a replica.
+pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<String> {
+    let warrantors = map.has_recorder_quorum().then(|| map.warrantors())?;
+    let (mut count, mut missed) = (0, BTreeSet::new());
+    for cache in map.caches.iter().filter(|it| !it.is_volatile()) {
+        for shard in 0..cache.shards.len() {
+            let (recorders, quorum) = warrantors(&map.roster(cache, shard));
+            let names = recorders.iter().map(|it| it.name.as_str());
+            let (heard, silent): (Vec<_>, Vec<_>) = names.partition(|it| survey.hears(it));
+            if heard.len() < quorum {
+                count += 1;
+                missed.extend(silent);
+            }
+        }
+    }
+    (count > 0).then(|| {
+        format!(
+            "shards that stop if they lack a replica, since their recorders do not answer: \
+             {count}; start or drain {}",
+            Vec::from_iter(missed).join(", ")
+        )
+    })
 }
 
 /// A line for each pair of which one gets a warrant neither from etcd, nor from enough recorders

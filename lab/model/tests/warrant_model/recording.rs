@@ -1,8 +1,8 @@
 //! For how long a pair can serve before a write is on a third disk, whatever else stalls.
 //!
 //! It follows one write. Its age counts only while the pair serves, so the bound is on how much
-//! service two bad disks can undo. A recovery election hears all but `spare` recorders, so the write
-//! is safe once it is with the third replica, or with one recorder more than that.
+//! service two bad disks can undo. A recovery election hears all but `spare` recorders, so the
+//! write is safe once it is with the third replica, or with one recorder more than that.
 
 use stateright::{Model, Property};
 

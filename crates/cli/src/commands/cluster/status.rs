@@ -56,7 +56,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     };
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
-    lines.push(describe_warrants(&map));
+    lines.push(describe_warrants(&map, &survey));
     lines.extend(source.unchecked_refill().filter(|_| !map.has_recorder_quorum()));
     match freshness {
         Ok(_) => lines.extend(source.unrecorded()),
@@ -77,14 +77,27 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(steward::replicas_without_room(&map, &survey));
     lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
+    let exposed = steward::shards_without_recorders(&map, &survey);
+    lines.extend(exposed.clone());
+    let short = describe_shards(&map, &survey, &mut lines);
+    writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
+    ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
+    ensure!(exposed.is_none(), "too few recorders answer");
+    // Its shards serve now, but none would after a power cut.
+    ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
+    Ok(())
+}
+
+/// Returns how many lack a replica.
+fn describe_shards(map: &ShardMap, survey: &Survey, lines: &mut Vec<String>) -> usize {
     let (mut count, mut short) = (0, 0);
     for cache in &map.caches {
-        let lacks_replicas = oncue_fleet::edits::lacks_replicas(&map, cache);
+        let lacks_replicas = oncue_fleet::edits::lacks_replicas(map, cache);
         if lacks_replicas {
             lines.push(format!("{} {TOO_FEW_REPLICAS}", cache.name));
         }
         for shard in 0..cache.shards.len() {
-            let (ready, remarks) = examine(&map, &survey, cache, shard);
+            let (ready, remarks) = examine(map, survey, cache, shard);
             (count, short) = (
                 count + 1,
                 short + usize::from(lacks_replicas || ready < cache.shards[shard].len()),
@@ -93,11 +106,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
         }
     }
     lines.push(format!("{} of {count} shards have all their replicas ready", count - short));
-    writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
-    ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");
-    // Its shards serve now, but none would after a power cut.
-    ensure!(map.etcd.is_none() || set_back.is_none(), "etcd is behind the servers");
-    Ok(())
+    short
 }
 
 pub(super) fn describe_repair(map: &ShardMap) -> String {
@@ -107,11 +116,24 @@ pub(super) fn describe_repair(map: &ShardMap) -> String {
     }
 }
 
-fn describe_warrants(map: &ShardMap) -> String {
+/// Each server goes by its own copy of the map.
+fn describe_warrants(map: &ShardMap, survey: &Survey) -> String {
+    let is_behind = |name: &&str| {
+        survey.maps.get(*name).is_some_and(|it| it.version < map.version)
+            || survey.capacities.get(*name).is_some_and(|it| it.newest_format < map.format())
+    };
+    let behind = Vec::from_iter(map.servers.iter().map(|it| it.name.as_str()).filter(is_behind));
     let advice = match (map.has_recorder_quorum(), map.has_format_13()) {
-        (true, _) => return "warrants: from recorders".into(),
-        (false, true) => "that takes four active servers, of which one may be a `--recorder`",
-        (false, false) => "that takes `oncue cluster upgrade`, and four active servers",
+        (true, _) if behind.is_empty() => return "warrants: from recorders".into(),
+        (true, _) => {
+            let (count, first) = (behind.len(), behind[..behind.len().min(5)].join(", "));
+            return format!(
+                "warrants: from recorders by this map, but servers with an earlier map or release \
+                 may lack that rule: {count}, such as {first}"
+            );
+        }
+        (false, true) => "that takes a fourth server that is filled, or a `--recorder`",
+        (false, false) => "that takes `oncue cluster upgrade`, and four servers",
     };
     format!("warrants: not from recorders alone; {advice}")
 }

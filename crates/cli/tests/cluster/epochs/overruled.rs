@@ -14,8 +14,8 @@ use crate::support::signal;
 
 const UNWARRANTED: &str = "it hears neither s2, nor etcd or a recorder";
 
-/// The only shard is on s0, s1 and s2. From four servers, etcd gives warrants only until the cluster
-/// is upgraded, so a larger one has format 12.
+/// The only shard is on s0, s1 and s2. From four servers, etcd gives warrants only until the
+/// cluster is upgraded, so a larger one has format 12.
 fn begin(servers: &str) -> Option<Story> {
     let (folder, count) = (Scratch::new().unwrap(), servers.parse().unwrap());
     let entry = |it: u16| ServerEntry::new(format!("s{it}"), ([127, 0, 0, 1], 1 + it).into());
@@ -179,6 +179,10 @@ fn a_pair_takes_no_warrant_from_a_restored_etcd_until_a_recorder_has_been_heard(
 fn the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed() {
     let Some(mut story) = begin("4") else { return };
     crate::support::printed(story.run("cluster upgrade"));
+    story.stop(3, SIGKILL);
+    story.await_refusal("cluster status", "too few recorders answer");
+    story.restart(3, Kept);
+    wait_until("s3 is enough", || story.run("cluster can-stop s2").status.success());
     story.stop(2, SIGKILL);
     story.outlast_warrants();
     story.await_refusal("cluster can-stop s3", "get no warrant");
