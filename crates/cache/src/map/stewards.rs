@@ -14,13 +14,20 @@ impl ShardMap {
     ///
     /// A server that is being filled does not count. It may have been added because another has
     /// died, and it could then not catch up, so every shard of the first three would stop.
+    ///
+    /// One that only records is outside every shard, so it is enough by itself. Otherwise a repair
+    /// would end its protection, by giving up one of three servers whose shards cannot move.
     pub fn has_recorder_quorum(&self) -> bool {
-        self.has_format_13() && self.settled_servers() > REPLICAS_MAX
+        let only_records = |it: &ServerEntry| it.recorder_only && it.state == ServerState::Active;
+        self.has_format_13()
+            && (self.settled_servers() > REPLICAS_MAX || self.servers.iter().any(only_records))
     }
 
     /// Whether one more active server would give it [that](Self::has_recorder_quorum).
     pub fn is_one_short_of_quorum(&self) -> bool {
-        self.has_format_13() && self.settled_servers() == REPLICAS_MAX
+        self.has_format_13()
+            && self.settled_servers() == REPLICAS_MAX
+            && !self.has_recorder_quorum()
     }
 
     fn settled_servers(&self) -> usize {
@@ -153,5 +160,9 @@ mod tests {
         assert!(map.is_one_short_of_quorum() && !map.has_recorder_quorum());
         map.servers[3] = ServerEntry { recorder_only: true, ..fourth };
         assert_eq!((map.warrant_need(), map.recorders()), (WarrantNeed::Always, vec![0, 1, 2, 3]));
+        for state in [ServerState::Gone, ServerState::Filling] {
+            map.servers[2].state = state;
+            assert!(map.has_recorder_quorum(), "a repair has ended the recorder's protection");
+        }
     }
 }

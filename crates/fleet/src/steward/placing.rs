@@ -384,7 +384,8 @@ impl<'a> Placer<'a> {
                     && self.traffic.to(server) == 0
                     && !self.is_shedding(server)
                     && !self.could_part_a_moving_shard(server)
-                    && super::warrants::awaited_by_a_fourth(self.map, self.survey).is_none() =>
+                    && !(self.map.is_one_short_of_quorum()
+                        && super::awaited_by_a_recorder(self.map, self.survey).is_some()) =>
                 {
                     return self.map.servers[server].state = ServerState::Active;
                 }

@@ -35,11 +35,10 @@ pub(super) fn has_every_epoch(map: &ShardMap, survey: &Survey) -> bool {
         && shards.all(|own| own.iter().all(hears) || recorders.iter().any(|it| !own.contains(it)))
 }
 
-/// A silent server, if a fourth active one would make the shards depend on recorders. That one
-/// could not catch up without it, so the shards of the silent one would stop.
-pub fn awaited_by_a_fourth<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&'a ServerEntry> {
-    let mut active = map.servers.iter().filter(|it| it.state == ServerState::Active);
-    map.is_one_short_of_quorum().then(|| active.find(|it| !survey.hears(&it.name)))?
+/// An active server that is silent. A new recorder could not catch up without it, so its shards
+/// would stop if they came to depend on that one.
+pub fn awaited_by_a_recorder<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&'a ServerEntry> {
+    map.servers.iter().find(|it| it.state == ServerState::Active && !survey.hears(&it.name))
 }
 
 /// A line for the operator, if too few recorders answer for some shards to outlive a replica.

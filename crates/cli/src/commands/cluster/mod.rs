@@ -171,7 +171,7 @@ fn add(servers: &[ServerEntry], change: &Change) -> Result<String> {
     let mut after = ShardMap::clone(&before);
     if add_all(&mut after).is_ok() && after.has_recorder_quorum() && !before.has_recorder_quorum() {
         let survey = survey(&change.map, &before);
-        if let Some(ServerEntry { name, .. }) = steward::awaited_by_a_fourth(&before, &survey) {
+        if let Some(ServerEntry { name, .. }) = steward::awaited_by_a_recorder(&before, &survey) {
             bail!(
                 "{name} does not answer, so a new recorder could not catch up, and the shards of \
                  {name} would stop; start or replace {name} first. Nothing was changed"
