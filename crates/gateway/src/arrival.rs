@@ -110,6 +110,11 @@ impl<'a> Arrivals<'a> {
         if has_come_at_once { Duration::ZERO } else { latest - self.earliest }
     }
 
+    /// The earliest that any of the last read can have come.
+    pub(crate) fn earliest(&self) -> Time {
+        self.earliest
+    }
+
     /// The earliest that what is still unread can have come, unless the socket was left empty.
     pub(crate) fn unread_since(&self) -> Option<Time> {
         (!self.was_drained()).then_some(self.earliest)

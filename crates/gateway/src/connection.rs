@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use oncue::Time;
-use oncue_cache::{RETRY_TIME, Timing};
+use oncue_cache::{PROMPT_TIME, RETRY_TIME, Timing};
 use tokio::task::unconstrained;
 
 use crate::alarm::Alarm;
@@ -353,6 +353,13 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             has_read = true;
             self.parse_input(now, *clocks);
         }
+        // While a request is under way, the writes behind it could not count from their arrival.
+        if (self.is_backed_up || self.starved_since.is_some())
+            && self.pipeline.is_empty()
+            && !self.is_leaving()
+        {
+            self.socket.poll_intake(context, &self.shared.background);
+        }
         match is_drained {
             true => self.arrivals.note_drained(now),
             false => self.arrivals.note_held_back(),
@@ -475,7 +482,21 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             {
                 self.time_flush(delay);
             }
+            self.date(&request, now);
             self.take_whole(request, now);
+        }
+    }
+
+    /// Says when a write came, if it may have lain unread. It then overtakes no write that has come
+    /// since, and may give way to those.
+    fn date(&mut self, request: &Request, now: Time) {
+        let intake = &mut self.socket.intake;
+        if !(request.is_unheeded() && request.command.is_write()) {
+            intake.drop_dates();
+        }
+        let earliest = self.arrivals.earliest().min(intake.came_by().unwrap_or(now));
+        if request.command.is_write() && now - earliest > PROMPT_TIME {
+            self.pipeline.date_from(earliest, intake.counts_from(), now);
         }
     }
 

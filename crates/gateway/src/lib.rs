@@ -13,6 +13,7 @@ mod calls;
 mod clock;
 mod connection;
 mod door;
+mod intake;
 mod look;
 mod memory;
 mod monitor;

@@ -13,7 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::background::Background;
 use crate::clock;
+use crate::intake::Intake;
 use crate::memory::{Account, Charge};
 use crate::tcp;
 
@@ -71,6 +73,7 @@ pub(crate) fn in_memory(stream: impl AsyncRead + AsyncWrite) -> impl Stream {
 pub(crate) struct Socket<Client> {
     stream: Client,
     account: Arc<Account>,
+    pub(crate) intake: Intake,
     pub(crate) input: BytesMut,
     pub(crate) output: Vec<u8>,
     input_charge: Charge,
@@ -98,6 +101,7 @@ impl<Client: Stream> Socket<Client> {
         Self {
             stream,
             account: Arc::clone(account),
+            intake: Intake::default(),
             input: BytesMut::new(),
             output: Vec::new(),
             input_charge: Charge::new(account),
@@ -122,7 +126,10 @@ impl<Client: Stream> Socket<Client> {
         let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
         let size = if self.account.is_pool_low() { SCARCE_BYTES_MAX } else { INPUT_BYTES_MAX };
         let mut buffer = ReadBuf::uninit(&mut space[..size.min(bytes_max)]);
-        let result = ready!(self.stream.poll_input(context, &mut buffer));
+        let result = match self.intake.give(&mut buffer) {
+            Some(result) => result,
+            None => ready!(self.stream.poll_input(context, &mut buffer)),
+        };
         if let Some(kind) = self.reset.filter(|_| buffer.filled().is_empty()) {
             return Poll::Ready(Err(kind.into()));
         }
@@ -136,6 +143,16 @@ impl<Client: Stream> Socket<Client> {
         Poll::Ready(Ok(buffer.filled().len()))
     }
 
+    /// Moves what has come into the intake, as far as that has room.
+    pub(crate) fn poll_intake(&mut self, context: &mut Context, background: &Arc<Background>) {
+        let mut space = [const { MaybeUninit::uninit() }; INPUT_BYTES_MAX];
+        while self.intake.has_room(background) {
+            let mut buffer = ReadBuf::uninit(&mut space);
+            let Poll::Ready(result) = self.stream.poll_input(context, &mut buffer) else { return };
+            self.intake.keep(result.map(|()| buffer.filled()), background, clock::now());
+        }
+    }
+
     /// A large request must not [wait for its reply](crate::tcp) to be acknowledged.
     pub(crate) fn acknowledge_if_large(&self) {
         if self.unanswered_bytes >= ACKNOWLEDGED_BYTES_MIN {
@@ -144,7 +161,7 @@ impl<Client: Stream> Socket<Client> {
     }
 
     pub(crate) fn unread_bytes(&self) -> usize {
-        self.stream.tcp().map_or(0, tcp::unread_bytes)
+        self.intake.len() + self.stream.tcp().map_or(0, tcp::unread_bytes)
     }
 
     /// Whether anything has come that is not yet a whole request.

@@ -52,9 +52,16 @@ pub struct Waits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Wait {
     pub(crate) most_ms: u32,
-    /// Set if it gives way to a later change. With the log time at which its wait began, by the
-    /// stamp that its client had then.
-    pub(crate) least_ms: Option<(u32, Option<u64>)>,
+    /// Set if it gives way to a later change.
+    pub(crate) least: Option<LeastWait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeastWait {
+    pub(crate) ms: u32,
+    /// The log time at which it began, by the stamp that its client had when it took the write.
+    pub(crate) began_ms: Option<u64>,
+    pub(crate) was_unread: bool,
 }
 
 /// What an entry says of its writes.
@@ -79,6 +86,8 @@ pub(crate) struct LeastAge {
     /// It may be compared with the times of earlier terms too. Log time can lose part of an outage,
     /// so that takes a reckoning from before the wait, on which log time has not gained since.
     pub(crate) spans_terms: bool,
+    /// Its client took it late, and so may have taken later writes first.
+    pub(crate) was_unread: bool,
 }
 
 impl Waits {
@@ -94,7 +103,8 @@ impl Waits {
         let age = |wait: &Wait| Age {
             most_ms: wait.most_ms.saturating_add(since(left_ms)),
             // A clock that has stopped or jumped makes only one of the two too long.
-            least: wait.least_ms.map(|(waited_ms, began_ms)| LeastAge {
+            least: wait.least.map(|LeastWait { ms: waited_ms, began_ms, was_unread }| LeastAge {
+                was_unread,
                 ms: began_ms.map_or(waited_ms, |began_ms| waited_ms.min(since(began_ms))),
                 spans_terms: began_ms
                     .is_some_and(|it| since(it).saturating_sub(waited_ms) < 2 * PROMPT_MS),

@@ -375,10 +375,11 @@ impl ShardWriter {
             Retry::Patiently => crate::now() + RETRY_TIME,
             _ => oncue_store::Time::from_nanos(deadline.as_nanos()),
         };
-        let timing = timing.map(|Timing { from, is_date, doubt }| Timing {
+        let timing = timing.map(|Timing { from, is_date, doubt, unread }| Timing {
             from: oncue_store::Time::from_nanos(from.as_nanos()),
             is_date,
             doubt,
+            unread,
         });
         writers.push_dated(
             (write, timing),

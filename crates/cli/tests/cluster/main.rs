@@ -17,6 +17,7 @@ mod grpc_gateway;
 mod homes;
 mod hostile;
 mod identity;
+mod late_writes;
 mod logs;
 mod memory;
 mod meta;

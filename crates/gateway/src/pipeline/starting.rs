@@ -31,6 +31,13 @@ impl<Session: Store> Pipeline<'_, Session> {
         self.timing = Some(timing);
     }
 
+    /// Says that the next request came between these times. Its times still count from its reading.
+    pub(crate) fn date_from(&mut self, earliest: Time, latest: Option<Time>, now: Time) {
+        let timing = self.timing.get_or_insert(Timing::of_durations(now));
+        timing.doubt = timing.from - earliest;
+        timing.unread = latest.map_or(Duration::ZERO, |latest| timing.from - latest);
+    }
+
     /// Takes a request that has just been read. Its wait for the thread counts against it.
     pub(crate) fn add(&mut self, request: Request, now: Time) {
         let timing = self.timing.take();

@@ -68,12 +68,14 @@ struct Latest {
     created_ms: u64,
 }
 
-/// What other clients have done to one key since the request's own client last wrote to it.
+/// What has been done to one key since the last write that the request's own must follow.
 #[derive(Default)]
 struct Rivals {
+    /// They must follow each write of their own client that may have begun by then.
+    follows_until_ms: u64,
     in_any_term: Latest,
     in_this_term: Latest,
-    /// The search has come to a write of that client, which all of its later ones must follow.
+    /// The search has come to such a write.
     is_closed: bool,
 }
 
@@ -153,21 +155,25 @@ impl Changes {
         time_ms: u64,
     ) -> FxHashMap<u64, Rivals> {
         let (mut keys, mut from_ms) = (FxHashMap::<u64, Rivals>::default(), u64::MAX);
+        let (mut is_this_term, mut flushes) = (true, Rivals::default());
         for (write, age) in request.writes.iter().zip(ages) {
             if let Some(least) = lateness(write, age) {
-                keys.entry(xxh3_64(&write.key)).or_default();
+                let own_ms = if least.was_unread { began_by_ms(least, time_ms) } else { u64::MAX };
+                let rivals = keys.entry(xxh3_64(&write.key)).or_default();
+                rivals.follows_until_ms = rivals.follows_until_ms.max(own_ms);
+                flushes.follows_until_ms = flushes.follows_until_ms.max(own_ms);
                 from_ms = from_ms.min(time_ms.saturating_sub(least.ms.into()));
             }
         }
-        let (mut is_this_term, mut flushes) = (true, Rivals::default());
         for noted in self.noted.iter().rev().take_while(|noted| noted.saved_ms > from_ms) {
             let is_own = noted.client.wrapping_sub(request.client as u32) < CLIENT_NAMES_MAX as u32;
+            let is_ahead = |of: &Rivals| is_own && noted.began_ms() <= of.follows_until_ms;
             match noted.effect {
                 Effect::NewTerm => is_this_term = false,
-                Effect::Flushed | Effect::SetFlush if is_own => break,
+                Effect::Flushed | Effect::SetFlush if is_ahead(&flushes) => break,
                 Effect::Flushed | Effect::SetFlush => flushes.add(noted, is_this_term),
                 _ => match keys.get_mut(&noted.key_hash).filter(|rivals| !rivals.is_closed) {
-                    Some(rivals) if is_own => rivals.close(&flushes),
+                    Some(rivals) if is_ahead(rivals) => rivals.close(&flushes),
                     Some(rivals) => rivals.add(noted, is_this_term),
                     None => {}
                 },
@@ -188,6 +194,18 @@ pub(super) fn lateness(write: &Write, age: &Age) -> Option<LeastAge> {
     age.least.filter(|least| least.ms > PROMPT_MS && !is_exempt)
 }
 
+/// The margin covers clocks that drift, and a stamp that is as far off as a leader allows.
+fn began_by_ms(least: LeastAge, time_ms: u64) -> u64 {
+    time_ms.saturating_sub(least.ms.into()) + u64::from(PROMPT_MS)
+}
+
+impl Noted {
+    /// It had not begun before this log time.
+    fn began_ms(&self) -> u64 {
+        if self.age_ms == u16::MAX { 0 } else { self.saved_ms.saturating_sub(self.age_ms.into()) }
+    }
+}
+
 impl Rivals {
     fn add(&mut self, noted: &Noted, is_this_term: bool) {
         self.in_any_term.add(noted);
@@ -206,10 +224,9 @@ impl Rivals {
         self.is_closed = true;
     }
 
-    /// The margin covers clocks that drift, and a stamp that is as far off as a leader allows.
     fn overtake(&self, write: &Write, least: LeastAge, time_ms: u64) -> bool {
         let latest = if least.spans_terms { self.in_any_term } else { self.in_this_term };
-        let began_by_ms = time_ms.saturating_sub(least.ms.into()) + u64::from(PROMPT_MS);
+        let began_by_ms = began_by_ms(least, time_ms);
         latest.overwrote_ms > began_by_ms
             || latest.replaced_ms > began_by_ms && leaves_a_value(&write.change)
             || latest.created_ms > began_by_ms && !may_create(&write.change)
@@ -219,13 +236,12 @@ impl Rivals {
 impl Latest {
     fn add(&mut self, noted: &Noted) {
         let latest_ms = match noted.effect {
-            _ if noted.age_ms == u16::MAX => return,
             Effect::Overwrote | Effect::Flushed => &mut self.overwrote_ms,
             Effect::Replaced => &mut self.replaced_ms,
             Effect::Created => &mut self.created_ms,
             Effect::Other | Effect::SetFlush | Effect::NewTerm => return,
         };
-        *latest_ms = noted.saved_ms.saturating_sub(noted.age_ms.into()).max(*latest_ms);
+        *latest_ms = noted.began_ms().max(*latest_ms);
     }
 }
 

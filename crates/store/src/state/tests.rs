@@ -43,7 +43,7 @@ fn an_export_leaves_out_a_late_write_that_a_lost_entry_may_have_overtaken() {
         let writes = vec![Write::set("old", "late")];
         let action =
             Action::Write(WriteRequest { client: 1, sequence: 1, expires_ms: 1 << 40, writes });
-        let least = Some(LeastAge { ms: age_ms, spans_terms: true });
+        let least = Some(LeastAge { ms: age_ms, spans_terms: true, was_unread: false });
         let dates = Some(Dates { changes_max: 8, ages: vec![Age { most_ms: age_ms, least }] });
         let data = encode(&Command { time_ms: 5_000, action, skipped_ms: 0, dates }).into();
         replay.apply(&mut state, &Entry { index: 1, term: 1, data, ..Entry::default() }).unwrap();

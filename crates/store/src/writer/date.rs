@@ -1,15 +1,17 @@
 //! When a write began, so that a shard can tell which of two clients' writes is the later.
 
 use super::Timing;
-use crate::dates::{Wait, whole_ms};
+use crate::dates::{LeastWait, Wait, whole_ms};
 use crate::{Stamp, Time};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct WriteDate {
     earliest: Time,
-    /// Set if nobody awaits its reply, so that it may give way. It is when its writer took it,
-    /// which is after any read that its caller made first. With the log time then, if known.
+    /// Set if nobody awaits its reply, so that it may give way. Unless it lay unread, this is when
+    /// its writer took it, which is after any read that its caller made first. With the log time
+    /// then, if that is known.
     latest: Option<(Time, Option<u64>)>,
+    was_unread: bool,
 }
 
 impl WriteDate {
@@ -19,8 +21,10 @@ impl WriteDate {
         may_give_way: bool,
     ) -> Self {
         let earliest = timing.map_or(now, |it| it.from.saturating_sub(it.doubt).min(now));
-        let reckon = || (now, stamp.and_then(|stamp| stamp.reckon_ms(now)));
-        Self { earliest, latest: may_give_way.then(reckon) }
+        let unread = timing.filter(|it| !it.unread.is_zero());
+        let latest = unread.map_or(now, |it| it.from.saturating_sub(it.unread));
+        let reckon = || (latest, stamp.and_then(|stamp| stamp.reckon_ms(latest)));
+        Self { earliest, latest: may_give_way.then(reckon), was_unread: unread.is_some() }
     }
 
     pub(super) fn may_give_way(self) -> bool {
@@ -32,7 +36,9 @@ impl WriteDate {
         let since = |then| whole_ms(now.saturating_sub(then));
         Wait {
             most_ms: date.map_or(u32::MAX, |date| since(date.earliest)),
-            least_ms: date.and_then(|date| date.latest).map(|(at, log_ms)| (since(at), log_ms)),
+            least: date.and_then(|Self { latest, was_unread, .. }| {
+                latest.map(|(at, began_ms)| LeastWait { ms: since(at), began_ms, was_unread })
+            }),
         }
     }
 }

@@ -34,15 +34,18 @@ pub struct Timing<Moment = Time> {
     pub from: Moment,
     /// They stand for dates, and so would end no later had the write been sent later.
     pub is_date: bool,
-    /// A flush may have been sent this much sooner. That never brings it forward, but counts
+    /// It may have been sent this much sooner. That never brings a flush forward, but counts
     /// towards how late it is.
     pub doubt: Duration,
+    /// It had surely come this much sooner, and has lain unread. If it is patient, it then gives
+    /// way to its own writer's later changes too. None of those that it must follow may be later.
+    pub unread: Duration,
 }
 
 impl<Moment> Timing<Moment> {
     /// For times that were given as durations.
     pub fn of_durations(from: Moment) -> Self {
-        Self { from, is_date: false, doubt: Duration::ZERO }
+        Self { from, is_date: false, doubt: Duration::ZERO, unread: Duration::ZERO }
     }
 
     /// For times that were given as dates.

@@ -15,6 +15,8 @@ pub(crate) struct Sent {
     pub(crate) retry: Retry,
     pub(crate) is_dated: bool,
     pub(crate) at: Time,
+    /// When its writer had it, which is later if it lay unread.
+    pub(crate) taken_at: Time,
     /// How far its gateway took log time to be ahead of the world's, when it began and when it
     /// ended. That is known only if its attempts say how long it has waited.
     pub(crate) leads_ms: [Option<i128>; 2],
@@ -81,14 +83,25 @@ impl Gateway {
 
     /// If it `is_dated`, its times count from now.
     pub(crate) fn push(&mut self, write: Write, retry: Retry, is_dated: bool, now: Time) {
+        self.push_timed((write, is_dated.then_some(Timing::of_dates(now))), retry, now);
+    }
+
+    /// Takes a write that nobody awaits, and that has lain in its socket for so long.
+    pub(crate) fn push_unread(&mut self, write: Write, unread: Duration, now: Time) {
+        let timing = Timing { doubt: unread, unread, ..Timing::of_durations(now) };
+        self.push_timed((write, Some(timing)), Retry::Patiently, now);
+    }
+
+    fn push_timed(&mut self, timed: (Write, Option<Timing>), retry: Retry, now: Time) {
         let deadline = now + if retry == Retry::Patiently { RETRY_TIME } else { self.timeout };
-        let timed = (write.clone(), is_dated.then_some(Timing::of_dates(now)));
+        let (write, is_dated) = (timed.0.clone(), timed.1.is_some_and(|it| it.is_date));
+        let at = now - timed.1.map_or(Duration::ZERO, |it| it.unread);
         let date = Some(now).filter(|_| self.dates_from <= now);
-        let leads_ms = [date.and(lead_ms(self.writers.writer(0), now)), None];
+        let leads_ms = [date.and(lead_ms(self.writers.writer(0), at)), None];
         let number = self.writers.push_dated(timed, (date, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
         let (end, tickets) = Default::default();
-        self.sent.push(Sent { write, retry, is_dated, at: now, leads_ms, end, tickets });
+        self.sent.push(Sent { write, retry, is_dated, at, taken_at: now, leads_ms, end, tickets });
     }
 
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {

@@ -62,8 +62,13 @@ pub(crate) fn write(World { random, now, .. }: &mut World, gateways: &mut [Gatew
                 8 => Change::Add(value),
                 _ => Change::Replace(value),
             };
-            let retry = *[Retry::Briefly, Retry::Patiently].choose(random).unwrap();
-            gateway.push(Write::new(format!("shared-{turn}-{slot}"), change), retry, false, *now);
+            let write = Write::new(format!("shared-{turn}-{slot}"), change);
+            let unread = Duration::from_millis(random.random_range(0..1_500)).min(*now);
+            match random.random_range(0..5) {
+                0 | 1 => gateway.push(write, Retry::Briefly, false, *now),
+                2 | 3 => gateway.push(write, Retry::Patiently, false, *now),
+                _ => gateway.push_unread(write, unread, *now),
+            }
         }
     }
 }
@@ -165,12 +170,16 @@ pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
                     author == index && may_have_run(it) && !has_ended
                 })
             };
+            // Unless it lay unread while such a write was saved.
+            let has_passed = |it: &Sent| {
+                it.end.is_some_and(|(_, at, _)| at < late.taken_at)
+                    && writes.iter().filter(|it| it.0 == index).count() == 2
+            };
             let overtakes = |&(author, it): &(usize, &Sent)| {
                 matches!(it.write.change, Change::Set(_) | Change::Delete)
-                    && (author != index && is_in_view(it))
-                    && has_kept_time([late, it])
+                    && (is_in_view(it) && has_kept_time([late, it]))
                     && it.at > late.at + LATENESS_MAX
-                    && is_free_after(it.at)
+                    && if author == index { has_passed(it) } else { is_free_after(it.at) }
             };
             late.retry == Retry::Patiently && writes.iter().any(overtakes)
         };
@@ -391,6 +400,21 @@ fn a_new_gateways_first_write_undoes_no_later_delete() {
     scene.hold(0, set("stale"));
     scene.save(1, Write::delete("k"));
     assert_eq!(scene.release(0), None);
+}
+
+#[test]
+fn a_write_that_lay_unread_gives_way_to_its_own_gateways_later_change_and_no_earlier_one() {
+    for (unread_ms, expected) in [(700, None), (300, Some("unread"))] {
+        for erasure in [Change::Delete, Change::FlushAll(Duration::ZERO)] {
+            let mut scene = Scene::new();
+            scene.run_ms(1_000);
+            scene.save(0, Write::new("k", erasure));
+            scene.run_ms(500);
+            let (unread, now) = (Duration::from_millis(unread_ms), scene.world.now);
+            scene.gateways[0].push_unread(Write::set("k", "unread"), unread, now);
+            assert_eq!(scene.release(0).as_deref(), expected);
+        }
+    }
 }
 
 #[test]
