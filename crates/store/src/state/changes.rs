@@ -112,22 +112,28 @@ impl Changes {
         self.forget_before(saved_ms.saturating_sub(RETRY_TIME.as_millis() as u64));
         let ages = dates.map_or(&[][..], |dates| &dates.ages);
         self.count_max = dates.map_or(self.count_max, |dates| dates.changes_max);
-        let mut rivals = self.rivals_of(request, ages, saved_ms);
+        let mut rivals = [false, true].map(|it| self.rivals_of((request, ages), it, saved_ms));
         let reply_to = |(index, write): (usize, &Write)| {
             let (key_hash, age) = (xxh3_64(&write.key), ages.get(index));
             if let Some(least) = age.and_then(|age| lateness(write, age))
-                && rivals.get(&key_hash).is_some_and(|it| it.overtake(write, least, saved_ms))
+                && let Some(rivals) = rivals[usize::from(least.was_unread)].get(&key_hash)
+                && rivals.overtake(write, least, saved_ms)
             {
                 return OVERTAKEN_REPLY;
             }
             let reply = run(write);
             let (client, effect) = (request.client as u32, Effect::of(&write.change, reply));
-            match effect {
-                Effect::Flushed | Effect::SetFlush => rivals.clear(),
-                _ => _ = rivals.remove(&key_hash),
-            }
             let age_ms = age.and_then(|age| age.most_ms.try_into().ok()).unwrap_or(u16::MAX);
-            self.push(Noted { key_hash, saved_ms, client, age_ms, effect });
+            let noted = Noted { key_hash, saved_ms, client, age_ms, effect };
+            for keys in &mut rivals {
+                match effect {
+                    Effect::Flushed | Effect::SetFlush => {
+                        keys.values_mut().for_each(|it| it.add_own(&noted))
+                    }
+                    _ => keys.get_mut(&key_hash).into_iter().for_each(|it| it.add_own(&noted)),
+                }
+            }
+            self.push(noted);
             reply
         };
         request.writes.iter().enumerate().map(reply_to).collect()
@@ -147,18 +153,19 @@ impl Changes {
         }
     }
 
-    /// By the hashes of the keys of the request's late writes. It reads back as far as the oldest.
+    /// By the hashes of their keys, those of the request's late writes that lay unread, or those of
+    /// the others. It reads back as far as the oldest.
     fn rivals_of(
         &self,
-        request: &WriteRequest,
-        ages: &[Age],
+        (request, ages): (&WriteRequest, &[Age]),
+        was_unread: bool,
         time_ms: u64,
     ) -> FxHashMap<u64, Rivals> {
         let (mut keys, mut from_ms) = (FxHashMap::<u64, Rivals>::default(), u64::MAX);
         let (mut is_this_term, mut flushes) = (true, Rivals::default());
         for (write, age) in request.writes.iter().zip(ages) {
-            if let Some(least) = lateness(write, age) {
-                let own_ms = if least.was_unread { began_by_ms(least, time_ms) } else { u64::MAX };
+            if let Some(least) = lateness(write, age).filter(|it| it.was_unread == was_unread) {
+                let own_ms = if was_unread { began_by_ms(least, time_ms) } else { u64::MAX };
                 let rivals = keys.entry(xxh3_64(&write.key)).or_default();
                 rivals.follows_until_ms = rivals.follows_until_ms.max(own_ms);
                 flushes.follows_until_ms = flushes.follows_until_ms.max(own_ms);
@@ -211,6 +218,14 @@ impl Rivals {
         self.in_any_term.add(noted);
         if is_this_term {
             self.in_this_term.add(noted);
+        }
+    }
+
+    /// Takes an earlier write of the request itself.
+    fn add_own(&mut self, noted: &Noted) {
+        match noted.began_ms() <= self.follows_until_ms {
+            true => (self.in_any_term, self.in_this_term) = Default::default(),
+            false => self.add(noted, true),
         }
     }
 

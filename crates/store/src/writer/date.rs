@@ -27,6 +27,12 @@ impl WriteDate {
         Self { earliest, latest: may_give_way.then(reckon), was_unread: unread.is_some() }
     }
 
+    /// The date of a write that takes the place of others, which its writer took before it. If it
+    /// lay unread they may be the later, and must not give way with it.
+    pub(super) fn adopting(self) -> Self {
+        Self { latest: self.latest.filter(|_| !self.was_unread), ..self }
+    }
+
     pub(super) fn may_give_way(self) -> bool {
         self.latest.is_some()
     }

@@ -131,6 +131,7 @@ impl<Tag> Callers<Tag> {
     }
 
     pub(super) fn adopt(&mut self, others: Self) {
+        self.date = self.date.map(WriteDate::adopting);
         self.list.extend(others.list.into_iter().map(|it| Caller { is_adopted: true, ..it }));
     }
 

@@ -47,7 +47,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
         }
     }
     late_flushes::check_endings(&gateways, |ending| ending == Ending::Superseded);
-    [check_dropped(&gateways.each_ref()), spared]
+    [check_dropped(&gateways.each_ref(), false), spared]
 }
 
 pub(crate) fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
@@ -108,19 +108,29 @@ fn story<'a>(gateways: impl Iterator<Item = &'a Gateway>, key: &[u8]) -> String 
 }
 
 /// Demands a later write that hides each which was dropped. Returns how many were.
-pub(crate) fn check_dropped(gateways: &[&Gateway]) -> u64 {
+pub(crate) fn check_dropped(gateways: &[&Gateway], may_be_full: bool) -> u64 {
     let all = || gateways.iter().flat_map(|gateway| &gateway.sent);
     let mut count = 0;
-    for dropped in all() {
+    for (own, dropped) in gateways.iter().flat_map(|&own| own.sent.iter().map(move |it| (own, it)))
+    {
         let Some((Ending::Superseded, ended_at, _)) = dropped.end else { continue };
         let has_overtaken = |it: &Sent| {
-            // At a full shard, a gateway's own delete or flush also takes the place of its writes.
-            let may_stand = may_have_run(it) || matches!(it.end, Some((Ending::Superseded, ..)));
             (dropped.at..ended_at).contains(&it.at)
-                && !std::ptr::eq(it, dropped)
-                && may_stand
+                && may_have_run(it)
                 && may_hide(it, &dropped.write)
         };
+        // At a full shard, a gateway's next delete or flush takes the place of a refused write. That
+        // goes by the order in which it took them, so one that lay unread can undo a later write.
+        let mut next = own.sent.iter().skip_while(|it| !std::ptr::eq(*it, dropped)).skip(1);
+        let has_replaced = |it: &Sent| {
+            matches!(it.write.change, Change::Delete | Change::FlushAll(_))
+                && it.end.is_some_and(|(_, at, _)| at == ended_at)
+                && (may_have_run(it) || it.at >= dropped.at)
+                && may_hide(it, &dropped.write)
+        };
+        if may_be_full && next.any(has_replaced) {
+            continue;
+        }
         let (write, at) = (&dropped.write, dropped.at);
         assert!(dropped.retry == Retry::Patiently, "{write:?} of {at:?} was awaited");
         let story = || story(gateways.iter().copied(), &write.key);
@@ -415,6 +425,18 @@ fn a_write_that_lay_unread_gives_way_to_its_own_gateways_later_change_and_no_ear
             assert_eq!(scene.release(0).as_deref(), expected);
         }
     }
+}
+
+#[test]
+fn a_write_that_lay_unread_gives_way_to_a_later_one_in_its_own_request() {
+    let mut scene = Scene::new();
+    scene.gateways[0].mute_until = Time::MAX;
+    scene.gateways[0].push(Write::delete("ahead"), Retry::Patiently, false, scene.world.now);
+    scene.run_ms(500);
+    scene.hold(0, set("later"));
+    let (unread, now) = (Duration::from_millis(500), scene.world.now);
+    scene.gateways[0].push_unread(Write::set("k", "unread"), unread, now);
+    assert_eq!(scene.release(0).as_deref(), Some("later"));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::plan::{Cache, Plan};
 use super::strikes::Strike;
 use crate::expiry::Watch;
 use crate::gateway::Gateway;
-use crate::volatile::Trial;
+use crate::volatile::{QUOTA_BYTES, Trial};
 use crate::world::World;
 use crate::{late_flushes, late_writes, versions};
 
@@ -106,7 +106,8 @@ impl Callers {
             plan.has(Strike::JumpClock) || matches!(plan.cache, Cache::Volatile { .. });
         // A write that a full shard refuses ends with the flush that would erase it.
         let fillers = [Strike::FillDisk, Strike::FillMemory, Strike::SetQuota];
-        let may_erase = plan.cache == Cache::Flushed && fillers.iter().any(|&it| plan.has(it));
+        let may_be_full = fillers.iter().any(|&it| plan.has(it));
+        let may_erase = plan.cache == Cache::Flushed && may_be_full;
         let is_excused = |ending| match ending {
             Ending::Timeout => may_forget,
             Ending::Superseded => may_erase || plan.dates_from.is_some(),
@@ -114,7 +115,10 @@ impl Callers {
         };
         let [late, flushes, _] = late_flushes::check_endings(&self.gateways, is_excused);
         late_flushes::check_endings(&self.rivals, is_excused);
-        let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()));
+        let dropped = late_writes::check_dropped(
+            &Vec::from_iter(self.all_gateways()),
+            may_be_full || plan.cache == Cache::Volatile { quota_bytes: QUOTA_BYTES },
+        );
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }
 }
