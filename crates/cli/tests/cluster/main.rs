@@ -22,6 +22,8 @@ mod logs;
 mod memory;
 mod meta;
 mod mixed;
+mod monitoring;
+mod names;
 mod noreply;
 mod outage;
 mod pipelines;

@@ -119,8 +119,8 @@ pub(crate) fn check_dropped(gateways: &[&Gateway], may_be_full: bool) -> u64 {
                 && may_have_run(it)
                 && may_hide(it, &dropped.write)
         };
-        // At a full shard, a gateway's next delete or flush takes the place of a refused write. That
-        // goes by the order in which it took them, so one that lay unread can undo a later write.
+        // At a full shard, a gateway's next delete or flush takes the place of a refused write.
+        // That goes by the order in which it took them, so an unread one can undo a later write.
         let mut next = own.sent.iter().skip_while(|it| !std::ptr::eq(*it, dropped)).skip(1);
         let has_replaced = |it: &Sent| {
             matches!(it.write.change, Change::Delete | Change::FlushAll(_))

@@ -10,7 +10,7 @@ use super::plan::{Cache, Plan};
 use super::strikes::Strike;
 use crate::expiry::Watch;
 use crate::gateway::Gateway;
-use crate::volatile::{QUOTA_BYTES, Trial};
+use crate::volatile::Trial;
 use crate::world::World;
 use crate::{late_flushes, late_writes, versions};
 
@@ -115,10 +115,7 @@ impl Callers {
         };
         let [late, flushes, _] = late_flushes::check_endings(&self.gateways, is_excused);
         late_flushes::check_endings(&self.rivals, is_excused);
-        let dropped = late_writes::check_dropped(
-            &Vec::from_iter(self.all_gateways()),
-            may_be_full || plan.cache == Cache::Volatile { quota_bytes: QUOTA_BYTES },
-        );
+        let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }
 }
