@@ -1,6 +1,6 @@
 # An unread write lands after later ones
 
-**Mended for writes that the gateway has read, and open for those that it has not.**
+**Mended for writes that the gateway has read, or has room to read ahead. Open for the rest.**
 
 **How it showed.** In an outage, others had filled the backlog. A client sent two `noreply` writes to the dead shard and `set k old noreply` to a live one, in under 128 bytes, and closed. A second later `set k new` was `STORED` through the same gateway. After the outage `k` was `old`.
 
@@ -14,7 +14,11 @@
 
 **Cost.** A connection can exceed its room by one read, which is usually 128 bytes.
 
-**What is left.** A write that lies further back in the socket starts only when it is read, as it did before that fix. `a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one` is expected to fail.
+**The second fix.** A write that lay further back in the socket still started only when it was read. A connection without room now [reads on into an intake](../late-writes.md#unread-writes), which dates its input, and the shard drops a write that has been overtaken.
+The tests are `an_unread_write_replaces_no_later_value`, `an_unread_write_undoes_no_later_delete` and `a_write_that_lies_unread_behind_a_full_backlog_counts_from_when_it_came`.
+
+**What is left.** A write counts only from its start if it lies beyond the intake, behind a request that wants a reply, or in the socket of a gateway that is paused or is pacing a load. `a_write_that_lies_unread_behind_a_full_intake_counts_from_when_it_was_sent` is expected to fail.
+At a full shard, an unread `delete` still takes the place of a later write that the shard has refused. [The limits of a retried write](a-retried-write-undoes-a-later-change.md) hold too.
 
 **The fix that failed.** The gateway remembered each key whose last write was a saved `set` with a reply. A connection without room noted how many bytes had come by when, and skipped a `noreply` write that had come before such a `set` began. That passed the marked test. On real processes, in 3 runs of 3:
 

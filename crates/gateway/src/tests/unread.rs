@@ -6,7 +6,7 @@ use super::*;
 /// and waited for 4 s.
 async fn unread_time(ahead: &str) -> Duration {
     let rig = Rig::new(None);
-    let (mut client, served, others) = rig.connect_without_room().await;
+    let (mut client, served, others) = rig.without_room(rig.connect_in_memory()).await;
     let requests = set(0, 0).repeat(20) + ahead + &set(1, 0) + "quit\r\n";
     let client = tokio::spawn(async move {
         send(&mut client, requests).await;

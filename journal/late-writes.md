@@ -1,0 +1,80 @@
+# Writes that land late
+
+A `noreply` write can wait for a minute: in its gateway's backlog, or unread behind a full one. It then replaced a value that another client had saved meanwhile, or brought back a key that another had deleted.
+twemproxy does so with retried writes, and memcached with unread ones, but the waits are of our own making. [An earlier mend](bugs/an-unread-write-lands-after-later-ones.md) in the gateway alone had failed.
+
+Each shard now remembers its last changes, each write says when it began, and a write that has been *overtaken* does not run. The rule throughout is that **a write in any doubt runs**, as it did before.
+
+## What overtakes a write
+
+A late write is dropped only if it could have run just before the later change, and left no trace.
+
+| the later change | overtakes |
+|---|---|
+| `set`, `delete` or a flush with no delay | any write to the key |
+| an `add` or a lease that stored | a write that does nothing to an absent key, such as `delete` |
+| a `replace` that stored | a write that leaves a value |
+| `incr`, `append`, `touch`, `cas`, an invalidation, a delayed flush | nothing. The late write lands after it, which is the only order that fits its reply. |
+
+There is one exception to "no trace". A `delete` that replied `NOT_FOUND` overtakes a `set`, though it would have replied `DELETED`. That is the usual race of an invalidation, and the key must not come back.
+
+A write never gives way once a write that it must follow has landed after the change. Otherwise a waiting `set` and `delete` could end with the `set`.
+
+## Where it is judged
+
+| option | outcome |
+|---|---|
+| The leader refuses the request, as it does an overdue flush. | Not built. When an outage ends, both gateways' writes are in its line at once and neither is applied, so it would have to wait for a key to fall still. A new leader would not know when the old one's writes began. |
+| Use the value's version as its date. | Not built. A delete leaves no value, and a version tells when a write landed and not when it began. |
+| **Every replica judges as it applies the entry.** | Chosen. The dates are in the entry and the memory is in snapshots, so it survives failovers and restarts, and a repeated request gets its first replies. It needs format 13. |
+
+The memory is a queue of 24 bytes for each write, with no index. Ordinary writes only append to it. A request with a write that is over 40 ms late reads it backwards, as far as that write's date.
+The entry says how long the queue may be, so replicas with other limits still agree, and a later release can change the length.
+
+## Dates
+
+The first design dated a change by its entry, and so dropped the later of two waiting writes whenever the earlier landed first. So each write has a span: it overtakes by its earliest moment, and gives way by its latest plus 40 ms.
+The second design left writes with a reply undated. But a `delete` that had waited out the same outage could then drop a `set` that was sent after it. All writes are dated now.
+
+A client cannot know how long the network holds an attempt. So it keeps a *stamp* for each shard, which is a leader's log time, and says in each attempt what it takes the log time to be. A leader refuses one that is off by 40 ms and a round trip, and gives a new stamp.
+That covers held attempts, drift and new leaders alike.
+
+Log time can miss an outage, and a waiting write would then seem older than changes that came before it. So its age is the lesser of its wait and what the stamp that it began with gives. A write that began with no stamp gives way only to changes of the present term.
+
+## Unread writes
+
+| option | outcome |
+|---|---|
+| Date input by the size of the socket's queue. | Built earlier, and undone. It sees neither through TLS nor into the client's kernel. |
+| Read on to a file. | Not built. A gateway has no data folder, and often no writable disk. The file would hold values in plain text, and block a thread. It has a bound too, so it only moves the limit. |
+| Send unread writes as another client, so that the shard sets them against the gateway's other writes. | Not built. They could then pass a write of the same gateway that began earlier. |
+| **Read on into memory, unparsed, and let the shard judge.** | Chosen. A small write takes about 30 bytes there, against 1 KiB in the backlog, so a sixteenth of the pool does what a file was meant to. |
+
+The earlier mend failed where an `incr` lay between two reads of its key: both gave 5. Now any request that wants a reply voids the dates of what has come behind it, so that `incr` runs.
+
+## What the searches found
+
+| fault | found by | mend |
+|---|---|---|
+| An undated write pushed one change out of the memory, whatever its length. | the combined search, in the first 400 seeds, of which 26 failed | The length is part of the state. |
+| **A write was dropped for one that began 100 ms earlier**, after a leader's clock had jumped ahead and log time had then missed a second. | seed 343 of those | A stamp on which log time has gained no longer counts across terms. |
+| At a full shard, an unread `delete` takes the place of its gateway's later `set`. | 7 of 800 seeds | None. It did so before, and it is listed. The check allows it only where a shard can be full. |
+| An unread write did not give way to a later one in its own request. | reading the above | It does. |
+| An export that has lost entries printed a late write that a lost one had overtaken. | reading | Such a write is doubtful. |
+
+The check of the other direction, that an overtaken write does not land, first failed in 27 of 1,200 seeds. Those that were read had overflowed a memory of 1,024 changes, or log time had missed an outage or begun again.
+The simulation's memory is now longer, and that check leaves out pairs between which log time has slipped. One seed in five of the search of its own has memories of under 100, and checks only that replicas agree and that nothing is dropped for nothing.
+
+RESULTS
+
+## What is left
+
+[Retried writes](bugs/a-retried-write-undoes-a-later-change.md) and [unread ones](bugs/an-unread-write-lands-after-later-ones.md) each list where a write still lands late.
+
+A write can be dropped for a change that began before it only if the dates are wrong:
+
+- That change was held up before any gateway had it. It is dated by its arrival, and the two then count as concurrent. Before, whichever landed last stayed.
+- Log time jumps ahead and then misses as much, all within the write's wait. Or the gateway's clock jumps ahead while a write waits that began with no stamp.
+
+**It does not replace the judging of flushes.** A cluster of format 12 still needs that. The memory has hashes and not keys, so a flush that spared later values would have to look at every item, and would still have to fail where the memory does not reach back.
+Once format 12 is no longer served, a flush can use the same stamp and memory, and `FlushWait` and the store's `Authors` can go.
