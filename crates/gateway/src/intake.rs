@@ -80,8 +80,8 @@ impl Intake {
         self.given_came_by.filter(|&at| at > self.undated_until)
     }
 
-    /// A request has started that is not an unheeded write. What it sees of the store is of this moment or
-    /// later, so the writes behind it must not count as earlier.
+    /// A request has started that is not an unheeded write. What it sees of the store is of this
+    /// moment or later, so the writes behind it must not count as earlier.
     pub(crate) fn drop_dates(&mut self) {
         let last = self.pieces.back().map(|piece| piece.came_by);
         self.undated_until = last.or(self.given_came_by).unwrap_or(self.undated_until);

@@ -83,8 +83,8 @@ pub(crate) struct Age {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LeastAge {
     pub(crate) ms: u32,
-    /// It may be compared with the times of earlier terms too. Log time can lose part of an outage,
-    /// so that takes a reckoning from before the wait, on which log time has not gained since.
+    /// It may be compared with the times of earlier terms too. Log time can jump, and lose part of
+    /// an outage, so that takes a reckoning from before the wait, with which it has kept pace.
     pub(crate) spans_terms: bool,
     /// Its client took it late, and so may have taken later writes first.
     pub(crate) was_unread: bool,
@@ -107,7 +107,7 @@ impl Waits {
                 was_unread,
                 ms: began_ms.map_or(waited_ms, |began_ms| waited_ms.min(since(began_ms))),
                 spans_terms: began_ms
-                    .is_some_and(|it| since(it).saturating_sub(waited_ms) < 2 * PROMPT_MS),
+                    .is_some_and(|it| since(it).abs_diff(waited_ms) < 2 * PROMPT_MS),
             }),
         };
         Ok(self.writes.iter().map(age).collect())
