@@ -57,13 +57,14 @@ The earlier mend failed where an `incr` lay between two reads of its key: both g
 | fault | found by | mend |
 |---|---|---|
 | An undated write pushed one change out of the memory, whatever its length. | the combined search, in the first 400 seeds, of which 26 failed | The length is part of the state. |
-| **A write was dropped for one that began 100 ms earlier**, after a leader's clock had jumped ahead and log time had then missed a second. | seed 343 of those | A stamp on which log time has gained no longer counts across terms. |
+| **A write was dropped for one that began 100 ms earlier**, after a leader's clock had jumped ahead and log time had then missed a second. | seed 343 of those | A stamp with which log time has not kept pace no longer counts across terms. |
+| **Another was dropped for one that began 70 ms earlier.** A leader's clock had jumped 1.5 s, and a reboot had set log time right again, so every reckoning agreed. | seed 10752 | A shard forgets its changes when log time is set by wall clocks. Demanding only that log time has kept pace was tried first, and did not help. |
 | At a full shard, an unread `delete` takes the place of its gateway's later `set`. | 7 of 800 seeds | None. It did so before, and it is listed. The check allows it only where a shard can be full. |
 | An unread write did not give way to a later one in its own request. | reading the above | It does. |
 | An export that has lost entries printed a late write that a lost one had overtaken. | reading | Such a write is doubtful. |
 
 The check of the other direction, that an overtaken write does not land, first failed in 27 of 1,200 seeds. Those that were read had overflowed a memory of 1,024 changes, or log time had missed an outage or begun again.
-The simulation's memory is now longer, and that check leaves out pairs between which log time has slipped. One seed in five of the search of its own has memories of under 100, and checks only that replicas agree and that nothing is dropped for nothing.
+The simulation's memory is now longer, and that check leaves out pairs between which log time has slipped, a server has rebooted or an epoch was forced. One seed in five of the search of its own has memories of under 100, and checks only that replicas agree and that nothing is dropped for nothing.
 
 RESULTS
 
@@ -74,7 +75,7 @@ RESULTS
 A write can be dropped for a change that began before it only if the dates are wrong:
 
 - That change was held up before any gateway had it. It is dated by its arrival, and the two then count as concurrent. Before, whichever landed last stayed.
-- Log time jumps ahead and then misses as much, all within the write's wait. Or the gateway's clock jumps ahead while a write waits that began with no stamp.
+- A leader's clock jumps ahead and then stands still, all within the write's wait. Or the gateway's clock jumps ahead while a write waits that began with no stamp.
 
 **It does not replace the judging of flushes.** A cluster of format 12 still needs that. The memory has hashes and not keys, so a flush that spared later values would have to look at every item, and would still have to fail where the memory does not reach back.
 Once format 12 is no longer served, a flush can use the same stamp and memory, and `FlushWait` and the store's `Authors` can go.

@@ -146,6 +146,12 @@ impl Changes {
         }
     }
 
+    /// For a log time that has been set anew by wall clocks. That undoes any jump of the clock that
+    /// dated these changes, and they would seem later than writes which came after them.
+    pub(super) fn forget(&mut self) {
+        self.noted = VecDeque::new();
+    }
+
     fn forget_before(&mut self, time_ms: u64) {
         while self.noted.pop_front_if(|oldest| oldest.saved_ms < time_ms).is_some() {}
         if self.noted.len() < self.noted.capacity() / 4 {

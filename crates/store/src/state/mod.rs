@@ -398,7 +398,10 @@ impl State {
         self.table.sweep(self.summary.time_ms, SWEPT_PER_ENTRY_MAX);
         match action {
             Action::Tick => {}
-            Action::Gap { missed_ms_max } => self.note_gap(missed_ms_max),
+            Action::Gap { missed_ms_max } => {
+                self.note_gap(missed_ms_max);
+                self.changes.forget();
+            }
             Action::Evict(eviction) => self.evict(eviction),
             Action::Admit(admissions) => {
                 self.summary.admitted.add(entry.index, admissions);

@@ -20,6 +20,8 @@ pub(crate) struct Sent {
     /// How far its gateway took log time to be ahead of the world's, when it began and when it
     /// ended. That is known only if its attempts say how long it has waited.
     pub(crate) leads_ms: [Option<i128>; 2],
+    /// The world's [`era`] at those two moments.
+    pub(crate) eras: [u64; 2],
     /// With when it ended, and a position that has it if it was saved.
     pub(crate) end: Option<(Ending, Time, Seen)>,
     /// For a flush, those of the attempts that left with such a flush before it ended.
@@ -48,6 +50,8 @@ pub(crate) struct Gateway {
     pub(crate) is_remote: bool,
     /// From then on its map has a format in which attempts say how long their writes have waited.
     dates_from: Time,
+    /// As of its last step.
+    era: u64,
 }
 
 impl Gateway {
@@ -74,6 +78,7 @@ impl Gateway {
             seen: None,
             is_remote: false,
             dates_from: Time::MAX,
+            era: 0,
         }
     }
 
@@ -100,11 +105,22 @@ impl Gateway {
         let leads_ms = [date.and(lead_ms(self.writers.writer(0), at)), None];
         let number = self.writers.push_dated(timed, (date, deadline), retry, self.sent.len());
         self.last_writer = self.last_writer.max(number);
-        let (end, tickets) = Default::default();
-        self.sent.push(Sent { write, retry, is_dated, at, taken_at: now, leads_ms, end, tickets });
+        let ((end, tickets), eras) = (Default::default(), [self.era; 2]);
+        self.sent.push(Sent {
+            write,
+            retry,
+            is_dated,
+            at,
+            taken_at: now,
+            leads_ms,
+            eras,
+            end,
+            tickets,
+        });
     }
 
     pub(crate) fn step(&mut self, world: &mut World, answers: &[(u64, Answer)]) {
+        self.era = era(world);
         let heard = if world.now < self.deaf_until { &[] } else { answers };
         (0..=self.last_writer).for_each(|number| self.drive(number, world, heard));
     }
@@ -147,12 +163,18 @@ impl Gateway {
         for (tag, ending) in self.writers.take_ended(number, now).0 {
             assert!(self.sent[tag].end.replace((ending, now, seen)).is_none(), "it ended twice");
             self.sent[tag].leads_ms[1] = lead_ms;
+            self.sent[tag].eras[1] = self.era;
         }
         for flush in flushes {
             let open = self.sent.iter_mut().filter(|it| it.end.is_none() && it.write == flush);
             open.for_each(|it| it.tickets.push(self.last_ticket));
         }
     }
+}
+
+/// Changes at each reboot and forced epoch, after which log time may be set anew by wall clocks.
+fn era(world: &World) -> u64 {
+    world.servers.iter().map(|server| server.boot + u64::from(server.epoch.number)).sum()
 }
 
 fn lead_ms(writer: &Writer<Option<usize>>, now: Time) -> Option<i128> {

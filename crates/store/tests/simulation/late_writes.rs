@@ -94,7 +94,7 @@ fn may_hide(later: &Sent, earlier: &Write) -> bool {
     }
 }
 
-/// A line for each write to the key.
+/// A line for each write to the key, and each flush.
 fn story<'a>(gateways: impl Iterator<Item = &'a Gateway>, key: &[u8]) -> String {
     let all =
         gateways.enumerate().flat_map(|(index, it)| it.sent.iter().map(move |it| (index, it)));
@@ -102,9 +102,9 @@ fn story<'a>(gateways: impl Iterator<Item = &'a Gateway>, key: &[u8]) -> String 
         let change = format!("{:?}", write.change);
         let (end, name) =
             (end.map(|(ending, at, _)| (ending, at)), change.split('(').next().unwrap());
-        format!("\n  {at:?}: {name} of {} by {index}, {retry:?}, {end:?}", key.escape_ascii())
+        format!("\n  {at:?}: {name} of {} by {index}, {retry:?}, {end:?}", write.key.escape_ascii())
     };
-    all.filter(|(_, sent)| sent.write.key == key).map(tell).collect()
+    all.filter(|(_, sent)| [key, b"*"].contains(&&sent.write.key[..])).map(tell).collect()
 }
 
 /// Demands a later write that hides each which was dropped. Returns how many were.
@@ -121,14 +121,19 @@ pub(crate) fn check_dropped(gateways: &[&Gateway], may_be_full: bool) -> u64 {
         };
         // At a full shard, a gateway's next delete or flush takes the place of a refused write.
         // That goes by the order in which it took them, so an unread one can undo a later write.
-        let mut next = own.sent.iter().skip_while(|it| !std::ptr::eq(*it, dropped)).skip(1);
+        let next = own.sent.iter().skip_while(|it| !std::ptr::eq(*it, dropped)).skip(1);
         let has_replaced = |it: &Sent| {
             matches!(it.write.change, Change::Delete | Change::FlushAll(_))
                 && it.end.is_some_and(|(_, at, _)| at == ended_at)
                 && (may_have_run(it) || it.at >= dropped.at)
                 && may_hide(it, &dropped.write)
         };
-        if may_be_full && next.any(has_replaced) {
+        // A delayed flush that falls due while it waits goes behind the writes of its delay.
+        let is_put_off = |it: &&Sent| match it.write.change {
+            Change::FlushAll(delay) => (it.at..=it.at + delay).contains(&dropped.at),
+            _ => false,
+        };
+        if may_be_full && next.chain(own.sent.iter().filter(is_put_off)).any(has_replaced) {
             continue;
         }
         let (write, at) = (&dropped.write, dropped.at);
@@ -188,6 +193,7 @@ pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
             let overtakes = |&(author, it): &(usize, &Sent)| {
                 matches!(it.write.change, Change::Set(_) | Change::Delete)
                     && (is_in_view(it) && has_kept_time([late, it]))
+                    && it.eras[0] == late.eras[1]
                     && it.at > late.at + LATENESS_MAX
                     && if author == index { has_passed(it) } else { is_free_after(it.at) }
             };
