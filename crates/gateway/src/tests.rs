@@ -3,6 +3,7 @@
 mod deadlines;
 mod failed_reads;
 mod unconfirmed;
+mod unread;
 
 use std::io::Write as _;
 
@@ -254,23 +255,6 @@ async fn a_write_that_is_read_together_with_one_that_has_no_room_starts_at_once(
     let (mut client, _, _others) = rig.without_room(rig.connect_in_memory()).await;
     send(&mut client, set(0, 0).repeat(2) + &set(1, 0)).await;
     rig.await_writes(11).await;
-}
-
-#[tokio::test]
-#[ignore = "known bug: an-unread-write-lands-after-later-ones"]
-async fn a_write_that_lies_unread_behind_a_full_backlog_replaces_no_later_one() {
-    let rig = Rig::new(None);
-    let (mut client, served, others) = rig.connect_without_room().await;
-    send(&mut client, set(0, 0).repeat(20) + &set(1, 0) + "quit\r\n").await;
-    sleep(100 * MS).await;
-    let (mut later, answered) = rig.connect().await;
-    send(&mut later, set(1, 0).replace("1 noreply\r\nv", "3\r\nnew") + "quit\r\n").await;
-    answered.await.unwrap().unwrap();
-    drop(others);
-    served.await.unwrap().unwrap();
-    let started = rig.store.started.lock();
-    let last = started.iter().rfind(|it| shard_of(&it.0.key, 2) == 1).unwrap();
-    assert_eq!(last.0.value_bytes(), 3);
 }
 
 #[tokio::test(start_paused = true)]

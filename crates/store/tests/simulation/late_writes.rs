@@ -47,7 +47,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
         }
     }
     late_flushes::check_endings(&gateways, |ending| ending == Ending::Superseded);
-    [check_dropped(&gateways.each_ref()), spared]
+    [check_dropped(&gateways.each_ref(), false), spared]
 }
 
 pub(crate) fn write(World { random, now, .. }: &mut World, gateways: &mut [Gateway]) {
@@ -62,8 +62,13 @@ pub(crate) fn write(World { random, now, .. }: &mut World, gateways: &mut [Gatew
                 8 => Change::Add(value),
                 _ => Change::Replace(value),
             };
-            let retry = *[Retry::Briefly, Retry::Patiently].choose(random).unwrap();
-            gateway.push(Write::new(format!("shared-{turn}-{slot}"), change), retry, false, *now);
+            let write = Write::new(format!("shared-{turn}-{slot}"), change);
+            let unread = Duration::from_millis(random.random_range(0..1_500)).min(*now);
+            match random.random_range(0..5) {
+                0 | 1 => gateway.push(write, Retry::Briefly, false, *now),
+                2 | 3 => gateway.push(write, Retry::Patiently, false, *now),
+                _ => gateway.push_unread(write, unread, *now),
+            }
         }
     }
 }
@@ -89,7 +94,7 @@ fn may_hide(later: &Sent, earlier: &Write) -> bool {
     }
 }
 
-/// A line for each write to the key.
+/// A line for each write to the key, and each flush.
 fn story<'a>(gateways: impl Iterator<Item = &'a Gateway>, key: &[u8]) -> String {
     let all =
         gateways.enumerate().flat_map(|(index, it)| it.sent.iter().map(move |it| (index, it)));
@@ -97,25 +102,40 @@ fn story<'a>(gateways: impl Iterator<Item = &'a Gateway>, key: &[u8]) -> String 
         let change = format!("{:?}", write.change);
         let (end, name) =
             (end.map(|(ending, at, _)| (ending, at)), change.split('(').next().unwrap());
-        format!("\n  {at:?}: {name} of {} by {index}, {retry:?}, {end:?}", key.escape_ascii())
+        format!("\n  {at:?}: {name} of {} by {index}, {retry:?}, {end:?}", write.key.escape_ascii())
     };
-    all.filter(|(_, sent)| sent.write.key == key).map(tell).collect()
+    all.filter(|(_, sent)| [key, b"*"].contains(&&sent.write.key[..])).map(tell).collect()
 }
 
 /// Demands a later write that hides each which was dropped. Returns how many were.
-pub(crate) fn check_dropped(gateways: &[&Gateway]) -> u64 {
+pub(crate) fn check_dropped(gateways: &[&Gateway], may_be_full: bool) -> u64 {
     let all = || gateways.iter().flat_map(|gateway| &gateway.sent);
     let mut count = 0;
-    for dropped in all() {
+    for (own, dropped) in gateways.iter().flat_map(|&own| own.sent.iter().map(move |it| (own, it)))
+    {
         let Some((Ending::Superseded, ended_at, _)) = dropped.end else { continue };
         let has_overtaken = |it: &Sent| {
-            // At a full shard, a gateway's own delete or flush also takes the place of its writes.
-            let may_stand = may_have_run(it) || matches!(it.end, Some((Ending::Superseded, ..)));
             (dropped.at..ended_at).contains(&it.at)
-                && !std::ptr::eq(it, dropped)
-                && may_stand
+                && may_have_run(it)
                 && may_hide(it, &dropped.write)
         };
+        // At a full shard, a gateway's next delete or flush takes the place of a refused write.
+        // That goes by the order in which it took them, so an unread one can undo a later write.
+        let next = own.sent.iter().skip_while(|it| !std::ptr::eq(*it, dropped)).skip(1);
+        let has_replaced = |it: &Sent| {
+            matches!(it.write.change, Change::Delete | Change::FlushAll(_))
+                && it.end.is_some_and(|(_, at, _)| at == ended_at)
+                && (may_have_run(it) || it.at >= dropped.at)
+                && may_hide(it, &dropped.write)
+        };
+        // A delayed flush that falls due while it waits goes behind the writes of its delay.
+        let is_put_off = |it: &&Sent| match it.write.change {
+            Change::FlushAll(delay) => (it.at..=it.at + delay).contains(&dropped.at),
+            _ => false,
+        };
+        if may_be_full && next.chain(own.sent.iter().filter(is_put_off)).any(has_replaced) {
+            continue;
+        }
         let (write, at) = (&dropped.write, dropped.at);
         assert!(dropped.retry == Retry::Patiently, "{write:?} of {at:?} was awaited");
         let story = || story(gateways.iter().copied(), &write.key);
@@ -165,12 +185,17 @@ pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
                     author == index && may_have_run(it) && !has_ended
                 })
             };
+            // Unless it lay unread while such a write was saved.
+            let has_passed = |it: &Sent| {
+                it.end.is_some_and(|(_, at, _)| at < late.taken_at)
+                    && writes.iter().filter(|it| it.0 == index).count() == 2
+            };
             let overtakes = |&(author, it): &(usize, &Sent)| {
                 matches!(it.write.change, Change::Set(_) | Change::Delete)
-                    && (author != index && is_in_view(it))
-                    && has_kept_time([late, it])
+                    && (is_in_view(it) && has_kept_time([late, it]))
+                    && it.eras[0] == late.eras[1]
                     && it.at > late.at + LATENESS_MAX
-                    && is_free_after(it.at)
+                    && if author == index { has_passed(it) } else { is_free_after(it.at) }
             };
             late.retry == Retry::Patiently && writes.iter().any(overtakes)
         };
@@ -391,6 +416,33 @@ fn a_new_gateways_first_write_undoes_no_later_delete() {
     scene.hold(0, set("stale"));
     scene.save(1, Write::delete("k"));
     assert_eq!(scene.release(0), None);
+}
+
+#[test]
+fn a_write_that_lay_unread_gives_way_to_its_own_gateways_later_change_and_no_earlier_one() {
+    for (unread_ms, expected) in [(700, None), (300, Some("unread"))] {
+        for erasure in [Change::Delete, Change::FlushAll(Duration::ZERO)] {
+            let mut scene = Scene::new();
+            scene.run_ms(1_000);
+            scene.save(0, Write::new("k", erasure));
+            scene.run_ms(500);
+            let (unread, now) = (Duration::from_millis(unread_ms), scene.world.now);
+            scene.gateways[0].push_unread(Write::set("k", "unread"), unread, now);
+            assert_eq!(scene.release(0).as_deref(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_write_that_lay_unread_gives_way_to_a_later_one_in_its_own_request() {
+    let mut scene = Scene::new();
+    scene.gateways[0].mute_until = Time::MAX;
+    scene.gateways[0].push(Write::delete("ahead"), Retry::Patiently, false, scene.world.now);
+    scene.run_ms(500);
+    scene.hold(0, set("later"));
+    let (unread, now) = (Duration::from_millis(500), scene.world.now);
+    scene.gateways[0].push_unread(Write::set("k", "unread"), unread, now);
+    assert_eq!(scene.release(0).as_deref(), Some("later"));
 }
 
 #[test]
