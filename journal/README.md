@@ -92,6 +92,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateways-in-production](gateways-in-production.md): the binary protocol, TLS, readiness and stopping as process 1.
 - [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
 - [quiet-writes](quiet-writes.md): what `noreply` and quiet writes are owed, and the two inventions that were dropped.
+- [late-writes](late-writes.md): dates on writes, a shard's memory of its changes, and reading on behind a full backlog.
 - [failed-reads](failed-reads.md): why a failed `get` ends its connection, and what the reconnections cost.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.

@@ -1,0 +1,25 @@
+# Giving a slice the groups of calls that a fleet makes
+
+This is a change of rig, and no gain. No figure with bundles can be compared with one without.
+
+## The problem
+
+A slice gave its server each call alone, which took 329 sends for a page's worth of calls. The builder rig, which plans whole pages, showed that a fleet's servers make 219. A server pays about 17 µs for each send, so the slice overstated each call by about 6 µs.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Draw each group's size from a made-up distribution with the right mean. | It proved the diagnosis in a trial. But the mean has to be set by hand for each workload and placement, so it could flatter any of them. |
+| Plan a whole page for each arrival, and keep one server's part. | Exact, and a page's planning for each send is the work of a fleet's builders. |
+| Plan 200 pages at the start, with the product's planner, and draw from their groups. | Chosen. It follows any change of the planner or the placement by itself. |
+
+Only a group's shape is kept: its calls' services, and which are large. Keys, sizes and work are drawn anew, so popular keys, hot keys and the tails of sizes are as without bundles.
+A page hands its large requests over in a round of their own, so those are grouped apart from the reads. Writes are not sampled: 200 pages of `peak` have only 144, which would put their rate off by 8%. They come alone, at their exact rate.
+
+The planner sees an idle fleet, in which every replica has the same weight. In a loaded one it avoids busy servers, and makes slightly smaller groups.
+With three copies on a ring, every builder calls every server, so `callers` equals `builders`.
+
+## What it shows
+
+`peak` has about 190 groups for each page, of which 160 are of reads.
