@@ -19,7 +19,7 @@ const UNFOUNDED_MAP: &str = "this server's map is a copy from before the foundin
 
 const LACKS_DATA: &str = "it has none of the shard's current data, and hears no replica that does; \
     check that the servers' disks are mounted, or for a new cluster run \
-    `oncue cluster found --map FILE`";
+    `oncue cluster found --map FILE`. If `oncue shard trust` was interrupted, run that again";
 const CHOSEN: &str = "it was chosen to begin an epoch, and waits for the other replicas to follow; \
     start them, and see what they wait for. To choose again, restart this server";
 

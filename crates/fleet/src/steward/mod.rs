@@ -39,7 +39,7 @@ pub use sharing::unshared_file;
 pub use survey::Survey;
 pub use unfounded::has_never_served;
 pub(crate) use unfounded::may_have_served;
-pub use warrants::{awaited_by_a_recorder, shards_without_recorders};
+pub use warrants::{awaited_by_a_recorder, pairs_without_recorders, shards_without_recorders};
 
 use self::locator::Locator;
 use self::survey::Ages;

@@ -41,28 +41,39 @@ pub fn awaited_by_a_recorder<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&
     map.servers.iter().find(|it| it.state == ServerState::Active && !survey.hears(&it.name))
 }
 
-/// A line for the operator, if too few recorders answer for some shards to outlive a replica.
-pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<String> {
-    let warrantors = map.has_recorder_quorum().then(|| map.warrantors())?;
-    let (mut count, mut missed) = (0, BTreeSet::new());
-    for cache in map.caches.iter().filter(|it| !it.is_volatile()) {
-        for shard in 0..cache.shards.len() {
+/// For each durable shard that has too few recorders which answer, its servers, and the names of
+/// the recorders that do not.
+fn exposed_shards<'a>(map: &'a ShardMap, survey: &Survey) -> Vec<(&'a [usize], Vec<&'a str>)> {
+    let (warrantors, mut exposed) = (map.warrantors(), Vec::new());
+    for cache in map.caches.iter().filter(|it| map.has_recorder_quorum() && !it.is_volatile()) {
+        for (shard, servers) in cache.shards.iter().enumerate() {
             let (recorders, quorum) = warrantors(&map.roster(cache, shard));
             let names = recorders.iter().map(|it| it.name.as_str());
             let (heard, silent): (Vec<_>, Vec<_>) = names.partition(|it| survey.hears(it));
-            if heard.len() < quorum {
-                count += 1;
-                missed.extend(silent);
-            }
+            exposed.extend((heard.len() < quorum).then_some((&servers[..], silent)));
         }
     }
-    (count > 0).then(|| {
+    exposed
+}
+
+/// A line for the operator, if too few recorders answer for some shards to outlive a replica.
+pub fn shards_without_recorders(map: &ShardMap, survey: &Survey) -> Option<String> {
+    let exposed = exposed_shards(map, survey);
+    let missed = BTreeSet::from_iter(exposed.iter().flat_map(|it| &it.1).copied());
+    (!exposed.is_empty()).then(|| {
         format!(
-            "shards that stop if they lack a replica, since their recorders do not answer: \
-             {count}; start or drain {}",
+            "shards that stop if they lack a replica, since their recorders do not answer: {}; \
+             start or drain {}",
+            exposed.len(),
             Vec::from_iter(missed).join(", ")
         )
     })
+}
+
+/// How many shards of this map lack both a server and recorders that answer, and so cannot serve.
+pub fn pairs_without_recorders(map: &ShardMap, survey: &Survey) -> usize {
+    let is_silent = |&server: &usize| !survey.hears(&map.servers[server].name);
+    exposed_shards(map, survey).iter().filter(|it| it.0.iter().any(is_silent)).count()
 }
 
 /// A line for each pair of which one gets a warrant neither from etcd, nor from enough recorders

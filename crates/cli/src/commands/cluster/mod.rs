@@ -137,6 +137,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             change.make(&servers, Goal::Drained, |source| source.edit(drain))?
         }
         Command::Replace { old, new, change } => {
+            check_is_no_last_recorder(&change.map, &old, &new)?;
             let replace = |source: &MapSource| source.replace(&old, &new);
             change.make(std::slice::from_ref(&old), Goal::Replaced(&new.name), replace)?
         }
@@ -180,6 +181,25 @@ fn add(servers: &[ServerEntry], change: &Change) -> Result<String> {
     }
     let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
     change.make(&names, Goal::Added, |source| source.edit(add_all))
+}
+
+/// A server stops being a recorder at once, and its heir cannot catch up beside a dead server.
+fn check_is_no_last_recorder(flag: &MapFlag, old: &str, new: &ServerEntry) -> Result<()> {
+    let before = flag.open(None)?.latest();
+    let mut after = ShardMap::clone(&before);
+    if before.has_recorder_quorum() && edits::replace(&mut after, old, new).is_ok() {
+        let survey = survey(flag, &before);
+        let stopped = |map| steward::pairs_without_recorders(map, &survey);
+        if stopped(&after) > stopped(&before) {
+            let name =
+                steward::awaited_by_a_recorder(&before, &survey).map_or("a server", |it| &it.name);
+            bail!(
+                "{name} does not answer, so shards depend on {old} as their recorder, and would \
+                 stop; start or replace {name} first. Nothing was changed"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the servers that answer would pass over a change of this map.

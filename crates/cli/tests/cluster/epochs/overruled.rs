@@ -186,6 +186,7 @@ fn the_upgrade_ends_etcds_warrants_and_the_commands_say_who_is_missed() {
     story.stop(2, SIGKILL);
     story.outlast_warrants();
     story.await_refusal("cluster can-stop s3", "get no warrant");
+    story.await_refusal("cluster replace s3 s4=127.0.0.1:9 --no-wait", "depend on s3");
     story.stop(3, SIGKILL);
     std::thread::sleep(WARRANT_WAIT);
     story.assert_stands_still_for(story.cluster.connect(0));
