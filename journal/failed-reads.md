@@ -23,7 +23,8 @@ A volatile cache keeps the line, since it may miss anyway. So does `--failed-rea
 - **Behind it** means any byte: a request that has been read, part of one, or input in the socket or in the TLS session. So the last `get` of a pipeline gets the close, after the others' replies. A request that crosses the close does not run, unless it is a `noreply` or quiet write.
 - **Failed** means any `SERVER_ERROR`, also for want of memory or for too many keys. Keeping the line for a stated limit was weighed, since it names the limit. But PHP would report 10,001 saved keys as missing, so the gateway logs that line instead. A `CLIENT_ERROR` stays: such a key cannot exist.
 - A line that is too long for the memory at hand is rejected before its end has been read. What is behind it is then unknown, and it counts as alone.
-- The close is sent at once, with `close_notify` over TLS, and no reset follows it. Other hang-ups end in a reset, to warn clients that never read. This client is waiting to read.
+- The close is sent at once, with `close_notify` over TLS, and no reset follows it. The gateway ends only its own half, and reads on until the client closes, as it would with an idle one.
+  At first it closed its whole socket after 250 ms of silence, on the guess that such a client is always waiting to read. A model that tested it sent a `get`, did not read, and sent a `noreply` write 0.5 s later, which was lost with no error in 16 of 16 runs. The test is `a_client_that_is_slow_to_find_the_end_meets_no_reset_and_loses_no_write`.
 
 ## What the reconnections cost
 

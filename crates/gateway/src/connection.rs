@@ -47,17 +47,9 @@ const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Who wanted a connection to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum EndedBy {
+pub(crate) enum EndedBy {
     Client,
     Gateway,
-}
-
-/// How its socket is then closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Closing {
-    Plain,
-    /// Only this tells a client that never reads.
-    Reset,
 }
 
 /// How near a connection is to its end. A client may leave at any stage.
@@ -104,7 +96,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         session: Session,
         shared: &Shared,
         progress: Progress,
-    ) -> io::Result<Closing> {
+    ) -> io::Result<EndedBy> {
         let _counted = Counted(shared);
         let account = Account::new(Arc::clone(&shared.pool));
         let socket = Socket::new(stream, &account);
@@ -141,13 +133,12 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         .await
     }
 
-    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<Closing>> {
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<EndedBy>> {
         self.give_up_on_absent_client(clock::now());
         if self.poll_work(context).is_ready() {
-            let is_unannounced = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
-                && !self.pipeline.is_closed_at_get();
-            let resets = is_unannounced || self.pipeline.has_dropped_write();
-            return Poll::Ready(Ok(if resets { Closing::Reset } else { Closing::Plain }));
+            let is_ours = matches!(self.stage, Stage::Leaving(EndedBy::Gateway))
+                || self.pipeline.has_dropped_write();
+            return Poll::Ready(Ok(if is_ours { EndedBy::Gateway } else { EndedBy::Client }));
         }
         self.pipeline.poll_held_up(context);
         if let Stage::Parting(parting) = &mut self.stage {
@@ -167,7 +158,8 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             self.progress.note(clock::now());
             self.socket.excuse_wait();
         }
-        let is_parting = matches!(self.stage, Stage::HangingUp(_) | Stage::Parting(_));
+        let is_parting = matches!(self.stage, Stage::HangingUp(_) | Stage::Parting(_))
+            && !self.leaves_close_to_client();
         let review = match waits_for_memory || self.shared.is_stopping() || is_parting {
             true => Some(REVIEW_INTERVAL),
             false => self.socket.tcp().map(|_| PEER_CHECK_INTERVAL),
@@ -260,13 +252,21 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         match self.stage {
             Stage::HangingUp(at) if now < at => return self.alarm.ring_within(at - now, context),
             Stage::HangingUp(at) if is_in_doubt && now < self.fence_due_by(at) => return,
-            Stage::HangingUp(_) => {
+            Stage::HangingUp(_) if !self.leaves_close_to_client() => {
                 let unread_since = self.arrivals.unread_since().unwrap_or(now);
                 self.stage = Stage::Parting(Parting::new(unread_since, now));
             }
             _ => {}
         }
         self.hang_up(context);
+    }
+
+    /// After a failed `get` the gateway ends only its own half, and reads on as if the client were
+    /// idle. A reset would mislead some clients, and a plain close would lose a `noreply` write.
+    fn leaves_close_to_client(&self) -> bool {
+        self.pipeline.is_closed_at_get()
+            && !self.shared.is_stopping()
+            && !self.pipeline.has_dropped_write()
     }
 
     /// Without `close_notify`, Dalli takes the gateway for dead. So only a stop, or a dropped write

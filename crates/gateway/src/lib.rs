@@ -53,7 +53,7 @@ use tokio_rustls::TlsAcceptor;
 use arrival::Pulse;
 use authors::Authors;
 use background::Background;
-use connection::{Closing, Connection};
+use connection::{Connection, EndedBy};
 use door::Door;
 use memory::Pool;
 pub use monitor::Monitor;
@@ -298,19 +298,19 @@ async fn serve_tcp(
     let mut socket = tcp::Accepted::new(stream)?;
     // A pause between these two only makes it seem older.
     let opened_at = clock::now() - tcp::age_when_new(&socket.0);
-    let closing = match &shared.tls {
+    let ended_by = match &shared.tls {
         None => Connection::serve(&mut socket.0, opened_at, store, shared, progress).await?,
         Some(acceptor) => {
             let stream = tls::accept(acceptor, &mut socket.0).await;
             shared.stats.add(Counter::FailedHandshakes, stream.is_err().into());
             let mut stream = stream?;
-            let closing =
+            let ended_by =
                 Connection::serve(&mut *stream, opened_at, store, shared, progress).await?;
             tls::say_goodbye(&mut stream).await;
-            closing
+            ended_by
         }
     };
-    if closing == Closing::Plain {
+    if ended_by == EndedBy::Client {
         socket.cancel_reset();
     }
     Ok(())

@@ -74,14 +74,38 @@ async fn a_get_that_the_gateway_has_no_room_or_time_for_is_no_miss_either() {
     }
 }
 
-/// After a reset, pymemcache's `HashClient` gives a miss for its next key.
+/// After a reset, pymemcache's `HashClient` gives a miss for its next key. After a whole close, the
+/// next `noreply` write would be lost with no error.
 #[tokio::test]
-async fn the_end_is_no_reset_though_its_client_is_slow_to_close() {
-    let (mut client, served) = Rig::new(None).connect().await;
+async fn a_client_that_is_slow_to_find_the_end_meets_no_reset_and_loses_no_write() {
+    let rig = Rig::new(None);
+    let (mut client, served) = rig.connect().await;
     send(&mut client, format!("get {FAILING_KEY}\r\n")).await;
-    served.await.unwrap().unwrap();
+    sleep(4 * parting::QUIET_TIME).await;
+    send(&mut client, set(1, 0)).await;
+    rig.await_writes(1).await;
     assert!(client.take_error().unwrap().is_none());
     assert_eq!(client.read(&mut [0]).await.unwrap(), 0);
+    drop(client);
+    served.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_or_a_dropped_write_closes_a_connection_that_its_client_has_left_open() {
+    for is_stop in [true, false] {
+        let rig = Rig::new(None);
+        let (mut client, served) = rig.connect_in_memory();
+        send(&mut client, format!("get {FAILING_KEY}\r\n")).await;
+        sleep(2 * RETRY_TIME).await;
+        assert!(!served.is_finished());
+        if is_stop {
+            rig.shared.stopping_since.get_or_init(clock::now);
+        }
+        let key = if is_stop { key(1) } else { FAILING_KEY.into() };
+        send(&mut client, format!("delete {key} noreply\r\n")).await;
+        timeout(500 * MS, served).await.expect("it stays open").unwrap().unwrap();
+        assert_eq!(rig.shared.cut_short.load(Relaxed), 0);
+    }
 }
 
 #[tokio::test]
