@@ -382,6 +382,14 @@ impl Server {
         }
     }
 
+    /// The cache and the number of each of its shards whose last flush left values in doubt.
+    pub fn shards_in_doubt(&self) -> Vec<(&'static str, usize)> {
+        let slots = self.shared.held_slots();
+        let slots = slots
+            .filter(|it| it.view.load().as_ref().is_some_and(|it| it.has_had_doubtful_values()));
+        slots.map(|slot| (slot.cache, slot.shard)).collect()
+    }
+
     /// How much room its disk has, and how fast that flushes.
     pub fn disk_stats(&self) -> DiskStats {
         DiskStats {

@@ -257,6 +257,11 @@ impl View {
             && has(&|item| item.header().expires_ms.min(self.flush_ms) <= due_by_ms)
     }
 
+    /// Whether the last flush left values in doubt. They may all have been replaced since.
+    pub fn has_had_doubtful_values(&self) -> bool {
+        self.doubtful_cas_max > 0
+    }
+
     /// Whether a delayed flush is still to come, for a simulation's checks.
     #[doc(hidden)]
     pub fn awaits_flush(&self) -> bool {

@@ -330,6 +330,7 @@ fn a_value_that_a_flush_leaves_in_doubt_fails_reads_and_counts_until_it_is_set_o
         ["k0", "k2", "k3"].map(|it| reads(&world, it)),
         [[Some(false); 3], [None; 3], [None; 3]]
     );
+    assert!(world.replica(0).view().unwrap().has_had_doubtful_values());
     let mut send = |world: &mut World, writes: &[Write]| {
         let first = gateways[0].sent.len();
         writes.iter().for_each(|it| gateways[0].push(it.clone(), Retry::Briefly, false, world.now));

@@ -13,9 +13,13 @@ const LOOKS_A_SUMMARY: u64 = 10;
 /// A replica that starts waits up to five seconds for its peers, and then catches up.
 const LOOKS_A_START: u64 = 10;
 
+const DOUBT: &str = "an outage hid when a delayed flush was due, so the values that it \
+    spared are in doubt and their reads fail; set or delete those keys, or flush again";
+
 pub(super) async fn log_changes(running: http::Shared) {
     let Some(running) = running.get() else { return };
     let (mut replicas, mut summarised) = (Vec::new(), Snapshot::default());
+    let mut in_doubt = Vec::new();
     for look in 1.. {
         tokio::time::sleep(LOOK_EVERY).await;
         let before = std::mem::replace(&mut replicas, running.server.status());
@@ -25,6 +29,10 @@ pub(super) async fn log_changes(running: http::Shared) {
             if is_overdue || !before.iter().any(|old| is_alike(replica, old)) {
                 log_role(replica, is_starting);
             }
+        }
+        let before = std::mem::replace(&mut in_doubt, running.server.shards_in_doubt());
+        for (cache, shard) in in_doubt.iter().filter(|it| !before.contains(it)) {
+            tracing::warn!(cache, shard, "{DOUBT}");
         }
         if look % LOOKS_A_SUMMARY == 0 {
             let before = std::mem::replace(&mut summarised, running.snapshot());
