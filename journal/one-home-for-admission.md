@@ -94,7 +94,7 @@ A failing test is not given another seed or limit, so the commit was reverted. T
 
 ### A test of twelve seeds
 
-The new test runs the same workload on seeds 0 to 11. The worst neighbour's mean must be over 98.6%, and eight runs must meet the old bound of 98.5%. It costs twelve times as much.
+The new test runs the same workload on seeds 0 to 11. The worst neighbour's mean must be over 98.6%, and nine runs must meet the old bound of 98.5%. It costs twelve times as much.
 To compare the two, the transport was made slower than the test's factor of 1.7, which stands for a change that makes refusals dearer.
 
 | build | seeds | mean | lowest | runs that the old test passes, of 12 | new test |
@@ -109,7 +109,7 @@ To compare the two, the transport was made slower than the test's factor of 1.7,
 
 The first row is worked out from the table above. No fault was planted in the product's code.
 
-Suppose that a product misses 98.5% on half of all seeds. The old test passed it half of the time, and the count of runs alone passes it 19% of the time. At seven seeds in ten, those are 30% and 1%.
-The new test is the more lenient only for a product that misses on under three seeds in ten, as `0d5881fc` does.
+Suppose that a product misses 98.5% on half of all seeds. The old test passed it half of the time, and the count of runs alone passes it 7% of the time. At seven seeds in ten, those are 30% and 0.2%.
+The new test is the more lenient only for a product that misses on under three seeds in ten, as `0d5881fc` does. Another model checked the test, and raised its count from eight runs to nine, which is what `0d5881fc` has.
 
 A floor of 97.5% for every run was tried, and dropped. Seed 20 gives 97.73, so one run's luck would have decided again.

@@ -32,4 +32,5 @@ Another model checked this. Giving a client up in a stop, or for want of a place
 For a frozen client, `a_write_has_an_outcome_however_long_its_client_takes_to_read`.
 
 **Cost.** A stop takes about 60 s if a client is frozen or gone, and up to 200 s if one reads slowly, where it took 22. A slow reader that is cut off can keep its place, and one frame's memory, for as long as it reads.
+A machine that has gone behind an unread response keeps its place and memory until TCP gives up or the gateway lacks room: over 13 minutes in a trial, where it took 43 s. With every place held by frozen clients, a newcomer waited 84 s, where it waited 42 s behind large responses and 83 s behind small ones.
 A call that is reset has no message that says why, and may have been one that the gateway had refused.

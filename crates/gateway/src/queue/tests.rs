@@ -170,6 +170,18 @@ async fn only_a_failed_read_of_libmemcached_has_the_end_in_place_of_its_error() 
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known bug: some-clients-hide-failures"]
+async fn a_failed_binary_read_of_libmemcached_is_no_miss_when_its_count_wraps() {
+    let mut client = connect(Outcome::Timeout, Duration::from_secs(60));
+    let mut requests = [request(GET_WITH_KEY, 0, "good"), request(GET_WITH_KEY, 0, "bad")];
+    requests[0][12..16].copy_from_slice(&[0xff, 0xff, 0, 0]);
+    requests[1][12..16].copy_from_slice(&[0; 4]);
+    client.write_all(&requests.concat()).await.unwrap();
+    assert_eq!(reply(&mut client).await, Some((GET_WITH_KEY, NOT_FOUND)));
+    assert_eq!(reply(&mut client).await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fence_that_times_out_has_its_close_in_the_same_step() {
     let (store, (mut client, stream)) = (Faulty(Outcome::Timeout, Arc::default()), duplex(1 << 10));
     let shared = Shared::new(Limits::default(), store.clone());

@@ -1,4 +1,4 @@
-//! A snapshot's file: its chunks, each after a [header](super::chunks). The first is the format,
+//! A snapshot's file: its chunks, each after a header from `chunks`. The first is the format,
 //! and the last is empty.
 
 use std::fs::File;
