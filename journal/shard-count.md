@@ -24,6 +24,8 @@
 | A declined call | Hold calls at the caller once it hears of the change | It misses the calls that hosts decline before the caller has heard. |
 | | Keep a copy of every request | Every call would pay for ever. |
 | | **Keep a copy only while hosts of another count are listed** | Those are always listed before a change. A declined call polls the caller's view on the host's timers, and is sent to its key's new shard. |
+| A handler is still running when its host acknowledges | Acknowledge once it has ended | Not built. A call may run for a minute, and every other call of the service would be declined for that long. With a shorter bound, nothing more could be promised than without the wait. |
+| | **Promise only which calls are admitted** | A 3 s write was answered under the old count 2.8 s after the command had returned, and the documents had denied that. An old host's data is final once it has drained. |
 
 A call by shard number cannot be sent on, since the number then stands for other keys.
 
@@ -31,6 +33,7 @@ A call by shard number cannot be sent on, since the number then stands for other
 
 - **A host kept answering through a change to its own count,** so that a new generation with the same count would cost no pause. The search broke that at seed 116: the host had missed a change in between, which etcd had lost, and it answered callers from before that. Now every change pauses every host, and the rule is a function of the record alone.
 - **The command returned as soon as its second write was made.** A test then cut the only host off and emptied etcd, where an old release's host made the key anew. The host came back knowing only that a change had begun, and waited for ever for a host that cannot acknowledge. The command now waits until hosts have heard of the switch. The first guess was that a host had listed itself without the record. That was wrong, but possible, so a host's write is now conditional on the record.
+- **The command trusted the list of hosts whenever etcd had a count.** The first host back at an emptied etcd writes the count, so [a switch could leave out the others](bugs/a-switch-leaves-out-returning-hosts.md). Every change now takes 4 s more, in which calls go on. The figures below are from before that.
 
 ## The search
 

@@ -107,7 +107,8 @@ impl Names {
     /// Keep it with the deployment's files, since an etcd that has lost its keys cannot supply it.
     ///
     /// It blocks until callers are told to switch, or it has waited for `limit`. `on_wait` is told
-    /// again and again what it is waiting for. It is safe to repeat, however it has ended.
+    /// again and again what it is waiting for. It is safe to repeat, however it has ended. A change
+    /// takes at least 4 s, in which calls go on, so `limit` must be longer.
     pub fn set_shard_count(
         &self,
         service: &str,

@@ -28,7 +28,7 @@ pub(crate) enum Command {
         count: usize,
         /// 1 at first, and higher at each change. Keep it with the deployment's files.
         generation: u32,
-        /// How long to wait for hosts. One that has died stays listed for up to 20 s.
+        /// How long to wait for hosts. A change takes 4 s, or up to 20 s if a host has died.
         #[arg(long, value_name = "SECONDS", default_value_t = 60)]
         timeout_s: u64,
     },

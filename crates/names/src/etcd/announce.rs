@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use oncue::Serving;
 use oncue_etcd::api::{Client, Compare, Event, KeyValue, Keys, Status, Step, Txn};
@@ -13,7 +14,7 @@ use super::keeper::{Keeper, own_leases};
 use super::keys::{HostValue, Stored, record_key, survey};
 use super::record::Record;
 use super::watcher::{Listener, Subscription};
-use super::{LEASE_TIME, Lease, Registry};
+use super::{LEASE_TIME, Lease, RETURN_TIME, Registry};
 use crate::{Error, Shards};
 
 impl Registry {
@@ -33,7 +34,8 @@ impl Registry {
             serving,
             doubt: Arc::clone(&doubt),
             checked_on: Cell::default(),
-            has_written: Cell::default(),
+            written_at: Cell::default(),
+            listed_since: Cell::new(Instant::now()),
             known: Cell::default(),
         });
         for (key, keeper) in keys.into_iter().zip([None, Some(self.keeper.clone())]) {
@@ -88,8 +90,11 @@ pub(super) struct Entry {
     doubt: Arc<Doubt>,
     /// The process's lease at the last check, if that succeeded.
     checked_on: Cell<Option<i64>>,
-    /// Until then, another's key at this address is that of a host which had it earlier.
-    has_written: Cell<bool>,
+    /// The revision of its last write. Until it has written, or from before that revision,
+    /// another's key at this address is that of a host which had it earlier.
+    written_at: Cell<Option<i64>>,
+    /// When it last found its key not as it had left it. etcd may have lost other hosts' keys too.
+    listed_since: Cell<Instant>,
     /// All that it has heard. Until it first hears, it answers any caller of its own count, so that
     /// a host can restart while etcd is down.
     known: Cell<Record>,
@@ -139,6 +144,10 @@ impl Entry {
     async fn try_check(&self, client: &Client, lease: i64, kin: &[&Self]) -> Result<bool, Status> {
         let own = client.get(Keys::one(&self.key)).await?.pairs.pop();
         let stored = self.exchange_record(client, kin).await?;
+        let written_at = self.written_at.get();
+        if own.as_ref().is_none_or(|it| Some(it.mod_revision) != written_at) {
+            self.listed_since.set(Instant::now());
+        }
         let acknowledged = Some(self.known().latest());
         let value = HostValue { shards: self.shards.clone(), acknowledged };
         let is_sound = |pair: KeyValue| match (HostValue::of(&pair), pair.lease) {
@@ -146,17 +155,19 @@ impl Entry {
             (Some(found), its) if its == lease => found == value && stored.is_answered_by(&pair),
             // A later announcement of this address is left alone, or the two would take turns.
             (Some(found), its) => {
-                !own_leases(lease).contains(&its) && !found.shards.served.is_empty()
+                Some(pair.mod_revision) >= written_at
+                    && !own_leases(lease).contains(&its)
+                    && !found.shards.served.is_empty()
             }
         };
-        if !(self.has_written.get() && own.is_some_and(is_sound)) {
+        if !(written_at.is_some() && own.is_some_and(is_sound)) {
             // Listed without the record, a host of one shard would pass for a new service.
             let write = Step::put(&self.key, value.encode(), Some(lease));
-            let is_written = stored.if_unchanged(client, &self.folder, write).await?;
-            self.has_written.set(self.has_written.get() || is_written);
-            return Ok(is_written);
+            let written = stored.if_unchanged(client, &self.folder, write).await?;
+            self.written_at.set(written.or(written_at));
+            return Ok(written.is_some());
         }
-        if self.known().next.is_some() {
+        if self.known().next.is_some() && self.listed_since.get().elapsed() >= RETURN_TIME {
             // The command may have been interrupted, and no caller is answered until this is done.
             let (stored, status) = survey(client, &self.folder).await?;
             if let Some(record) = status.switched() {

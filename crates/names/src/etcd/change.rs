@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
 
-use super::record::{Record, Setting};
+use super::record::{GENERATION_MAX, Record, Setting};
 use crate::Shards;
 use crate::table::{Listing, Table};
 
@@ -46,7 +46,8 @@ impl ListedHost {
 pub(super) struct Progress {
     /// Any write of the record does for a probe.
     pub(super) has_written: bool,
-    /// It has run for as long as hosts need to return to an etcd that has lost their keys.
+    /// Nobody else has written the record for as long as hosts need to return to an etcd that has
+    /// lost their keys. Until then the list of hosts may be short.
     pub(super) has_let_hosts_return: bool,
 }
 
@@ -105,11 +106,14 @@ impl Status {
         let silent = self.hosts_that(|it| it.acknowledged.is_some() && !it.has_answered);
         let await_silent =
             || Move::Wait(format!("{} to answer, or to drop off the list", name_some(&silent)));
+        let await_lost =
+            || Move::Wait("any hosts that etcd has lost to announce themselves again".into());
         if self.record.latest() == wanted {
             return match (self.record.next, self.switched()) {
                 // Once hosts have heard of the switch, it outlasts a loss of etcd's keys.
                 (None, _) if progress.has_written && !silent.is_empty() => await_silent(),
                 (None, _) => Move::Finish,
+                (_, Some(_)) if !progress.has_let_hosts_return => await_lost(),
                 (_, Some(record)) => Move::Write(record),
                 _ => Move::Wait(format!("{} to acknowledge", name_some(&self.awaited()))),
             };
@@ -120,8 +124,8 @@ impl Status {
             Move::Probe
         } else if !silent.is_empty() {
             await_silent()
-        } else if self.record.is_unset() && !progress.has_let_hosts_return {
-            Move::Wait("any hosts that etcd has lost to announce themselves again".into())
+        } else if !progress.has_let_hosts_return {
+            await_lost()
         } else {
             Move::Write(Record { next: Some(wanted), ..self.record })
         }
@@ -133,11 +137,13 @@ impl Status {
         let gaps = self.gaps(count);
         Some(if latest.generation() >= wanted.generation() {
             let (generation, count) = (latest.generation(), latest.count());
-            format!(
-                "it is at generation {generation}, with a shard count of {count}; to change that, \
-                 give generation {} or higher",
-                generation + 1
-            )
+            let advice = match generation {
+                GENERATION_MAX.. => {
+                    "no generation is higher, so announce the new hosts under another name".into()
+                }
+                _ => format!("to change that, give generation {} or higher", generation + 1),
+            };
+            format!("it is at generation {generation}, with a shard count of {count}; {advice}")
         } else if gaps.len() == count {
             format!("no listed host has a shard count of {count}; start those hosts first")
         } else if !gaps.is_empty() {

@@ -60,24 +60,29 @@ impl Stored {
         self.0.as_ref().map(|it| Record::decode(&it.value)).unwrap_or_default()
     }
 
+    /// When it was written, or 0 if there is no key.
+    pub(super) fn revision(&self) -> i64 {
+        self.0.as_ref().map_or(0, |it| it.mod_revision)
+    }
+
     /// Whether a host wrote its key after this was written.
     pub(super) fn is_answered_by(&self, host: &KeyValue) -> bool {
         self.0.as_ref().is_none_or(|it| it.mod_revision < host.mod_revision)
     }
 
-    /// Returns whether the key was still as it was read, and so whether `write` was made. That is
-    /// judged by its value, since an etcd that has been emptied or restored uses revisions again.
+    /// Makes `write` if the key is still as it was read, and then returns the write's revision. An
+    /// emptied or restored etcd uses revisions again, and is given its values back, so both count.
     pub(super) async fn if_unchanged(
         &self,
         client: &Client,
         folder: &str,
         write: Step,
-    ) -> Result<bool, api::Status> {
-        let unchanged = match &self.0 {
-            Some(pair) => Compare::holds(&record_key(folder), &pair.value),
-            None => Compare::written_at(&record_key(folder), 0),
-        };
-        Ok(client.txn(Txn::new([unchanged], [write])).await?.has_succeeded)
+    ) -> Result<Option<i64>, api::Status> {
+        let key = record_key(folder);
+        let mut unchanged = vec![Compare::written_at(&key, self.revision())];
+        unchanged.extend(self.0.as_ref().map(|pair| Compare::holds(&key, &pair.value)));
+        let answer = client.txn(Txn::new(unchanged, [write])).await?;
+        Ok(answer.has_succeeded.then_some(answer.header.revision))
     }
 
     pub(super) async fn replace(
@@ -85,7 +90,7 @@ impl Stored {
         client: &Client,
         folder: &str,
         record: Record,
-    ) -> Result<bool, api::Status> {
+    ) -> Result<Option<i64>, api::Status> {
         self.if_unchanged(client, folder, Step::put(&record_key(folder), record.encode(), None))
             .await
     }

@@ -30,6 +30,8 @@ use crate::Error;
 const LEASE_TIME: Duration = Duration::from_secs(20);
 /// A host that has lost its key writes it again this soon.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_millis(2_900);
+/// Hosts that can reach an etcd which has lost their keys are back by then.
+const RETURN_TIME: Duration = RENEWAL_WAIT_MAX.saturating_add(Duration::from_secs(1));
 /// For listings that nobody waits for. At this pace 2,000 callers take a fraction of a core.
 const KEYS_LISTED_A_SECOND: usize = 50;
 

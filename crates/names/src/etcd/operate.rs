@@ -6,11 +6,9 @@ use std::time::{Duration, Instant};
 use super::change::{Move, Progress, Status};
 use super::keys::{Stored, survey};
 use super::record::{GENERATION_MAX, Setting};
-use super::{RENEWAL_WAIT_MAX, Registry};
+use super::{RETURN_TIME, Registry};
 use crate::{Error, SHARDS_MAX};
 
-/// Hosts that can reach an etcd which has lost their keys are back by then.
-const RETURN_TIME: Duration = RENEWAL_WAIT_MAX.saturating_add(Duration::from_secs(1));
 /// Calls wait while hosts acknowledge, so the first looks after a write follow closely.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(1);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(200);
@@ -34,9 +32,16 @@ impl Registry {
         })?;
         let (started, folder, mut has_written) = (Instant::now(), self.folder(service), false);
         let mut written_at = started;
+        // etcd may have lost hosts just before the first look, or whenever the record is not as
+        // this command left it. A loss shows no other sign once one host has written that back.
+        let (mut revision, mut unchanged_since) = (None, started);
         loop {
-            let has_let_hosts_return = started.elapsed() >= RETURN_TIME;
+            let asked_at = Instant::now();
             let (stored, status) = self.survey(service)?;
+            if revision.replace(stored.revision()) != Some(stored.revision()) {
+                unchanged_since = Instant::now();
+            }
+            let has_let_hosts_return = asked_at >= unchanged_since + RETURN_TIME;
             let record = match status.plan(wanted, Progress { has_written, has_let_hosts_return }) {
                 Move::Finish => return Ok(()),
                 Move::Refuse(why) => {
@@ -65,7 +70,9 @@ impl Registry {
             };
             let etcd = &self.watcher.etcd;
             let written = etcd.call(async |client| stored.replace(client, &folder, record).await);
-            has_written |= written.map_err(unusable)?;
+            if let Some(own) = written.map_err(unusable)? {
+                (has_written, revision) = (true, Some(own));
+            }
             written_at = Instant::now();
         }
     }

@@ -3,7 +3,7 @@
 //!
 //! An operator changes the count in two writes. The first names the [next](Record::next) count,
 //! and every host then declines callers and acknowledges. The second puts that
-//! count in use, and callers follow. So no listed host serves the old count beside the new one.
+//! count in use, and callers follow. So listed hosts never admit calls of two counts at once.
 //!
 //! etcd can lose the key or go back in time. Settings are ordered, so everybody keeps the highest
 //! that it has seen, and hosts write that back.

@@ -345,3 +345,80 @@ fn an_outage_of_etcd_does_not_use_up_a_vanished_hosts_time_at_a_caller() {
     wait_until("etcd is back", || etcd.control(&put(3)));
     wait_for_ports(&hosts, &[1, 2, 3]);
 }
+
+/// What the command and hosts give a host to return to an etcd that has lost its key.
+const RETURN_TIME: Duration = Duration::from_millis(3_900);
+
+#[test]
+fn a_change_waits_for_an_old_host_although_a_new_one_has_brought_the_count_back() {
+    let Some(etcd) = Etcd::start_with_two_shards("a") else { return };
+    let (names, gate) = etcd.names_behind_gate();
+    let _hosts = [announce_whole(&names, 2), announce_whole(&etcd.names(), 4)];
+    [2, 4].into_iter().for_each(|port| etcd.wait_until_listed(port));
+    let mut cut = Some(gate.lock());
+    etcd.empty();
+    etcd.wait_until_listed(4);
+    let on_wait = |reason: &str| drop(cut.take_if(|_| reason.contains("etcd has lost")));
+    etcd.names().set_shard_count("a", (4, 2), PATIENCE, on_wait).unwrap();
+    assert!(etcd.value("127.0.0.1:2").contains("changes = 3000000002"));
+}
+
+#[test]
+fn a_loss_of_keys_during_the_command_starts_its_wait_again() {
+    let Some(etcd) = Etcd::start_with_two_shards("a") else { return };
+    let _new = announce_whole(&etcd.names(), 4);
+    etcd.wait_until_listed(4);
+    let mut lost_at = None;
+    let on_wait = |_: &str| {
+        lost_at.get_or_insert_with(|| {
+            std::thread::sleep(RETURN_TIME);
+            etcd.empty();
+            etcd.wait_until_listed(4);
+            Instant::now()
+        });
+    };
+    etcd.names().set_shard_count("a", (4, 2), PATIENCE, on_wait).unwrap();
+    assert!(lost_at.unwrap().elapsed() >= RETURN_TIME);
+}
+
+#[test]
+fn a_host_that_etcd_had_lost_lets_the_others_return_before_it_ends_a_change() {
+    let Some(etcd) = Etcd::start_with_two_shards("a") else { return };
+    let names = etcd.names();
+    let _new = announce_whole(&names, 4);
+    etcd.list_earlier_host(2, 2);
+    etcd.put_record("count=2\nchanges=3000000001\nnext={count=4,changes=3000000002}");
+    wait_until("it acknowledges", || etcd.value("127.0.0.1:4").contains("3000000002"));
+    std::thread::sleep(RETURN_TIME);
+    let lost_at = Instant::now();
+    etcd.empty();
+    wait_until("the change ends", || names.status("a").is_ok_and(|it| it.in_use().count() == 4));
+    assert!(lost_at.elapsed() >= RETURN_TIME);
+}
+
+/// The key of the host's earlier run would otherwise hold the change up for a whole lease.
+#[test]
+fn a_host_replaces_its_earlier_runs_key_in_a_restored_etcd() {
+    let Some(mut etcd) = Etcd::start_with_two_shards("a") else { return };
+    let earlier = announce(&etcd.names(), 2, Shards::of(2, [0]));
+    etcd.wait_until_listed(2);
+    etcd.save_snapshot("");
+    drop(earlier);
+    let names = etcd.names();
+    let _restarted = announce_whole(&names, 2);
+    wait_until("it is listed", || names.status("a").is_ok_and(|it| it.gaps(2).is_empty()));
+    etcd.restore_snapshot();
+    wait_until("it is listed again", || {
+        let Ok(status) = names.status("a") else { return false };
+        assert_eq!(status.hosts().count(), 1, "the earlier key was left to run out");
+        status.gaps(2).is_empty()
+    });
+}
+
+#[test]
+fn no_generation_above_the_highest_is_advised() {
+    let Some(etcd) = Etcd::start_and_wait() else { return };
+    etcd.put_record("count=2\nchanges=4000000000");
+    let error = etcd.try_to_set(4, 5, PATIENCE).unwrap_err().to_string();
+    assert!(error.contains("no generation is higher"), "{error}");
+}
