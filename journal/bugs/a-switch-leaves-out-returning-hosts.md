@@ -23,6 +23,8 @@ So every change takes 4 s, in which calls go on. Repeating a finished command st
 
 **A delay that was found with it.** After etcd was restored to before a host's restart, the command waited 20 s for that live host, in 4 trials of 4. The host took its earlier run's key for a later announcement of its address, and left it alone. It now replaces a key whose revision is below that of its own last write.
 
+**On real processes.** With the fix, 14 switches after an outage and a loss, 4 after a restore, and 37 rounds of random faults ran no call under an old count after one under the new. Those after a restore took 4 s. The random faults came in the command's first 120 ms, so they now meet its wait and not the pause. Only the third test below loses keys in a pause.
+
 **Tests.** Each failed without the fix:
 
 - `a_change_waits_for_an_old_host_although_a_new_one_has_brought_the_count_back`
