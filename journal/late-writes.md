@@ -33,8 +33,8 @@ The entry says how long the queue may be, so replicas with other limits still ag
 
 ## Dates
 
-The first design dated a change by its entry, and so dropped the later of two waiting writes whenever the earlier landed first. So each write has a span: it overtakes by its earliest moment, and gives way by its latest plus 40 ms.
-The second design left writes with a reply undated. But a `delete` that had waited out the same outage could then drop a `set` that was sent after it. All writes are dated now.
+The first design, on paper, dated a change by its entry, and so would have dropped the later of two waiting writes whenever the earlier landed first. So each write has a span: it overtakes by its earliest moment, and gives way by its latest plus 40 ms.
+The second, also on paper, left writes with a reply undated. But a `delete` that had waited out the same outage could then drop a `set` that was sent after it. All writes are dated now.
 
 A client cannot know how long the network holds an attempt. So it keeps a *stamp* for each shard, which is a leader's log time, and says in each attempt what it takes the log time to be. A leader refuses one that is off by 40 ms and a round trip, and gives a new stamp.
 That covers held attempts, drift and new leaders alike.
@@ -66,7 +66,33 @@ The earlier mend failed where an `incr` lay between two reads of its key: both g
 The check of the other direction, that an overtaken write does not land, first failed in 27 of 1,200 seeds. Those that were read had overflowed a memory of 1,024 changes, or log time had missed an outage or begun again.
 The simulation's memory is now longer, and that check leaves out pairs between which log time has slipped, a server has rebooted or an epoch was forced. One seed in five of the search of its own has memories of under 100, and checks only that replicas agree and that nothing is dropped for nothing.
 
-RESULTS
+## Results
+
+| on real processes | `0d5881fc` | with the memory | with the intake too |
+|---|---|---|---|
+| A gateway is cut off for 3 s with a `set`, and the key is deleted through another. | undone | stays deleted | stays deleted |
+| A `set` lies behind 4,000 to a dead shard, and the key is saved a second later. | replaced | replaced | stays |
+| A `set` lies behind 60,000 in a pause, and the key is saved as that ends. | replaced | replaced | stays |
+
+Two connections sent 120,000 sets, deletes and counts of 6,000 keys into a pause, and closed. Every key ended as they had meant, in one run with a stop of the gateway meanwhile and one without.
+
+The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 4,000, but for two in which a check of delayed flushes was wrong.
+With the judging switched off, 74 of 100 seeds of the former fail. With changes dated by their entries, all 100 do.
+
+## What an ordinary write pays
+
+| | |
+|---|---|
+| in its entry | 7 bytes for a lone write, and 2 for each further one |
+| in its attempt | about 10 bytes, and 2 to 8 for each further write |
+| at each replica | a hash of its key, 24 bytes appended to a queue, and one more small allocation for each request |
+| round trips | **One more, with no disk in it, for a process's first write to each shard**, and again whenever its clock has drifted 40 ms from the leader's. |
+
+A process's sessions share the stamp, and it outlasts idle times and most failovers. At a drift of 50 parts in a million it lasts 13 minutes, so a client that writes to a shard every 5 s would pay that round trip for one write in 160. That is by reckoning.
+A probe's refusal could bring the stamp, and save it. That was not built.
+
+Applying entries with and without dates took times that could not be told apart, but the machine's load was over 100, and they varied threefold. No instructions were counted.
+A request of 128 late writes that read back all 131,072 changes took 1 to 2 ms there, which was three to ten times as long as an ordinary one.
 
 ## What is left
 
