@@ -2,8 +2,8 @@
 //!
 //! A client measures how long its writes have waited. It cannot know how long the network will hold
 //! an attempt, so it also says what it takes the log time to be, and a leader refuses the attempt
-//! if that is far off. The leader then logs a span in which each write began, by which the shard's
-//! [memory of changes](crate::state) tells whether one has been overtaken.
+//! if that is far off and one of its writes may give way. The leader then logs a span in which each
+//! write began, by which the shard's [memory of changes](crate::state) tells which are overtaken.
 
 use std::time::Duration;
 
@@ -92,13 +92,18 @@ pub(crate) struct LeastAge {
 
 impl Waits {
     /// The ages of the writes at a leader's `time_ms`, unless the attempt needs a new stamp. A path
-    /// that is always slow is allowed its round trip.
+    /// that is always slow is allowed its round trip. Writes that are all awaited never pay for a
+    /// stamp: without one, their attempt is taken to have come promptly.
     pub(crate) fn ages_at(&self, time_ms: u64) -> Result<Vec<Age>, Refusal> {
         let allowed_ms = u64::from(PROMPT_MS);
         let way_max_ms = allowed_ms + u64::from(self.round_trip_ms);
         let sound_ms = time_ms.saturating_sub(way_max_ms)..time_ms + allowed_ms;
-        let left_ms = self.left_ms.filter(|left_ms| sound_ms.contains(left_ms));
-        let left_ms = left_ms.ok_or(Refusal::Unstamped { stamp_ms: time_ms })?;
+        let is_sound = self.left_ms.is_some_and(|left_ms| sound_ms.contains(&left_ms));
+        if !is_sound && self.writes.iter().any(|wait| wait.least.is_some()) {
+            return Err(Refusal::Unstamped { stamp_ms: time_ms });
+        }
+        let left_ms = self.left_ms.filter(|&left_ms| left_ms < sound_ms.end);
+        let left_ms = left_ms.unwrap_or(time_ms.saturating_sub(allowed_ms));
         let since = |then_ms| u32::try_from(time_ms.saturating_sub(then_ms)).unwrap_or(u32::MAX);
         let age = |wait: &Wait| Age {
             most_ms: wait.most_ms.saturating_add(since(left_ms)),

@@ -6,7 +6,7 @@
 //!
 //! The memory is only appended to, and is read only for a request that has a late write. Replies
 //! depend on it, so it is the same on every replica, and snapshots hold it. It is empty until an
-//! entry has [`Dates`](crate::dates::Dates).
+//! entry has [`Dates`].
 
 use std::collections::VecDeque;
 use std::time::Duration;

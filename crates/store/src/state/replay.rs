@@ -131,7 +131,11 @@ mod tests {
             let writes = vec![Write::new("k", change)];
             let action =
                 Action::Write(WriteRequest { client: 1, sequence: index, expires_ms: 1, writes });
-            let least = (index == 1).then_some(LeastAge { ms: late_ms, spans_terms: false });
+            let least = (index == 1).then_some(LeastAge {
+                ms: late_ms,
+                spans_terms: false,
+                was_unread: false,
+            });
             let dates = Some(Dates { changes_max: 8, ages: vec![Age { most_ms: late_ms, least }] });
             let data = encode(&Command { time_ms: 0, action, skipped_ms: 0, dates }).into();
             replay.apply(&mut state, &Entry { index, term, data, ..Entry::default() }).unwrap();

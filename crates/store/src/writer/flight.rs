@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use super::REQUEST_BYTES_MAX;
 use super::backlog::is_flush;
 use super::date::WriteDate;
 use super::pending::{Callers, Due, Ended, Pending};
 use super::queue::Queue;
+use super::{REQUEST_BYTES_MAX, RETRY_TIME};
 use crate::request::REQUEST_WRITES_MAX;
 use crate::{FlushWait, Stamp, Time, Waits, Write, WriteRequest};
 
@@ -125,6 +125,9 @@ impl<Tag> Flight<Tag> {
     /// What an attempt that leaves `now` says of its writes, if any of them is dated.
     pub(super) fn waits(&self, stamp: Option<Stamp>, now: Time) -> Option<Waits> {
         let dates = self.callers[..self.request.writes.len()].iter().map(|it| it.date);
+        // No leader checks the stamp of writes that are all awaited, so it could drift for ever.
+        let is_checked = || dates.clone().flatten().any(WriteDate::may_give_way);
+        let stamp = stamp.filter(|stamp| now < stamp.heard_at + RETRY_TIME || is_checked());
         (self.probe.is_none() && dates.clone().any(|date| date.is_some())).then(|| Waits {
             left_ms: stamp.and_then(|stamp| stamp.reckon_ms(now)),
             round_trip_ms: stamp.map_or(0, Stamp::round_trip_ms),

@@ -115,7 +115,11 @@ pub(crate) fn check_dropped(gateways: &[&Gateway], may_be_full: bool) -> u64 {
     {
         let Some((Ending::Superseded, ended_at, _)) = dropped.end else { continue };
         let has_overtaken = |it: &Sent| {
-            (dropped.at..ended_at).contains(&it.at)
+            // An awaited write that has no sound stamp counts from when its attempt arrives.
+            let is_open = it.end.is_some_and(|it| it.0 == Ending::Timeout || dropped.at < it.1);
+            let may_be_held =
+                it.retry == Retry::Briefly && is_open && !has_kept_time([it, dropped]);
+            ((dropped.at..ended_at).contains(&it.at) || may_be_held && it.at < ended_at)
                 && may_have_run(it)
                 && may_hide(it, &dropped.write)
         };
@@ -218,7 +222,7 @@ pub(crate) fn check_values(world: &World, gateways: &[Gateway]) -> u64 {
     count
 }
 
-/// Two gateways, each of which has had a write saved.
+/// Two gateways, each of which has had a write saved, and so has a stamp.
 struct Scene {
     world: World,
     gateways: [Gateway; 2],
@@ -227,7 +231,10 @@ struct Scene {
 impl Scene {
     fn new() -> Self {
         let mut scene = Self::of_new_gateways();
-        (0..2).for_each(|index| scene.save(index, Write::set("k", "1")));
+        for gateway in &mut scene.gateways {
+            gateway.push(Write::set("k", "1"), Retry::Patiently, false, scene.world.now);
+        }
+        scene.run_ms(80);
         scene
     }
 
@@ -443,6 +450,22 @@ fn a_write_that_lay_unread_gives_way_to_a_later_one_in_its_own_request() {
     let (unread, now) = (Duration::from_millis(500), scene.world.now);
     scene.gateways[0].push_unread(Write::set("k", "unread"), unread, now);
     assert_eq!(scene.release(0).as_deref(), Some("later"));
+}
+
+#[test]
+fn an_awaited_write_is_never_sent_again_for_a_stamp() {
+    let mut writers = WriterSet::new(Writer::new(1 << 40, 3).shared(true));
+    let mut world = idle_world();
+    let (now, write) = (world.now, (Write::set("k", "v"), None));
+    writers.push_dated(write, (Some(now), now + TIMEOUT), Retry::Briefly, ());
+    writers.writer(0).learn(Hints { time_ms: 1 << 40, heard_at: Some(now), ..Hints::default() });
+    let Step::Send(Attempt { request, delays, .. }) = writers.writer(0).poll(now) else { panic!() };
+    assert!(delays.writes.is_some());
+    let clock = world.clock(0);
+    world.replica(0).handle_attempt(7, (request.clone(), delays), clock + TIMEOUT, clock);
+    world.answers = Some(Vec::new());
+    world.run_ms(30);
+    assert!(world.answers.unwrap().iter().any(|it| matches!(it, (7, Answer::Done(..)))));
 }
 
 #[test]

@@ -34,7 +34,9 @@ impl Rivals {
         let mut doors = self.0.map(Memcached::connect);
         for door in &mut doors {
             // A gateway can then tell each shard's time.
-            (0..FIRST_KEYS).for_each(|key| _ = insist(door, &format!("md rival{key}\r\n")));
+            for key in 0..FIRST_KEYS {
+                insist(door, &format!("delete rival{key} noreply\r\nmg rival{key}\r\n"));
+            }
         }
         let count = std::thread::scope(|scope| {
             let (goes_on, end) = mpsc::channel::<()>();
