@@ -36,7 +36,7 @@ The entry says how long the queue may be, so replicas with other limits still ag
 The first design, on paper, dated a change by its entry, and so would have dropped the later of two waiting writes whenever the earlier landed first. So each write has a span: it overtakes by its earliest moment, and gives way by its latest plus 40 ms.
 The second, also on paper, left writes with a reply undated. But a `delete` that had waited out the same outage could then drop a `set` that was sent after it. All writes are dated now.
 
-A client cannot know how long the network holds an attempt. So it keeps a *stamp* for each shard, which is a leader's log time, and says in each attempt what it takes the log time to be. A leader refuses one that is off by 40 ms and a round trip, and gives a new stamp.
+A client cannot know how long the network holds an attempt. So it keeps a *stamp* for each shard, which is a leader's log time, and says in each attempt what it takes the log time to be. If one of its writes may give way, a leader refuses one that is off by 40 ms and a round trip, and gives a new stamp.
 That covers held attempts, drift and new leaders alike.
 
 Log time can miss an outage, and a waiting write would then seem older than changes that came before it. So its age is the lesser of its wait and what the stamp that it began with gives. A write that began with no stamp gives way only to changes of the present term.
@@ -61,6 +61,8 @@ The earlier mend failed where an `incr` lay between two reads of its key: both g
 | **Another was dropped for one that began 70 ms earlier.** A leader's clock had jumped 1.5 s, and a reboot had set log time right again, so every reckoning agreed. | seed 10752 | A shard forgets its changes when log time is set by wall clocks. Demanding only that log time has kept pace was tried first, and did not help. |
 | At a full shard, an unread `delete` takes the place of its gateway's later `set`. | 7 of 800 seeds | None. It did so before, and it is listed. The check allows it only where a shard can be full. |
 | An unread write did not give way to a later one in its own request. | reading the above | It does. |
+| **With the memory alone, a later write was dropped for one that had lain in a paused gateway's socket**, in 17 trials of 17. | an independent model, on real processes | Every write that may have lain unread overtakes only from the earliest that it can have come. |
+| An overtaken quiet `set` ended its connection, whose next write was then lost. | the same | Only a write that has a condition does. |
 | An export that has lost entries printed a late write that a lost one had overtaken. | reading | Such a write is doubtful. |
 
 The check of the other direction, that an overtaken write does not land, first failed in 27 of 1,200 seeds. Those that were read had overflowed a memory of 1,024 changes, or log time had missed an outage or begun again.
@@ -76,7 +78,7 @@ The simulation's memory is now longer, and that check leaves out pairs between w
 
 Two connections sent 120,000 sets, deletes and counts of 6,000 keys into a pause, and closed. Every key ended as they had meant, in one run with a stop of the gateway meanwhile and one without.
 
-The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 4,000, but for two in which a check of delayed flushes was wrong.
+The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 6,500, with two once a wrong check of delayed flushes was mended. Those runs came before awaited writes were freed of stamps.
 With the judging switched off, 74 of 100 seeds of the former fail. With changes dated by their entries, all 100 do.
 
 ## What an ordinary write pays
@@ -86,10 +88,10 @@ With the judging switched off, 74 of 100 seeds of the former fail. With changes 
 | in its entry | 7 bytes for a lone write, and 2 for each further one |
 | in its attempt | about 10 bytes, and 2 to 8 for each further write |
 | at each replica | a hash of its key, 24 bytes appended to a queue, and one more small allocation for each request |
-| round trips | **One more, with no disk in it, for a process's first write to each shard**, and again whenever its clock has drifted 40 ms from the leader's. |
+| round trips | None for a write with a reply. A request with a `noreply` or quiet write takes one more, with no disk in it, the first time at each shard, and whenever the gateway's clock has drifted 40 ms from the leader's. |
 
-A process's sessions share the stamp, and it outlasts idle times and most failovers. At a drift of 50 parts in a million it lasts 13 minutes, so a client that writes to a shard every 5 s would pay that round trip for one write in 160. That is by reckoning.
-A probe's refusal could bring the stamp, and save it. That was not built.
+At first every dated attempt needed a stamp. But a page builder spreads 720 writes a second over 4,000 shards, so most of its writes would have paid that round trip. An attempt whose writes are all awaited is now never refused.
+If its process has had a stamp within a minute, it is dated by that. Otherwise it is taken to have been 40 ms on its way.
 
 Applying entries with and without dates took times that could not be told apart, but the machine's load was over 100, and they varied threefold. No instructions were counted.
 A request of 128 late writes that read back all 131,072 changes took 1 to 2 ms there, which was three to ten times as long as an ordinary one.
@@ -101,6 +103,7 @@ A request of 128 late writes that read back all 131,072 changes took 1 to 2 ms t
 A write can be dropped for a change that began before it only if the dates are wrong:
 
 - That change was held up before any gateway had it. It is dated by its arrival, and the two then count as concurrent. Before, whichever landed last stayed.
+- That change was awaited, its client had no recent stamp, and the network held its attempt. It too is dated by its arrival. Its client was still waiting or had a timeout, so the two were concurrent. The check excuses such a pair.
 - A leader's clock jumps ahead and then stands still, all within the write's wait. Or the gateway's clock jumps ahead while a write waits that began with no stamp.
 
 **It does not replace the judging of flushes.** A cluster of format 12 still needs that. The memory has hashes and not keys, so a flush that spared later values would have to look at every item, and would still have to fail where the memory does not reach back.

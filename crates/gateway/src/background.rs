@@ -225,9 +225,9 @@ mod tests {
     use crate::store::{Portions, Store};
     use crate::{Call, Limits, serve_one};
 
-    /// A delete supersedes every other write.
+    /// A delete supersedes every other write, after this long.
     #[derive(Clone)]
-    struct Full;
+    struct Full(Duration);
 
     impl Store for Full {
         fn shards(&self) -> usize {
@@ -239,7 +239,11 @@ mod tests {
                 Change::Delete => Ok(Reply::NotFound),
                 _ => Err(CallError { kind: ErrorKind::Service, message: SUPERSEDED.into() }),
             };
-            Box::pin(async { Outcome::Response(result) })
+            let wait = self.0;
+            Box::pin(async move {
+                tokio::time::sleep(wait).await;
+                Outcome::Response(result)
+            })
         }
 
         fn read_by(&self, _: Time, _: Vec<Bytes>) -> Portions {
@@ -247,11 +251,26 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_quiet_write_that_is_superseded_late_ends_its_connection_only_if_it_has_a_condition()
+    {
+        for (mode, expected) in [("S", "MN\r\n"), ("E", "")] {
+            let (mut client, stream) = duplex(1 << 16);
+            tokio::spawn(serve_one(stream, Full(Duration::from_secs(1)), Limits::default()));
+            client.write_all(format!("ms k 1 q M{mode}\r\nx\r\n").as_bytes()).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            _ = client.write_all(b"mn\r\nquit\r\n").await;
+            let mut replies = String::new();
+            client.read_to_string(&mut replies).await.unwrap();
+            assert_eq!(replies, expected);
+        }
+    }
+
     #[tokio::test]
     async fn a_superseded_write_is_busy_if_it_has_a_reply_and_keeps_its_connection() {
         let limits = Limits { timeout: Duration::from_secs(50), ..Limits::default() };
         let (mut client, stream) = duplex(1 << 16);
-        tokio::spawn(serve_one(stream, Full, limits));
+        tokio::spawn(serve_one(stream, Full(Duration::ZERO), limits));
         let requests = b"ms k 1 q\r\nx\r\nset k 0 0 1 noreply\r\nx\r\ndelete k\r\nmn\r\nquit\r\n";
         client.write_all(requests).await.unwrap();
         let mut replies = String::new();

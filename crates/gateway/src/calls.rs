@@ -29,6 +29,8 @@ use crate::window::Ticket;
 pub(crate) struct Ended {
     pub(crate) step: Step,
     pub(crate) result: Result<Answer, Failure>,
+    /// Set for a write that cannot be declined, and so has succeeded even if it is superseded.
+    pub(crate) sure_reply: Option<Reply>,
 }
 
 /// What has happened since the calls were last polled.
@@ -136,6 +138,11 @@ impl<Session: Store> Calls<Session> {
         if matches!(kind, Kind::Store | Kind::Swap | Kind::Increment | Kind::Decrement) {
             self.author.note_store(step.shard);
         }
+        let sure_reply = match change {
+            Change::Set(_) => Some(Reply::Stored { cas: 0 }),
+            Change::Delete => Some(Reply::Deleted),
+            _ => None,
+        };
         let call = self.call(&step, Write::new(&step.key[..], change));
         self.writes.push(Box::pin(async move {
             let result = result_of_write(call.await);
@@ -147,7 +154,7 @@ impl<Session: Store> Calls<Session> {
                 (result, Some(permit)) => permit.settle(result),
                 (result, None) => result,
             };
-            Ended { result: result.map(Answer::Written), step }
+            Ended { result: result.map(Answer::Written), step, sure_reply }
         }));
     }
 
@@ -281,7 +288,8 @@ impl<Session: Store> Calls<Session> {
                     charge: Arc::clone(charge),
                     background: Arc::clone(&self.background),
                 };
-                let end = async move { Ended { result: visit.run(entry).await, step } };
+                let end =
+                    async move { Ended { result: visit.run(entry).await, step, sure_reply: None } };
                 self.writes.push(Box::pin(end));
                 return None;
             }
@@ -289,6 +297,6 @@ impl<Session: Store> Calls<Session> {
             (_, Ok(None)) => Ok(Answer::Missing),
             (_, Err(failure)) => Err(failure),
         };
-        Some(Ended { step, result })
+        Some(Ended { step, result, sure_reply: None })
     }
 }

@@ -254,13 +254,19 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
         self.has_waited |= self.shared.silence.is_slow_failure(has_failed, took);
     }
 
-    fn finish(&mut self, Ended { step, result }: Ended, now: Time) {
+    fn finish(&mut self, Ended { step, result, sure_reply }: Ended, now: Time) {
         let shard = step.shard;
         self.note_failure(result.as_ref().err(), step.deadline, now);
         if matches!(result, Ok(Answer::Written(_))) {
             self.shared.silence.note_answer(shard, now);
         }
         note_size(&mut self.value_bytes_mean, &result);
+        // Too late for `busy`, a failure would end the connection, and lose the next write.
+        let sure_reply = sure_reply.filter(|_| self.queue.has_departed(step.place.request));
+        let result = match (result, sure_reply) {
+            (Err(failure), Some(reply)) if failure.is_superseded() => Ok(Answer::Written(reply)),
+            (result, _) => result,
+        };
         let result = result.map_err(|failure| {
             if failure.is_superseded() {
                 return Failure::Busy;

@@ -139,6 +139,10 @@ impl Queue {
         }
     }
 
+    pub(crate) fn has_departed(&self, request: usize) -> bool {
+        request < self.first_request
+    }
+
     fn record_departed(&mut self, request: usize, result: &Result<Answer, Failure>) {
         if self.departed.end_step(request) && !binary::is_success(result) {
             self.cut_after_lost_outcome(request);
