@@ -44,6 +44,10 @@ A rule exists for each of these, so they stay a known issue.
 | its monotonic clock stood still while it was frozen, for the rest of its warrant | Ask a recorder for each read and write. | A round trip more for each. |
 | both the trusted replica and a recorder lose their disks, or `trust` ran on a restored map that lacks a server | A rebooted recorder gives no warrant until an operator says so. | An operator after each reboot. |
 
+**Repair can take four servers down to three.** A steward marks a dead server `gone` after five minutes, even if its replicas fit nowhere else. The map then has three active servers, so its pairs need no warrant. On real processes, such a pair was cut off and overruled, and acknowledged writes that were lost, although a recorder was up and had the epoch.
+A recorder that holds no data now keeps the rule on by itself. For four data servers no fix is built. To count a gone server while it holds replicas is the thing to try, but one that returns is `filling`, which must not count when it is new, and the model has neither case.
+`four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas` is expected to fail.
+
 **What an operator can do.** Run four servers, of which one may hold no data. Make sure that servers are off before you replace them from copies, or drain them as dead.
 
 **Tests.** From four servers: `with_a_map_file_an_overruled_pair_has_stopped_when_trust_ends`, `a_recorder_on_a_bad_disk_lets_no_overruled_pair_go_on` and `a_recorder_without_data_stops_an_overruled_pair_of_three_servers`.

@@ -165,4 +165,12 @@ mod tests {
             assert!(map.has_recorder_quorum(), "a repair has ended the recorder's protection");
         }
     }
+
+    #[test]
+    #[ignore = "known bug: a-pair-that-reaches-nobody-serves-on"]
+    fn four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas() {
+        let mut map = racks(4, 1);
+        map.servers[2].state = ServerState::Gone;
+        assert!(map.has_recorder_quorum());
+    }
 }
