@@ -27,8 +27,9 @@ pub struct Stamp {
 
 impl Stamp {
     /// The log time `now`, less the time that the stamp took to come back, unless it is spent.
+    /// It says nothing of a moment before it came.
     pub fn reckon_ms(self, now: Time) -> Option<u64> {
-        let age = now.saturating_sub(self.heard_at);
+        let age = now.checked_sub(self.heard_at)?;
         let is_good = self.round_trip_ms() < PROMPT_MS || age < SLOW_STAMP_LIFE;
         is_good.then(|| self.time_ms.saturating_add(age.as_millis() as u64))
     }
