@@ -78,7 +78,7 @@ The simulation's memory is now longer, and that check leaves out pairs between w
 
 Two connections sent 120,000 sets, deletes and counts of 6,000 keys into a pause, and closed. Every key ended as they had meant, in one run with a stop of the gateway meanwhile and one without.
 
-The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 6,500, with two once a wrong check of delayed flushes was mended. Those runs came before awaited writes were freed of stamps.
+The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 6,500, with two once a wrong check of delayed flushes was mended. Those runs came before awaited writes were freed of stamps. Another 2,600 passed after that, before probes brought them.
 With the judging switched off, 74 of 100 seeds of the former fail. With changes dated by their entries, all 100 do.
 
 ## What an ordinary write pays
@@ -88,9 +88,10 @@ With the judging switched off, 74 of 100 seeds of the former fail. With changes 
 | in its entry | 7 bytes for a lone write, and 2 for each further one |
 | in its attempt | about 10 bytes, and 2 to 8 for each further write |
 | at each replica | a hash of its key, 24 bytes appended to a queue, and one more small allocation for each request |
-| round trips | None for a write with a reply. A request with a `noreply` or quiet write takes one more, with no disk in it, the first time at each shard, and whenever the gateway's clock has drifted 40 ms from the leader's. |
+| round trips | None for a write with a reply. A request with a `noreply` or quiet write takes one more, with no disk in it, if its gateway has no stamp, or the gateway's clock has drifted 40 ms from the leader's. |
 
 At first every dated attempt needed a stamp. But a page builder spreads 720 writes a second over 4,000 shards, so most of its writes would have paid that round trip. An attempt whose writes are all awaited is now never refused.
+The probe with which an idle writer asks for a shard's time brings a stamp, at no cost. Without that, a gateway that had sent only awaited writes had none when an outage began, and the third case above failed in 5 runs of 5.
 If its process has had a stamp within a minute, it is dated by that. Otherwise it is taken to have been 40 ms on its way.
 
 Applying entries with and without dates took times that could not be told apart, but the machine's load was over 100, and they varied threefold. No instructions were counted.

@@ -17,7 +17,7 @@
 - The shard has had more writes since the later change than it remembers. `a_retried_write_undoes_no_delete_however_many_changes_follow_that` is expected to fail.
 - The cluster has format 12, or either write comes from a program that runs `0d5881fc` or has a map of that format.
 - Log time has been set by wall clocks since the later change, as after a power cut, or has slipped. Or a volatile shard has begun again.
-- It was its gateway's first `noreply` or quiet write to the shard, and the shard's leader has changed since the later change.
+- Its gateway had no stamp when it began, as at its first write to the shard, and the shard's leader has changed since the later change.
 - The later change depended on the old value, as `incr`, `append`, `touch`, `cas` and `md I` do, or it is an `add` and the late write stores.
 - An earlier write of its own gateway to the key has landed after the later change.
 

@@ -176,4 +176,11 @@ pub enum Refusal {
         /// The stamp to send.
         stamp_ms: u64,
     },
+    /// [`Refusal::Expired`], as a leader says it of a dated attempt. So a probe brings a stamp.
+    ExpiredAt {
+        /// As in that refusal.
+        time_ms: u64,
+        /// As in [`Refusal::Unstamped`].
+        stamp_ms: u64,
+    },
 }

@@ -118,6 +118,12 @@ impl Replica {
         if let Some(result) = self.state.settled(&request).filter(|_| self.life.trusted)
             && (is_fresh || !matches!(result, Err(Refusal::Expired { .. })))
         {
+            let result = result.map_err(|refusal| match refusal {
+                Refusal::Expired { time_ms } if delays.writes.is_some() && self.leads() => {
+                    Refusal::ExpiredAt { time_ms, stamp_ms: self.log_time_ms() }
+                }
+                refusal => refusal,
+            });
             return self.answer(ticket, result);
         }
         if let Err(refusal) = self.check_leading() {

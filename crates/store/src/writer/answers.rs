@@ -55,7 +55,12 @@ impl<Tag> Writer<Tag> {
                 flight.stale_stamps = 0;
                 self.leader = after(self.leader);
             }
-            Answer::Refused(refusal) => self.handle_refusal(refusal, after),
+            Answer::Refused(refusal) => {
+                if let Refusal::ExpiredAt { stamp_ms, .. } = refusal {
+                    self.new_stamp = Some((stamp_ms, flight.sent_at));
+                }
+                self.handle_refusal(refusal, after)
+            }
         }
     }
 
@@ -67,7 +72,7 @@ impl<Tag> Writer<Tag> {
                 let hint = hint.filter(|&leader| leader < self.replicas);
                 self.leader = hint.unwrap_or_else(|| after(self.leader));
             }
-            Refusal::Expired { time_ms } => {
+            Refusal::Expired { time_ms } | Refusal::ExpiredAt { time_ms, .. } => {
                 self.known.time_ms = self.known.time_ms.max(time_ms);
                 self.time_heard_at = self.time_heard_at.max(Some(flight.sent_at));
                 let was_probe = flight.probe.take().is_some();

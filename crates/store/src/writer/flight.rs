@@ -128,10 +128,11 @@ impl<Tag> Flight<Tag> {
         // No leader checks the stamp of writes that are all awaited, so it could drift for ever.
         let is_checked = || dates.clone().flatten().any(WriteDate::may_give_way);
         let stamp = stamp.filter(|stamp| now < stamp.heard_at + RETRY_TIME || is_checked());
-        (self.probe.is_none() && dates.clone().any(|date| date.is_some())).then(|| Waits {
+        let count = if self.probe.is_some() { 0 } else { usize::MAX };
+        dates.clone().any(|date| date.is_some()).then(|| Waits {
             left_ms: stamp.and_then(|stamp| stamp.reckon_ms(now)),
             round_trip_ms: stamp.map_or(0, Stamp::round_trip_ms),
-            writes: dates.map(|date| WriteDate::wait(date, now)).collect(),
+            writes: dates.take(count).map(|date| WriteDate::wait(date, now)).collect(),
         })
     }
 
