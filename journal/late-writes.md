@@ -62,6 +62,7 @@ The earlier mend failed where an `incr` lay between two reads of its key: both g
 | At a full shard, an unread `delete` takes the place of its gateway's later `set`. | 7 of 800 seeds | None. It did so before, and it is listed. The check allows it only where a shard can be full. |
 | An unread write did not give way to a later one in its own request. | reading the above | It does. |
 | **With the memory alone, a later write was dropped for one that had lain in a paused gateway's socket**, in 17 trials of 17. | an independent model, on real processes | Every write that may have lain unread overtakes only from the earliest that it can have come. |
+| A later write was dropped for an awaited one that waited behind its connection's read, and for the tail of a load that the gateway's back-pressure had kept in its client's kernel. | the same | The first is dated by its reading. The second overtakes only from when the back-pressure began, until its connection has been quiet for 500 ms. |
 | An overtaken quiet `set` ended its connection, whose next write was then lost. | the same | Only a write that has a condition does. |
 | An export that has lost entries printed a late write that a lost one had overtaken. | reading | Such a write is doubtful. |
 
@@ -75,6 +76,8 @@ The simulation's memory is now longer, and that check leaves out pairs between w
 | A gateway is cut off for 3 s with a `set`, and the key is deleted through another. | undone | stays deleted | stays deleted |
 | A `set` lies behind 4,000 to a dead shard, and the key is saved a second later. | replaced | replaced | stays |
 | A `set` lies behind 60,000 in a pause, and the key is saved as that ends. | replaced | replaced | stays |
+
+The third case failed once in 11 runs of the last build, while the machine was crowded. Why was not found. A gateway that is still pacing the load has not begun its intake, which would explain it.
 
 Two connections sent 120,000 sets, deletes and counts of 6,000 keys into a pause, and closed. Every key ended as they had meant, in one run with a stop of the gateway meanwhile and one without.
 

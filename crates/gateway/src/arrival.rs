@@ -23,6 +23,9 @@ const MARK_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const MARKS_PER_AGE: u32 = 16;
 const MARKS_MAX: usize = 128;
 
+/// A client's kernel may take this long to send what it has kept behind a closed window.
+const RESUME_TIME: Duration = Duration::from_millis(500);
+
 /// Shows when the whole gateway was paused, and so heard of no input.
 pub(crate) struct Pulse {
     beat_at_ns: AtomicU64,
@@ -95,13 +98,24 @@ pub(crate) struct Arrivals<'a> {
     drained_segments: u32,
     /// By each of these times, no more than so much had come in all.
     marks: VecDeque<(Time, u64)>,
+    /// Since when its client may have been kept from sending, unless it has fallen quiet since.
+    pushed_back_since: Option<Time>,
 }
 
 impl<'a> Arrivals<'a> {
     pub(crate) fn new(pulse: &'a Pulse, opened_at: Time) -> Self {
         let (empty_since, read_bytes, drained_bytes, drained_segments, marks) = Default::default();
         let earliest = opened_at;
-        Self { pulse, empty_since, earliest, read_bytes, drained_bytes, drained_segments, marks }
+        Self {
+            pulse,
+            empty_since,
+            earliest,
+            read_bytes,
+            drained_bytes,
+            drained_segments,
+            marks,
+            pushed_back_since: None,
+        }
     }
 
     /// How long before the `latest` of so many `segments` any of the last read can have come.
@@ -110,9 +124,15 @@ impl<'a> Arrivals<'a> {
         if has_come_at_once { Duration::ZERO } else { latest - self.earliest }
     }
 
-    /// The earliest that any of the last read can have come.
+    /// The earliest that any of the last read can have been sent, as far as this end can tell.
     pub(crate) fn earliest(&self) -> Time {
-        self.earliest
+        self.pushed_back_since.map_or(self.earliest, |since| since.min(self.earliest))
+    }
+
+    /// The connection has stopped reading with input left, so TCP may stop its client too.
+    pub(crate) fn note_pushed_back(&mut self) {
+        self.note_held_back();
+        self.pushed_back_since.get_or_insert(self.earliest);
     }
 
     /// The earliest that what is still unread can have come, unless the socket was left empty.
@@ -128,6 +148,7 @@ impl<'a> Arrivals<'a> {
     pub(crate) fn look(&mut self, woken_at: Time, now: Time, unread: impl FnOnce() -> usize) {
         if let Some(since) = self.empty_since {
             self.earliest = since.max(self.pulse.earliest(woken_at));
+            self.pushed_back_since.take_if(|_| self.earliest - since > RESUME_TIME);
             return;
         }
         let marked_at = self.marks.back().map_or(self.earliest, |&(at, _)| at);
@@ -188,6 +209,20 @@ mod tests {
         assert_eq!([1020, 3000].map(|ms| pulse.earliest(at(ms))), [at(1020), at(1000)]);
         pulse.beat(at(3000));
         assert_eq!([3001, 3030].map(|ms| pulse.earliest(at(ms))), [at(1000), at(3030)]);
+    }
+
+    #[test]
+    fn input_may_be_as_old_as_the_push_back_that_it_follows() {
+        for (quiet_ms, earliest_ms) in [(10, 1000), (600, 5600)] {
+            let pulse = Pulse::new();
+            let mut arrivals = Arrivals::new(&pulse, at(1000));
+            arrivals.note_pushed_back();
+            arrivals.note_drained(at(5000));
+            let now = at(5000 + quiet_ms);
+            pulse.beat(now);
+            arrivals.look(now, now, || 1);
+            assert_eq!(arrivals.earliest(), at(earliest_ms));
+        }
     }
 
     #[test]

@@ -362,7 +362,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         }
         match is_drained {
             true => self.arrivals.note_drained(now),
-            false => self.arrivals.note_held_back(),
+            false => self.arrivals.note_pushed_back(),
         }
         if has_read {
             self.shared.stats.add(Counter::BytesRead, bytes_read);

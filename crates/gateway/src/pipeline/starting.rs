@@ -81,7 +81,8 @@ impl<Session: Store> Pipeline<'_, Session> {
             let Request { command, frame, .. } = request;
             let (command, charge) = self.pay_for(command, is_unheeded, 0);
             let (steps, request) = (self.steps_in(&command), Request { command, noreply, frame });
-            let timing = timing.or(is_unheeded.then_some(Timing::of_durations(now)));
+            let is_dated = is_unheeded || request.command.is_write();
+            let timing = timing.or(is_dated.then_some(Timing::of_durations(now)));
             let held = Held { request, steps, deadline: self.deadline, timing, charge };
             self.waiting.push(held, &self.shared.turns);
         }
@@ -192,8 +193,9 @@ impl<Session: Store> Pipeline<'_, Session> {
                 false => self.try_start(step, now).err(),
             };
             if let Some(step) = blocked {
-                // The store counts a `noreply` write's wait only from when it is started.
-                let timing = timing.or(is_unheeded.then_some(Timing::of_durations(now)));
+                // The store counts a write's wait only from when it is started.
+                let is_dated = is_unheeded || matches!(step.action, Action::Write(_));
+                let timing = timing.or(is_dated.then_some(Timing::of_durations(now)));
                 self.order.wait_last(Step { timing, ..step });
             }
         }
