@@ -487,3 +487,14 @@ fn a_retried_write_undoes_no_delete_however_many_changes_follow_that() {
     }
     assert_eq!(scene.release(0), None);
 }
+
+#[test]
+#[ignore = "known bug: a-held-up-write-overtakes-a-later-one"]
+fn a_write_that_is_held_up_before_any_gateway_has_it_overtakes_no_later_one() {
+    let mut scene = Scene::new();
+    let earlier = Write::set("k", "earlier");
+    scene.run_ms(200);
+    scene.hold(0, set("later"));
+    scene.save(1, earlier);
+    assert_eq!(scene.release(0).as_deref(), Some("later"));
+}
