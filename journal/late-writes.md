@@ -62,6 +62,7 @@ The earlier mend failed where an `incr` lay between two reads of its key: both g
 | At a full shard, an unread `delete` takes the place of its gateway's later `set`. | 7 of 800 seeds | None. It did so before, and it is listed. The check allows it only where a shard can be full. |
 | An unread write did not give way to a later one in its own request. | reading the above | It does. |
 | **With the memory alone, a later write was dropped for one that had lain in a paused gateway's socket**, in 17 trials of 17. | an independent model, on real processes | Every write that may have lain unread overtakes only from the earliest that it can have come. |
+| A later write was dropped for an awaited one that waited behind its connection's read, and for the tail of a load that the gateway's back-pressure had kept in its client's kernel. | the same | The first is dated by its reading. The second overtakes only from when the back-pressure began, until its connection has been quiet for 500 ms. |
 | An overtaken quiet `set` ended its connection, whose next write was then lost. | the same | Only a write that has a condition does. |
 | An export that has lost entries printed a late write that a lost one had overtaken. | reading | Such a write is doubtful. |
 
@@ -76,9 +77,11 @@ The simulation's memory is now longer, and that check leaves out pairs between w
 | A `set` lies behind 4,000 to a dead shard, and the key is saved a second later. | replaced | replaced | stays |
 | A `set` lies behind 60,000 in a pause, and the key is saved as that ends. | replaced | replaced | stays |
 
+The third case failed once in 11 runs of the last build, while the machine was crowded. Why was not found. A gateway that is still pacing the load has not begun its intake, which would explain it.
+
 Two connections sent 120,000 sets, deletes and counts of 6,000 keys into a pause, and closed. Every key ended as they had meant, in one run with a stop of the gateway meanwhile and one without.
 
-The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 6,500, with two once a wrong check of delayed flushes was mended. Those runs came before awaited writes were freed of stamps.
+The search of its own passed 3,000 new seeds, in which 97,064 writes were dropped. The combined search passed 6,500, with two once a wrong check of delayed flushes was mended. Those runs came before awaited writes were freed of stamps. Another 2,600 passed after that, before probes brought them.
 With the judging switched off, 74 of 100 seeds of the former fail. With changes dated by their entries, all 100 do.
 
 ## What an ordinary write pays
@@ -88,9 +91,10 @@ With the judging switched off, 74 of 100 seeds of the former fail. With changes 
 | in its entry | 7 bytes for a lone write, and 2 for each further one |
 | in its attempt | about 10 bytes, and 2 to 8 for each further write |
 | at each replica | a hash of its key, 24 bytes appended to a queue, and one more small allocation for each request |
-| round trips | None for a write with a reply. A request with a `noreply` or quiet write takes one more, with no disk in it, the first time at each shard, and whenever the gateway's clock has drifted 40 ms from the leader's. |
+| round trips | None for a write with a reply. A request with a `noreply` or quiet write takes one more, with no disk in it, if its gateway has no stamp, or the gateway's clock has drifted 40 ms from the leader's. |
 
 At first every dated attempt needed a stamp. But a page builder spreads 720 writes a second over 4,000 shards, so most of its writes would have paid that round trip. An attempt whose writes are all awaited is now never refused.
+The probe with which an idle writer asks for a shard's time brings a stamp, at no cost. Without that, a gateway that had sent only awaited writes had none when an outage began, and the third case above failed in 5 runs of 5.
 If its process has had a stamp within a minute, it is dated by that. Otherwise it is taken to have been 40 ms on its way.
 
 Applying entries with and without dates took times that could not be told apart, but the machine's load was over 100, and they varied threefold. No instructions were counted.
