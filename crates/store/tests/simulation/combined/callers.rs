@@ -141,7 +141,9 @@ impl Callers {
             _ => may_erase,
         };
         let [late, flushes, _] = late_flushes::check_endings(&self.gateways, is_excused);
-        late_flushes::check_endings(&self.rivals, is_excused);
+        // Their `add`s are refused for as long as a flush has left their keys in doubt.
+        let may_doubt = |ending| ending == Ending::Busy && plan.cache == Cache::Flushed;
+        late_flushes::check_endings(&self.rivals, |it| is_excused(it) || may_doubt(it));
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }
