@@ -111,6 +111,21 @@ fn fill_the_third_replica(lose_recorder: fn(&mut Story)) {
     story.stop(2, SIGKILL);
 }
 
+/// A full replica still saves what it is sent before its leader has heard that it is full.
+fn write_until_the_third_misses(story: &Story) {
+    let applied = |server| {
+        let page = story.cluster.http(server, "/metrics");
+        let line = page.lines().find(|it| it.starts_with("oncue_replica_applied_index")).unwrap();
+        line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let mut client = story.cluster.connect(0);
+    wait_until("s2 misses writes", || {
+        client.first_line("set missed 0 0 1\r\nx\r\n");
+        // A follower that saves them all applies each one by the time that it has the next.
+        applied(0) > applied(2) + 3
+    });
+}
+
 #[test]
 fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
     fill_the_third_replica(|story| {
@@ -123,10 +138,7 @@ fn a_full_third_replica_lets_no_pair_save_writes_that_old_disks_could_undo() {
 fn with_no_recorder_a_pair_stops_one_warrant_after_its_full_third_misses_a_write() {
     fill_the_third_replica(|story| {
         story.stop(3, SIGKILL);
-        let mut client = story.cluster.connect(0);
-        wait_until("it is saved", || {
-            client.first_line("set missed 0 0 1\r\nx\r\n") == "STORED\r\n"
-        });
+        write_until_the_third_misses(story);
     });
 }
 
