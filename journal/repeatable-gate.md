@@ -59,3 +59,10 @@ The imitation stays. Only it shows that this release refuses a later one's map, 
 ## One harness
 
 The three cluster harnesses were not merged. One holds servers in the test's process and calls their methods, one runs the shipped `oncue up`, and one runs nodes with false clocks in network namespaces. They share how to wait, the seeds and the rig's processes and folders. What is left in common is a few lines each for a bootstrap and a reboot, and one interface over them would have been longer than those. The mixed recorder's load became a type, `Load`, so that the upgrade did not need a fourth.
+
+## What the first whole run found
+
+Two tests were wrong, and each was mended with its limits, faults and seed as they were.
+
+- `a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing` trusted its stopped shards one after another, and each `trust` waits 4.2 s for warrants. How many stop depends on how many moves were agreed when the server died. On quiet CPUs all 30 were, which takes 126 s where the test waits 120. It now trusts them together.
+- `with_no_recorder_a_pair_stops_one_warrant_after_its_full_third_misses_a_write` made one write, and took it that the full replica had missed that. The replica had saved it, so the warrant ran out 3 s after the next write. The test now waits until the replica is behind.
