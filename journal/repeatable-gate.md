@@ -64,5 +64,8 @@ The three cluster harnesses were not merged. One holds servers in the test's pro
 
 Two tests were wrong, and each was mended with its limits, faults and seed as they were.
 
-- `a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing` trusted its stopped shards one after another, and each `trust` waits 4.2 s for warrants. How many stop depends on how many moves were agreed when the server died. On quiet CPUs all 30 were, which takes 126 s where the test waits 120. It now trusts them together.
-- `with_no_recorder_a_pair_stops_one_warrant_after_its_full_third_misses_a_write` made one write, and took it that the full replica had missed that. The replica had saved it, so the warrant ran out 3 s after the next write. The test now waits until the replica is behind.
+- `a_stayer_that_dies_as_the_newcomer_reboots_stops_the_shard_and_loses_nothing` trusted its stopped shards one after another, and each `trust` waits 4.2 s for warrants. How many stop depends on how many moves were agreed when the server died. The failing run was still trusting one every 4.2 s when its 120 s ended, and 30 take 126 s. It now trusts them side by side.
+  With the old way, three runs took 43 to 85 s at `0d5881fc` and 93 to 148 s now, under different loads. Reading found nothing that stops more shards, and the difference is not explained.
+- `with_no_recorder_a_pair_stops_one_warrant_after_its_full_third_misses_a_write` made one write, and took it that the full replica had missed that. The replica had saved it, so the warrant ran out 3 s after the next write. The test now stops at the first write that the replica does not apply.
+
+Another model checked both, and found the first corrections too lenient: one order for all shards, and four missed writes. It also had three excuses in the search of late writes narrowed. Two remain wider than it would like: a delete counts as having replaced a write whenever the plan could fill the shard, and either write's unsound stamp lets an awaited one count as held up.

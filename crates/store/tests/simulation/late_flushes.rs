@@ -16,7 +16,7 @@ use crate::world::World;
 /// A flush is judged once it is 40 ms overdue, and comes up to 40 ms late.
 const LATENESS_MAX: Duration = Duration::from_millis(80);
 /// A request expires after this, however long the network has held it.
-const ATTEMPT_LIFE_MAX: Duration = Duration::from_secs(4);
+pub(crate) const ATTEMPT_LIFE_MAX: Duration = Duration::from_secs(4);
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(40);
 
 pub(crate) fn flush(delay_ms: u64) -> Write {
@@ -43,12 +43,15 @@ pub(crate) fn run(seed: u64) -> [u64; 4] {
             check(&world, &gateways, &mut erased);
         }
     }
-    let [late, flushed, given_up] = check_endings(&gateways, |_| false);
+    let [late, flushed, given_up] = check_endings(&gateways, |_, _| false);
     [late, erased.len() as u64, flushed, given_up]
 }
 
 /// Returns how many writes were saved late, and how many flushes were saved and given up.
-pub(crate) fn check_endings(gateways: &[Gateway], is_excused: impl Fn(Ending) -> bool) -> [u64; 3] {
+pub(crate) fn check_endings(
+    gateways: &[Gateway],
+    is_excused: impl Fn(&Change, Ending) -> bool,
+) -> [u64; 3] {
     let mut totals = [0; 3];
     for sent in gateways.iter().flat_map(|it| &it.sent) {
         match sent.end.expect("each write ends once the faults have") {
@@ -56,7 +59,7 @@ pub(crate) fn check_endings(gateways: &[Gateway], is_excused: impl Fn(Ending) ->
             (Ending::Saved(_), at, _) => totals[0] += u64::from(at > sent.at + LATENESS_MAX),
             (Ending::Overtaken, ..) if sent.write.key == b"*" => totals[2] += 1,
             (ending, ..) => assert!(
-                sent.retry == Retry::Briefly || is_excused(ending),
+                sent.retry == Retry::Briefly || is_excused(&sent.write.change, ending),
                 "a patient write is {ending:?}"
             ),
         }

@@ -46,7 +46,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
             spared = if is_forgetful { 0 } else { check_values(&world, &gateways) };
         }
     }
-    late_flushes::check_endings(&gateways, |ending| ending == Ending::Superseded);
+    late_flushes::check_endings(&gateways, |_, ending| ending == Ending::Superseded);
     [check_dropped(&gateways.each_ref(), false), spared]
 }
 
@@ -116,12 +116,17 @@ pub(crate) fn check_dropped(gateways: &[&Gateway], may_be_full: bool) -> u64 {
         let Some((Ending::Superseded, ended_at, _)) = dropped.end else { continue };
         let has_overtaken = |it: &Sent| {
             // An awaited write that has no sound stamp counts from when its attempt arrives.
-            let is_open = it.end.is_some_and(|it| it.0 == Ending::Timeout || dropped.at < it.1);
+            let is_open = it.end.is_some_and(|(ending, at, _)| match ending {
+                Ending::Timeout => dropped.at < at + late_flushes::ATTEMPT_LIFE_MAX,
+                _ => dropped.at < at,
+            });
             let may_be_held =
                 it.retry == Retry::Briefly && is_open && !has_kept_time([it, dropped]);
             ((dropped.at..ended_at).contains(&it.at) || may_be_held && it.at < ended_at)
                 && may_have_run(it)
                 && may_hide(it, &dropped.write)
+                // A flush overtakes nothing until it is due.
+                && !matches!(it.write.change, Change::FlushAll(delay) if ended_at < it.at + delay)
         };
         // At a full shard, a gateway's next delete or flush takes the place of a refused write.
         // That goes by the order in which it took them, so an unread one can undo a later write.

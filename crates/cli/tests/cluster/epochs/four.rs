@@ -120,9 +120,10 @@ fn write_until_the_third_misses(story: &Story) {
     };
     let mut client = story.cluster.connect(0);
     wait_until("s2 misses writes", || {
-        client.first_line("set missed 0 0 1\r\nx\r\n");
-        // A follower that saves them all applies each one by the time that it has the next.
-        applied(0) > applied(2) + 3
+        let is_saved = client.first_line("set missed 0 0 1\r\nx\r\n") == "STORED\r\n";
+        // A follower hears of the commit with its leader's next message.
+        std::thread::sleep(std::time::Duration::from_millis(400));
+        is_saved && applied(0) > applied(2)
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use oncue_store::{Ending, RETRY_TIME, Retry, Seen, Time};
+use oncue_store::{Change, Ending, RETRY_TIME, Retry, Seen, Time};
 use rand::prelude::*;
 
 use super::hot::HotSession;
@@ -135,15 +135,20 @@ impl Callers {
         let fillers = [Strike::FillDisk, Strike::FillMemory, Strike::SetQuota];
         let may_be_full = fillers.iter().any(|&it| plan.has(it));
         let may_erase = plan.cache == Cache::Flushed && may_be_full;
-        let is_excused = |ending| match ending {
+        let is_excused = |_: &Change, ending| match ending {
             Ending::Timeout => may_forget,
             Ending::Superseded => may_erase || plan.dates_from.is_some(),
             _ => may_erase,
         };
         let [late, flushes, _] = late_flushes::check_endings(&self.gateways, is_excused);
-        // Their `add`s are refused for as long as a flush has left their keys in doubt.
-        let may_doubt = |ending| ending == Ending::Busy && plan.cache == Cache::Flushed;
-        late_flushes::check_endings(&self.rivals, |it| is_excused(it) || may_doubt(it));
+        // A write that depends on its key is refused while a flush has left that in doubt.
+        let may_doubt = |change: &Change, ending| {
+            let depends = matches!(change, Change::Add(_) | Change::Replace(_));
+            depends && ending == Ending::Busy && plan.cache == Cache::Flushed
+        };
+        late_flushes::check_endings(&self.rivals, |change, ending| {
+            is_excused(change, ending) || may_doubt(change, ending)
+        });
         let dropped = late_writes::check_dropped(&Vec::from_iter(self.all_gateways()), may_be_full);
         [late, dropped, flushes, self.watch.gone, self.hot.shared_reads]
     }

@@ -195,19 +195,21 @@ pub(super) fn trust_stopped(cluster: &Cluster, dead: usize) -> Option<usize> {
     if map.servers.iter().any(|server| number(server) != dead && !survey.hears(&server.name)) {
         return Some(0);
     }
+    let source = &cluster.fleet().source;
     let members = survey.servers.values().flatten().filter(|it| it.is_member);
     let of = |shard| members.clone().filter(move |it| it.shard == shard);
-    let choose = |&shard: &usize| {
+    let trust = |shard| {
         let best = of(shard).max_by_key(|it| it.last_entry()).unwrap();
-        epochs::choose(&map, &survey, (CACHE, shard), &best.server).ok()
+        let choice = epochs::choose(&map, &survey, (CACHE, shard), &best.server);
+        let outcome = choice.and_then(|it| epochs::begin(source, &client, &[it]));
+        usize::from(outcome.is_ok())
     };
     let stopped = (0..SHARDS).filter(|&shard| of(shard).filter(|it| it.ready).count() < 2);
-    let stopped = Vec::from_iter(stopped);
-    let choices = Vec::from_iter(stopped.iter().filter_map(choose));
-    // Together, since each order waits 4.2 s for warrants, and all 30 shards may have stopped.
-    let begin = || epochs::begin(&cluster.fleet().source, &client, &choices).is_ok();
-    let trusted = if !choices.is_empty() && begin() { choices.len() } else { 0 };
-    (!stopped.is_empty()).then_some(trusted)
+    // Side by side, since each waits 4.2 s for warrants, and all 30 shards may have stopped.
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(stopped.map(|shard| scope.spawn(move || trust(shard))));
+        threads.into_iter().map(|thread| thread.join().unwrap()).reduce(|sum, more| sum + more)
+    })
 }
 
 /// The newcomer is paused, so that it is likely not to be admitted yet.
