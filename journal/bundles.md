@@ -23,3 +23,5 @@ With three copies on a ring, every builder calls every server, so `callers` equa
 ## What it shows
 
 `peak` has about 190 groups for each page, of which 160 are of reads.
+At a tenth of its rate, in one run each on a crowded machine, a slice's server answered 0.78 calls for each send without bundles, and 1.15 with them. The builder rig's played servers answered 1.18. So the slice makes no fewer sends than a fleet's server would.
+Bare UDP's rig in `lab/fleet` sends whole pages, and is unchanged.
