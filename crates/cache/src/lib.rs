@@ -54,8 +54,8 @@ pub use client::{
 pub use error::Error;
 pub use format::{act_as_next_release, newest_format};
 pub use map::{
-    CacheEntry, Class, EtcdEntry, MapChange, MoveEntry, Replicas, RosterEntry, ServerEntry,
-    ServerState, ShardMap, ShardTable, SparseShardTable,
+    COPIES_MAX, CacheEntry, Class, CopyLayout, EtcdEntry, MapChange, MoveEntry, Replicas,
+    RosterEntry, ServerEntry, ServerState, ShardMap, ShardTable, SparseShardTable,
 };
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,

@@ -24,6 +24,12 @@ pub struct CacheEntry {
     /// is bound only by its servers' limits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quota_mib: Option<NonZeroU32>,
+    // Off by default. More copies let a page read from fewer servers, and cost memory in
+    // proportion. Turn it on where pages are wide and servers are many. See journal/placement.md.
+    /// How many copies each shard has in all, from 3 to [16](super::COPIES_MAX). Those beyond its
+    /// voters [only serve reads](super::CopyLayout). It needs format 13.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<u8>,
     /// Another cache, whose service takes this one's calls. A host's services are fixed as it
     /// starts, so this lets a cache be added with no restart. Without it, a cache has a service of
     /// its own name, and so its own share of the cores.
@@ -83,6 +89,11 @@ impl CacheEntry {
     /// The latest epoch that the shard was given. The default means that it was never founded.
     pub fn epoch(&self, shard: usize) -> Epoch {
         self.epochs.get(shard).copied().unwrap_or_default()
+    }
+
+    /// How many copies of each shard are asked for, its voters included.
+    pub fn copies(&self) -> usize {
+        self.copies.map_or(REPLICAS_MAX, usize::from)
     }
 
     /// The service that takes its calls.

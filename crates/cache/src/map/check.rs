@@ -6,7 +6,7 @@ use std::hash::Hash;
 use oncue_store::REPLICAS_MAX;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::{CacheEntry, MoveEntry, ServerEntry, ShardMap};
+use super::{COPIES_MAX, CacheEntry, MoveEntry, ServerEntry, ShardMap};
 use crate::Error;
 use crate::wire::STORE_SERVICE;
 
@@ -66,6 +66,18 @@ impl ShardMap {
         if self.services().all(|service| service != cache.service()) {
             return Err(format!(
                 "{name} is `served_by` no cache that has a service; name one that has"
+            ));
+        }
+        if !(REPLICAS_MAX..=COPIES_MAX).contains(&cache.copies()) {
+            return Err(format!(
+                "{name} has {} copies; give it {REPLICAS_MAX} to {COPIES_MAX}",
+                cache.copies()
+            ));
+        }
+        if cache.copies.is_some() && !self.has_format_13() {
+            return Err(format!(
+                "{name} has read copies, which format {} lacks; run `oncue cluster upgrade` first",
+                self.format()
             ));
         }
         let servers = self.servers.len();

@@ -3,6 +3,7 @@
 mod cache;
 mod change;
 mod check;
+mod copies;
 mod evidence;
 mod moves;
 mod server;
@@ -21,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::cache::{CacheEntry, Class, Replicas};
 pub use self::change::MapChange;
+pub use self::copies::{COPIES_MAX, CopyLayout};
 pub use self::moves::{MoveEntry, RosterEntry};
 pub use self::server::{ServerEntry, ServerState};
 pub use self::tables::{ShardTable, SparseShardTable};
