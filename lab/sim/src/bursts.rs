@@ -120,5 +120,6 @@ fn workload(seed: u64, burst: &Burst) -> Workload {
         events: Vec::new(),
         portion: Portion::WHOLE,
         bundling: workload::Bundling::None,
+        copies: None,
     }
 }

@@ -29,6 +29,7 @@ pub struct RealRun {
     cores: usize,
     #[serde(default)]
     bundles: oncue_bench::workload::Bundling,
+    copies: Option<u8>,
     pages_per_server_per_second: f64,
     offered: u64,
     responses: u64,
@@ -49,6 +50,7 @@ impl RealRun {
         let mut workload = workload.clone();
         workload.pages_per_server_per_second = self.pages_per_server_per_second;
         workload.bundling = self.bundles;
+        workload.copies = self.copies;
         workload.set_seconds(SIMULATED_SECONDS);
         let mut options = Options { servers: Some(1), ..Options::default() };
         options.hardware.stalls_per_second = 0.0;

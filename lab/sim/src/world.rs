@@ -93,7 +93,7 @@ impl World {
         let ids = |service: &ServiceSpec| METHODS.map(|it| MethodId::new(service.name, it.name));
         Ok(Self {
             settings: settings(workload, &options),
-            placement: Placement { servers: servers.max(REPLICAS) },
+            placement: plan.placement().clone(),
             methods: services.iter().map(ids).collect(),
             epoch_ns: NEVER,
             reports: Reports::idle(servers.max(REPLICAS), services.len()),

@@ -73,7 +73,7 @@ impl Reach {
     /// With `only_server`, every read and compute call goes to that one replica.
     pub(super) fn new(plan: &Plan, node: &NodeSpec, only_server: Option<usize>) -> Result<Self> {
         let map = node.visit.as_ref().map_or_else(|| shard_map(node), |visit| visit.map.clone());
-        let placement = Placement { servers: map.servers.len() };
+        let placement = Placement::new(map.servers.len());
         let address = |server: usize| map.servers[server].address;
         let shards = |service: &str| {
             let replicas = |shard| match only_server {

@@ -161,7 +161,7 @@ impl PeerCaller {
         };
         let plan = &self.ledger.plan;
         let (placement, service) =
-            (Placement { servers: plan.size.servers }, &plan.workload.services[call.service].name);
+            (Placement::new(plan.size.servers), &plan.workload.services[call.service].name);
         let replicas = placement.scattered(service, call.shard).into_iter();
         replicas.min_by_key(|&server| calls_to(server)).expect("a shard has replicas")
     }

@@ -13,7 +13,7 @@ mod tests;
 pub use capacity::{CapacitySearch, Try};
 pub use latencies::{Latencies, Quantiles};
 pub use report::{
-    CallFigures, CpuShares, EventReach, FaultRecord, LinkShares, Report, ServerFigures,
+    CallFigures, CopyWrites, CpuShares, EventReach, FaultRecord, LinkShares, Report, ServerFigures,
     ServiceFigures, Setting, TimelineEntry, WriteGap,
 };
 pub use server_timeline::{ServerTimeline, ServiceTimeline};

@@ -44,6 +44,8 @@ pub struct Setting {
     /// Those of the builders that call each server.
     pub callers: usize,
     pub bundles: crate::workload::Bundling,
+    /// Of each shard, the voters included.
+    pub copies: usize,
     pub builder_cores: usize,
     pub pinned: bool,
     pub shaped: bool,
@@ -105,12 +107,22 @@ pub struct ServerFigures {
     pub stall_share: f64,
     pub steal_share: Option<f64>,
     pub server_rss_mb: f64,
+    pub copy_writes: CopyWrites,
     /// Of a running cluster: all its processes' CPU time, over the calls that they answered.
     pub server_cpu_us_per_call: Option<f64>,
     pub server_counters: BTreeMap<String, u64>,
     pub builder_counters: BTreeMap<String, u64>,
     pub server_timeline: ServerTimeline,
     pub not_measured: &'static [&'static str],
+}
+
+/// The writes that went to copies that do not vote, counted once for each copy.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct CopyWrites {
+    /// By the measured servers, to their own.
+    pub applied: u64,
+    /// By the measured servers, to others'.
+    pub fed: u64,
 }
 
 /// Shares of the hosts' cores.

@@ -75,8 +75,7 @@ struct Builder {
 
 impl Builder {
     fn new(fleet: &Plan) -> Self {
-        let (settings, placement) =
-            (Settings::default(), Placement { servers: fleet.size.servers });
+        let (settings, placement) = (Settings::default(), Placement::new(fleet.size.servers));
         let origin = Arc::new(Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 1))));
         let route = |server| Arc::new(Route::new((Ipv4Addr::from_bits(server), 0).into(), 0, 0));
         let routes = Vec::from_iter((0..placement.servers as u32).map(route));

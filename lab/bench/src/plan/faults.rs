@@ -60,7 +60,7 @@ impl FaultQueue {
             }));
         }
         occurrences.sort_by_key(|occurrence| occurrence.due_ns);
-        let placement = Placement { servers: plan.size.servers };
+        let placement = Placement::new(plan.size.servers);
         Self { placement, occurrences, chosen: Vec::new(), down: BTreeSet::new() }
     }
 

@@ -49,6 +49,7 @@ pub struct Plan {
     pub workload: Workload,
     /// What it runs on.
     pub size: Size,
+    placement: Placement,
     measure_from_ns: u64,
     end_ns: u64,
     /// When each of the workload's events is on.
@@ -75,9 +76,11 @@ impl Plan {
     pub fn new(workload: Workload, size: Size) -> Self {
         let measure_from_ns = (workload.warmup_seconds * 1e9).round() as u64;
         let end_ns = measure_from_ns + (workload.seconds * 1e9).round() as u64;
+        let copies = workload.copies.map_or(REPLICAS, usize::from);
         let mut plan = Self {
             workload,
             size,
+            placement: Placement::with_copies(size.servers.max(REPLICAS), copies),
             measure_from_ns,
             end_ns,
             windows: Vec::new(),
@@ -89,6 +92,11 @@ impl Plan {
         plan.key_spaces = services.map(|service| keys::KeySpace::new(service, &plan)).collect();
         plan.bundles = bundles::Bundles::new(&plan);
         plan
+    }
+
+    /// Which of the running servers hold which shard.
+    pub fn placement(&self) -> &Placement {
+        &self.placement
     }
 
     /// Rates, keys and guarantees shrink by this, with a server's cores.

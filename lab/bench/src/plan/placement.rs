@@ -1,29 +1,81 @@
 //! Which servers hold which shard.
 
-/// Of every shard.
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use oncue_cache::{CopyLayout, ServerEntry, ShardMap};
+
+/// Of every shard, those that vote.
 pub const REPLICAS: usize = 3;
 
-/// Servers stand in a ring. Shard `n` of every cache is on server `n` and the two after it.
-#[derive(Clone, Copy, Debug)]
+/// Servers stand in a ring. Shard `n` of every cache has its voters on server `n` and the two after
+/// it. Its read copies are where the product puts them.
+#[derive(Clone, Debug)]
 pub struct Placement {
     /// At least [`REPLICAS`].
     pub servers: usize,
+    layout: Arc<CopyLayout>,
 }
 
 impl Placement {
-    /// The servers of a shard, with its preferred leader first.
-    pub fn replicas(self, shard: usize) -> [usize; REPLICAS] {
+    /// With no read copies.
+    pub fn new(servers: usize) -> Self {
+        Self { servers, layout: Arc::default() }
+    }
+
+    /// With that many copies of each shard in all.
+    pub fn with_copies(servers: usize, copies: usize) -> Self {
+        if copies <= REPLICAS {
+            return Self::new(servers);
+        }
+        let entry =
+            |n: usize| ServerEntry::new(format!("s{n}"), (Ipv4Addr::from_bits(n as u32), 1).into());
+        let mut map = ShardMap::spread((0..servers).map(entry).collect(), &["any"], servers);
+        map.caches[0].copies = Some(copies as u8);
+        Self { servers, layout: Arc::new(map.copy_layout(&map.caches[0])) }
+    }
+
+    /// How many servers hold each shard.
+    pub fn copies(&self) -> usize {
+        self.layout.cells().max(REPLICAS)
+    }
+
+    /// The read copies and the cells of every cache. Without read copies it has no cells.
+    pub fn layout(&self) -> &CopyLayout {
+        &self.layout
+    }
+
+    /// The voters of a shard, with its preferred leader first.
+    pub fn replicas(&self, shard: usize) -> [usize; REPLICAS] {
         std::array::from_fn(|replica| (shard + replica) % self.servers)
     }
 
-    /// The servers of a compute service's shard, where the product would put them.
-    pub fn scattered(self, service: &str, shard: usize) -> [usize; REPLICAS] {
+    /// The voters of a shard, and then its read copies.
+    pub fn holders(&self, shard: usize) -> impl Iterator<Item = usize> {
+        self.replicas(shard).into_iter().chain(self.layout.read_copies(shard))
+    }
+
+    /// The cell that the builder with this number reads from, if there are cells.
+    pub fn home_cell(&self, builder: usize) -> Option<usize> {
+        (self.layout.cells() > 0).then(|| self.layout.home_cell(None, builder as u64))
+    }
+
+    /// The three servers that the product draws for a shard of a service.
+    pub fn scattered(&self, service: &str, shard: usize) -> [usize; REPLICAS] {
         let mut servers = oncue::scatter(service, shard, REPLICAS, self.servers);
         std::array::from_fn(|_| servers.next().expect("there is one for each replica"))
     }
 
-    /// Whether some cache's shard is on both, so that faults may not take them at once.
-    pub fn share_a_shard(self, one: usize, other: usize) -> bool {
+    /// The servers of a compute service's shard. With cells, they are those of the caches' shard.
+    pub fn compute_holders(&self, service: &str, shard: usize) -> Vec<usize> {
+        match self.layout.cells() {
+            0 => self.scattered(service, shard).into(),
+            _ => self.holders(shard).collect(),
+        }
+    }
+
+    /// Whether some cache's shard has voters on both, so that faults may not take them at once.
+    pub fn share_a_shard(&self, one: usize, other: usize) -> bool {
         self.replicas(one).contains(&other) || self.replicas(other).contains(&one)
     }
 }

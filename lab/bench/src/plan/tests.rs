@@ -95,7 +95,7 @@ fn an_events_servers_shrink_with_the_fleet_to_at_least_one() {
 
 #[test]
 fn servers_share_a_shard_only_with_their_four_neighbours() {
-    let placement = Placement { servers: 8 };
+    let placement = Placement::new(8);
     let apart: Vec<_> = (0..8).filter(|&other| !placement.share_a_shard(7, other)).collect();
     assert_eq!(apart, [2, 3, 4]);
 }
@@ -110,7 +110,7 @@ fn a_fault_waits_rather_than_take_a_second_replica_of_a_shard() {
         let down: Vec<_> = strikes.map(|strike| strike.server).collect();
         match down[..] {
             [_] => {}
-            [one, other] => assert!(!Placement { servers: 8 }.share_a_shard(one, other)),
+            [one, other] => assert!(!Placement::new(8).share_a_shard(one, other)),
             _ => panic!("{down:?} went down at once"),
         }
         down.iter().for_each(|&server| queue.caught_up(server));
@@ -133,7 +133,7 @@ fn all_strikes(plan: &Plan) -> Vec<usize> {
 #[test]
 fn no_rack_has_two_replicas_of_a_shard_however_many_servers_run() {
     for servers in (3..130).chain([999, 1000]) {
-        let (racks, placement) = (racked_plan(servers, "").racks(), Placement { servers });
+        let (racks, placement) = (racked_plan(servers, "").racks(), Placement::new(servers));
         for shard in 0..servers {
             let [a, b, c] = placement.replicas(shard).map(|server| racks.of(server));
             assert!(a != b && b != c && c != a, "shard {shard} of {servers}");

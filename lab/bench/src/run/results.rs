@@ -132,6 +132,7 @@ impl Fleet {
             builders: callers,
             callers,
             bundles: self.plan.workload.bundling,
+            copies: self.plan.placement().copies(),
             builder_cores: builders.map(|seat| seat.cores.count()).sum(),
             pinned: matches!(spec.cores, CoreSpec::Pinned(_)),
             shaped: self.network.is_shaped()

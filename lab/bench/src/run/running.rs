@@ -55,7 +55,7 @@ impl RunningCluster {
         let map = ShardMap::load(map_path)?;
         let is_remote = file.is_none();
         let is_shaped = file.is_some_and(|file| file.servers.iter().any(|it| it.netns.is_some()));
-        let placement = Placement { servers: map.servers.len() };
+        let placement = Placement::new(map.servers.len());
         let ring = (0..placement.servers).map(|shard| placement.replicas(shard).to_vec());
         let shards = map.caches.iter().take(1).flat_map(|cache| &cache.shards);
         ensure!(

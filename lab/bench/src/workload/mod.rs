@@ -44,6 +44,9 @@ pub struct Workload {
     pub portion: Portion,
     /// How calls come to a slice.
     pub bundling: Bundling,
+    /// Of each shard, the voters included. Without it there are three, and a slice's server holds
+    /// only the shard that it leads.
+    pub copies: Option<u8>,
 }
 
 /// Which of a page's calls come to a slice's server together.

@@ -45,6 +45,7 @@ fn workload(root: &Section) -> Result<Workload> {
     Ok(Workload {
         portion: super::Portion::WHOLE,
         bundling: super::Bundling::None,
+        copies: None,
         name: root.get("name")?.text()?.into(),
         about: root.optional("about", |entry| entry.text())?.unwrap_or_default().into(),
         seed: root.count("seed", 0..=usize::MAX)?.unwrap_or(1) as u64,

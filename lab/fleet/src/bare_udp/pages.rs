@@ -55,7 +55,7 @@ pub(crate) fn draw(plan: &Plan, calls_max: u64) -> Vec<Page> {
 
 /// A call joins a batch that goes to one of its replicas anyway, so a page touches few servers.
 fn gather(plan: &Plan, calls: &[Call], calls_max: u64, random: &mut impl Rng) -> Vec<Batch> {
-    let placement = Placement { servers: plan.size.servers };
+    let placement = Placement::new(plan.size.servers);
     let mut batches =
         Vec::from_iter((0..placement.servers).map(|server| Batch { server, ..Batch::default() }));
     let mut full = Vec::new();

@@ -99,6 +99,7 @@ fn setting(fleet: &Fleet, faults: Faults) -> Setting {
         builders: callers,
         callers,
         bundles: world.plan.workload.bundling,
+        copies: world.placement.copies(),
         builder_cores: builders.map(|host| host.cores()).sum(),
         pinned: true,
         shaped: true,

@@ -76,7 +76,7 @@ impl Nemesis {
     }
 
     fn lose_disk(&mut self, simulation: &mut Simulation, server: usize) {
-        let placement = simulation.fleet.world.placement;
+        let placement = simulation.fleet.world.placement.clone();
         let is_safe = self.forgetful.iter().all(|&other| !placement.share_a_shard(server, other));
         if is_safe && !self.struck.contains_key(&server) {
             let disk = if self.random.random() { Disk::Old } else { Disk::Empty };

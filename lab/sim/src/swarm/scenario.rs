@@ -60,6 +60,7 @@ impl Scenario {
             name: "swarm".into(),
             portion: oncue_bench::workload::Portion::WHOLE,
             bundling: oncue_bench::workload::Bundling::None,
+            copies: None,
             about: String::new(),
             seed,
             warmup_seconds: 0.0,

@@ -46,6 +46,10 @@ pub(crate) struct Arguments {
     /// On a slice: none, or cover, which groups calls as a fleet's pages do for one server.
     #[arg(long, value_name = "HOW", default_value = "none")]
     bundles: Bundling,
+    /// How many copies each shard of each service has, from 3 to 16. Three of a cache's vote.
+    #[arg(long, value_name = "N", conflicts_with_all = ["cluster", "system"])]
+    #[arg(value_parser = clap::value_parser!(u8).range(3..=16))]
+    copies: Option<u8>,
     /// Multiplies the number of keys.
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = positive)]
     scale_keys: f64,
@@ -159,6 +163,7 @@ impl Arguments {
             "whole pages make their own bundles; use --on slice, or drop --bundles"
         );
         workload.bundling = self.bundles;
+        workload.copies = self.copies;
         Ok(workload)
     }
 
