@@ -60,7 +60,9 @@ impl Session {
         let (deadline_ns, payload) = (deadline.as_nanos(), &call.payload[..]);
         let content = Content { is_write, is_traced, deadline_ns, priority, payload };
         let (service, method) = (method.service, method.method);
-        let preferred = call.replicas.preferred();
+        // The host is not told which replicas are near, so the choice among those is made here.
+        let has_far = call.replicas.near() < replicas.len();
+        let preferred = call.replicas.preferred().or(has_far.then_some(call.first_replica as u8));
         let call = Outgoing {
             call: id,
             replicas,

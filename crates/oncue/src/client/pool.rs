@@ -12,6 +12,9 @@ use super::Shard;
 use super::link::Link;
 use super::shard::share_ip_version;
 
+/// Enough for a hedge and a retry. Each costs every page a look at its load.
+const FAR_REPLICAS: usize = 2;
+
 /// Any number of hosts that can all answer the same calls. Make it with
 /// [`Client::pool`](crate::Client::pool), and [draw](Self::draw) from it for each call.
 pub struct Pool {
@@ -21,6 +24,8 @@ pub struct Pool {
     ring: Box<[Arc<Route>]>,
     /// All of them, if they are few enough.
     whole: Option<Shard>,
+    /// The near ones and a few others, if only some are near.
+    near: Option<Shard>,
     /// The addresses of the host, if the client is attached. It may not reach all of the ring.
     host: Option<Arc<ArcSwap<Vec<SocketAddr>>>>,
 }
@@ -30,7 +35,18 @@ impl Pool {
         ring.shuffle(&mut rand::rng());
         let all = || Shard::of(Replicas::new(Arc::clone(&origin), ring.iter().cloned()));
         let whole = (ring.len() <= REPLICAS_MAX).then(all);
-        Self { origin, ring, whole, host: link.host_addresses() }
+        Self { origin, ring, whole, near: None, host: link.host_addresses() }
+    }
+
+    /// The same hosts, but calls start at those that `is_near` picks, as in [`Shard::with_near`].
+    /// Once any of those is silent, or if it picks none, all hosts are alike.
+    #[must_use]
+    pub fn with_near(self, is_near: impl Fn(SocketAddr) -> bool) -> Self {
+        let (near, far): (Vec<_>, Vec<_>) = self.ring.iter().partition(|it| is_near(it.address()));
+        let near = &near[..near.len().min(REPLICAS_MAX - FAR_REPLICAS)];
+        let routes = near.iter().chain(far.iter().take(FAR_REPLICAS)).map(|&it| Arc::clone(it));
+        let shard = || Shard::of(Replicas::new(Arc::clone(&self.origin), routes).with_near(near.len()));
+        Self { near: (!near.is_empty() && !far.is_empty()).then(shard), ..self }
     }
 
     /// Up to eight of the hosts, for one call to choose among by their load. It takes no lock.
@@ -38,8 +54,9 @@ impl Pool {
     /// They are hosts that answer, however many others have gone silent. Only the first is taken
     /// whatever its state, since a call pings its silent replicas, and nothing else finds one back.
     pub fn draw(&self) -> Shard {
-        if let Some(whole) = &self.whole {
-            return whole.clone();
+        let answers = |it: &&Shard| it.0.routes()[..it.0.near()].iter().all(|it| !it.is_silent());
+        if let Some(shard) = self.near.as_ref().filter(answers).or(self.whole.as_ref()) {
+            return shard.clone();
         }
         let (before, after) = self.ring.split_at(rand::random_range(..self.ring.len()));
         let own = self.host.as_ref().and_then(|host| host.load().first().copied());

@@ -37,6 +37,13 @@ impl Shard {
         Self(Arc::new(self.0.preferring(index)), self.1, self.2.clone())
     }
 
+    /// The same hosts, of which the first `count` are near, such as those in the caller's zone or
+    /// cell. Calls start there, unless those are silent or more loaded than the others.
+    #[must_use]
+    pub fn with_near(&self, count: usize) -> Self {
+        Self(Arc::new(self.0.with_near(count)), self.1, self.2.clone())
+    }
+
     /// The same hosts, but calls say that they are for `part`. A host that does not serve it runs
     /// nothing, and the call goes on to another.
     #[must_use]

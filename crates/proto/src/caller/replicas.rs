@@ -19,6 +19,8 @@ pub const REPLICAS_MAX: usize = 8;
 #[repr(C, align(64))]
 pub struct Replicas {
     preferred: Option<u8>,
+    /// How many of the first routes are near. It is all of them if none is nearer than another.
+    near: u8,
     pub(super) origin: Arc<Origin>,
     pub(super) routes: ArrayVec<Arc<Route>, REPLICAS_MAX>,
 }
@@ -29,14 +31,27 @@ impl Replicas {
     pub fn new(origin: Arc<Origin>, routes: impl IntoIterator<Item = Arc<Route>>) -> Self {
         let routes: ArrayVec<_, REPLICAS_MAX> = routes.into_iter().collect();
         assert!(!routes.is_empty(), "a shard has a replica");
-        Self { origin, routes, preferred: None }
+        Self { origin, near: routes.len() as u8, routes, preferred: None }
     }
 
     /// The same replicas, of which this one has each call's first attempt unless it is away.
     /// If there is no such replica, none is preferred.
     pub fn preferring(&self, replica: usize) -> Self {
         let preferred = (replica < self.routes.len()).then_some(replica as u8);
-        Self { origin: Arc::clone(&self.origin), routes: self.routes.clone(), preferred }
+        Self { origin: Arc::clone(&self.origin), routes: self.routes.clone(), preferred, ..*self }
+    }
+
+    /// The same replicas, of which the first `near` have a call's first attempt. The others get
+    /// hedges and retries, and the share that the near ones lose by being more loaded or silent.
+    /// With none near, all are alike.
+    pub fn with_near(&self, near: usize) -> Self {
+        let near = if near == 0 { self.routes.len() } else { near.min(self.routes.len()) } as u8;
+        Self { origin: Arc::clone(&self.origin), routes: self.routes.clone(), near, ..*self }
+    }
+
+    /// How many of the first replicas are [near](Self::with_near).
+    pub fn near(&self) -> usize {
+        self.near.into()
     }
 
     /// Starts to fetch what a call to them will need: their count of references, and their routes.
@@ -96,7 +111,19 @@ impl Replicas {
     pub fn choose(&self, now: Time, service: u32, entropy: u32) -> usize {
         let traffic = (service, u8::MAX);
         self.preferred_if_present(now)
+            .or_else(|| self.choose_near(now, traffic, entropy))
             .unwrap_or_else(|| self.choose_untried(now, traffic, entropy, 0))
+    }
+
+    /// Draws a near replica, which keeps the call with the chance `its weight / the best weight`.
+    fn choose_near(&self, now: Time, traffic: (u32, u8), entropy: u32) -> Option<usize> {
+        let far = self.routes.get(self.near()..).filter(|far| !far.is_empty())?;
+        let replica = self.choose_untried(now, traffic, entropy, u8::MAX << self.near);
+        let weight = |route: &Arc<Route>| route.weight(now, traffic.0);
+        let willing = far.iter().filter(|route| route.class(now, traffic) == Class::Willing);
+        let weight_max = willing.map(weight).fold(0.0, f32::max);
+        let draw = f32::from((entropy >> 16) as u16) / 65_536.0;
+        (draw * weight_max < weight(&self.routes[replica])).then_some(replica)
     }
 
     /// The lowest priorities that any replica takes, of those that are not away. `None` if one of

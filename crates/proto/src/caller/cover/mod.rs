@@ -9,6 +9,9 @@
 //! - A server is given at most `log2(servers within the page's reach) / 2` calls in this way, and
 //!   none if the page has a call for each of them, since it then touches most of them anyway.
 //!
+//! Where only some of a call's replicas are [near](super::Replicas::with_near), the others are out
+//! of the page's reach while a near one is eligible.
+//!
 //! A call with no such replica goes to the one with the least `(calls so far + a draw) / weight`,
 //! which deals each service's calls out in proportion to the weights. On a small cluster that is
 //! all of them.
@@ -48,7 +51,8 @@ pub(super) const SMALL_BYTES_MAX: usize = 512;
 pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     sort(calls);
     let (mut servers, candidates) = find_candidates(now, calls, random);
-    let calls_max = if calls.len() < servers.len() { servers.len().ilog2() / 2 } else { 0 };
+    let reach = servers.iter().filter(|server| server.calls_in_reach > 0).count();
+    let calls_max = if calls.len() < reach { reach.ilog2() / 2 } else { 0 };
     let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
     let (mut rest, mut services) = (&candidates[..], Vec::new());
     let mut places = Vec::with_capacity(calls.len());
@@ -60,7 +64,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
         let preferred = call.replicas.preferred_if_present(now);
         call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
-        own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
+        own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= u32::from(it.is_near));
         let place = own[call.first_replica].server;
         let server = &mut servers[place as usize];
         call.stripe = match first_stripe + server.striped_calls / STRIPE_CALLS {
@@ -110,6 +114,7 @@ struct Server {
 struct Candidate {
     server: u32,
     class: Class,
+    is_near: bool,
     weight: f32,
 }
 
@@ -125,15 +130,18 @@ fn find_candidates<T>(
     // An origin has one route to each server, so a route's address in memory names the server.
     let mut server_of_route =
         FxHashMap::with_capacity_and_hasher(servers.capacity(), FxBuildHasher);
-    for route in calls.iter().flat_map(|(call, _)| &call.replicas.routes) {
+    let routes = calls.iter().flat_map(|(Call { replicas, .. }, _)| {
+        replicas.routes.iter().enumerate().map(|(place, route)| (route, place < replicas.near()))
+    });
+    for (route, is_near) in routes {
         let server = *server_of_route.entry(Arc::as_ptr(route)).or_insert_with(|| {
             // In a large fleet each route is a cache miss, and this loop does not wait for any.
             oncue_sync::prefetch(&route.lane);
             servers.push(Server { draw: random.random(), ..Server::default() });
             servers.len() as u32 - 1
         });
-        servers[server as usize].calls_in_reach += 1;
-        candidates.push(Candidate { server, class: Class::Willing, weight: 1.0 });
+        servers[server as usize].calls_in_reach += u32::from(is_near);
+        candidates.push(Candidate { server, class: Class::Willing, is_near, weight: 1.0 });
     }
     // Loads are on lines that the lanes write, so all are asked for before any is read.
     let (mut unjudged, mut loaded) = (candidates.iter_mut(), Vec::with_capacity(count));
@@ -169,15 +177,18 @@ fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max:
     // The bits of numbers that are not negative are in the same order as the numbers.
     let weight_max =
         f32::from_bits(replicas.iter().map(|it| weight(it).to_bits()).max().unwrap_or(0));
+    let is_drawn = |it: &Candidate| servers[it.server as usize].draw * weight_max < weight(it);
+    let stays_near = replicas.iter().fold(false, |any, it| any | it.is_near & is_drawn(it));
     let score = |it: &Candidate| {
         let server = &servers[it.server as usize];
-        let is_eligible = (server.calls < calls_max) & (server.draw * weight_max < weight(it));
+        let is_eligible = (server.calls < calls_max) & is_drawn(it);
+        let is_in_reach = (Some(it.class) == best_class) & (it.is_near | !stays_near);
         let reach = u64::from(server.calls_in_reach.min(0xffff));
         let covering = 1 << 17 | u64::from(server.calls > 0) << 16 | reach;
         let so_far = server.calls_of_service[service];
         let (covering, so_far) = select_unpredictable(is_eligible, (covering, 0), (0, so_far));
         let load = (f32::from(so_far) + server.draw) / it.weight;
-        u64::from(Some(it.class) == best_class) << 50 | covering << 32 | u64::from(!load.to_bits())
+        u64::from(is_in_reach) << 50 | covering << 32 | u64::from(!load.to_bits())
     };
     let scores = replicas.iter().zip(0..).map(|(it, place)| score(it) << 8 | place);
     scores.max().expect("a shard has a replica") as u8 as usize
