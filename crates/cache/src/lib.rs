@@ -48,8 +48,8 @@ mod wire;
 
 pub use admin::{Capacity, MapSeen, ReplicaState, ReplicaStatus};
 pub use client::{
-    Batch, Cache, Entry, Found, Item, OVERTAKEN, Portion, Position, Quota, ReadSink, Reader,
-    SUPERSEDED, Session,
+    Batch, Cache, Entry, Found, Item, Locality, OVERTAKEN, Portion, Position, Quota, ReadOrder,
+    ReadSink, Reader, Readers, SUPERSEDED, Session,
 };
 pub use error::Error;
 pub use format::{act_as_next_release, newest_format};

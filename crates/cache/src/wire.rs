@@ -93,7 +93,7 @@ pub(crate) struct ScanRequest {
 
 /// Where a shard is. Once it has moved, every response that sends the caller elsewhere says so, and
 /// a caller with an old map needs no other source.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whereabouts {
     /// That of its roster.
     pub(crate) version: u32,

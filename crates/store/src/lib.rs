@@ -12,6 +12,7 @@ pub mod batch;
 mod checkpoint;
 mod codec;
 mod compactor;
+mod copy_backoff;
 mod date;
 mod dates;
 mod edit;
@@ -35,6 +36,7 @@ mod writer;
 
 pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
+pub use copy_backoff::CopyBackoff;
 pub use date::HostClocks;
 pub use dates::{Stamp, Waits};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
@@ -42,7 +44,7 @@ pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
-pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
+pub use reading::{Heard, NextCall, PAUSE, Reading, Target, is_passed_on};
 pub use replica::{
     Disk, Envelope, Estate, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
     RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency,

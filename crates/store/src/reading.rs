@@ -21,7 +21,7 @@ const PROMPT_CALLS: u32 = 8;
 /// Which of a shard's replicas a call may go to, by rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
-    /// Whichever the transport prefers.
+    /// Whichever the transport prefers. Only this one may be a read copy.
     Any,
     /// This one.
     Only(usize),
@@ -32,6 +32,9 @@ pub enum Target {
 }
 
 impl Target {
+    /// Any replica that votes.
+    pub const VOTERS: Self = Self::AllBut(NO_RANK as usize);
+
     /// One bit for each rank, in a shard of this many `replicas`. Some bit is always set.
     pub fn ranks(self, replicas: usize) -> usize {
         let all = (1 << replicas) - 1;
@@ -46,6 +49,12 @@ impl Target {
     pub fn preferred(self) -> Option<usize> {
         if let Self::First(rank) = self { Some(rank) } else { None }
     }
+}
+
+/// Whether a response is from a read copy, or a server that has none, which could not answer.
+#[inline]
+pub fn is_passed_on(header: &GetResponse, rest: &[u8]) -> bool {
+    header.verdict == ELSEWHERE && Again::ref_from_prefix(rest).is_ok_and(|it| it.0.rank == NO_RANK)
 }
 
 /// How far a read has come. The default is every read's first call, so that needs no memory.

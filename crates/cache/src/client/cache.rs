@@ -1,5 +1,6 @@
 //! What all of a process's sessions of one cache share.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,10 +9,11 @@ use oncue::{TIMEOUT_MAX, Time};
 use oncue_sync::plain::Mutex;
 
 use super::gates::Gates;
+use super::locality::{Locality, ReadOrder, Readers};
 use super::pause;
-use super::place::ShardPlace;
+use super::place::{FirstCalls, Holder, ShardPlace};
 use crate::wire::{Methods, Whereabouts};
-use crate::{Class, Error, ShardMap};
+use crate::{CacheEntry, Class, Error, ShardMap};
 
 /// Both leave room under the promised 50 ms for a machine that stalls just as they fall due.
 const READ_TIMEOUT: Duration = Duration::from_millis(20);
@@ -26,6 +28,7 @@ pub struct Cache {
     pub(super) shards: Arc<[ShardPlace]>,
     /// The last map that it took, so that it need look only at what the next one changes.
     map: Arc<Mutex<ShardMap>>,
+    reads: Arc<Reads>,
     pub(super) gates: Arc<Gates>,
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
     pub(super) barrier_gates: Arc<Gates>,
@@ -36,35 +39,70 @@ pub struct Cache {
     timeouts: Option<(Duration, Duration)>,
 }
 
+/// Where a caller's reads start.
+struct Reads {
+    locality: Locality,
+    /// The one server that has them while it holds their shard, if they are confined.
+    server: Option<SocketAddr>,
+}
+
+impl Reads {
+    /// For each shard.
+    fn first_calls(&self, map: &ShardMap, cache: &CacheEntry) -> impl Iterator<Item = FirstCalls> {
+        let layout = map.copy_layout(cache);
+        let order = ReadOrder::new(map, &layout, &self.locality);
+        (0..cache.shards.len()).map(move |shard| {
+            let is_it = |&copy: &usize| Some(map.servers[copy].address) == self.server;
+            let confined = self.server.and_then(|_| layout.read_copies(shard).find(is_it));
+            let Readers { servers, near } = match confined {
+                Some(copy) => Readers { servers: [copy].into_iter().collect(), near: 0 },
+                None => order.readers((map, cache, &layout), shard),
+            };
+            let holder = |server| match cache.shards[shard].iter().position(|&it| it == server) {
+                Some(rank) => Holder::Voter(rank),
+                None => Holder::Copy(map.servers[server].address),
+            };
+            FirstCalls { holders: servers.into_iter().map(holder).collect(), near }
+        })
+    }
+}
+
 impl Cache {
     /// The cache of this name.
     pub fn new(map: &ShardMap, name: &str) -> Result<Self, Error> {
-        Self::build(map, name, None)
+        Self::near(map, name, Locality::default())
+    }
+
+    /// The same, for a caller that knows where it is. Give all of a process's caches one locality.
+    pub fn near(map: &ShardMap, name: &str, locality: Locality) -> Result<Self, Error> {
+        Self::build(map, name, Reads { locality, server: None })
     }
 
     /// The same, but reads of the shards that `server` holds go only to it. This is for measuring
     /// one server: such reads fail when it does.
     pub fn reading_from(map: &ShardMap, name: &str, server: usize) -> Result<Self, Error> {
-        Self::build(map, name, Some(server))
+        let server = map.servers.get(server).map(|it| it.address);
+        Self::build(map, name, Reads { locality: Locality::default(), server })
     }
 
-    fn build(map: &ShardMap, name: &str, read_server: Option<usize>) -> Result<Self, Error> {
+    fn build(map: &ShardMap, name: &str, reads: Reads) -> Result<Self, Error> {
         map.check()?;
         let cache = map.cache(name)?;
-        let read_server = read_server.and_then(|server| Some(map.servers.get(server)?.address));
-        let place = |shard| {
-            let whereabouts = Whereabouts::of(map, cache, shard);
-            let place = ShardPlace::new(map.shard_id(cache, shard), whereabouts, read_server);
+        let place = |(shard, first_calls)| {
+            let holders = (Whereabouts::of(map, cache, shard), first_calls);
+            let place = ShardPlace::new(map.shard_id(cache, shard), holders, reads.server);
             place.take_epoch_from_map(cache.epoch(shard));
             place
         };
+        let shards = reads.first_calls(map, cache).enumerate().map(place).collect();
         pause::start();
         Ok(Self {
             name: Methods::of(name).service,
             class: cache.class,
             methods: Methods::of(cache.service()),
-            shards: (0..cache.shards.len()).map(place).collect(),
+            shards,
             map: Arc::new(Mutex::new(map.clone())),
+            reads: Arc::new(reads),
             gates: Arc::default(),
             barrier_gates: Arc::default(),
             answered_at_caller: Arc::default(),
@@ -97,9 +135,25 @@ impl Cache {
         for (shard, place) in places {
             place.follow(cache.epoch(shard), Whereabouts::of(map, cache, shard));
         }
+        // Most changes of a map are moves, and most caches have only voters, which are all alike.
+        let has_copies = |map: &ShardMap| map.cache(name).is_ok_and(|it| it.copies.is_some());
+        if has_copies(map) || has_copies(&before) || self.reads.locality.domain.is_some() {
+            let places = self.shards.iter().zip(self.reads.first_calls(map, cache));
+            places.for_each(|(place, first_calls)| place.follow_copies(first_calls));
+        }
         self.dates_writes.store(map.has_format_13(), Ordering::Relaxed);
         *before = map.clone();
         Ok(())
+    }
+
+    /// The servers of the cell that it reads, by its latest map, or none if it has no read copies.
+    /// A page takes the fewest sends if it also calls other services on those machines.
+    pub fn near_servers(&self) -> Vec<SocketAddr> {
+        let map = self.map.lock();
+        let layout = map.copy_layout(map.cache(self.name).expect("it takes no map without it"));
+        let order = ReadOrder::new(&map, &layout, &self.reads.locality);
+        let near = map.servers.iter().enumerate().filter(|it| order.is_near(&layout, it.0));
+        near.map(|(_, server)| server.address).collect()
     }
 
     /// Gives reads and writes this long, instead of 20 and 22 ms. Linearizable reads count as

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use arc_swap::ArcSwap;
 use oncue_store::gate::Notice;
 use oncue_store::wire::Known;
-use oncue_store::{Answer, Epoch, Hints, Refusal, decode};
+use oncue_store::{Answer, CopyBackoff, Epoch, Hints, Refusal, decode};
 use oncue_sync::plain::Mutex;
 
 use crate::wire::Whereabouts;
@@ -29,9 +29,12 @@ pub(super) struct ShardPlace {
     roster_version: AtomicU32,
     /// `whereabouts` has changed since the cache was made. Until then a call need not look at it.
     pub(super) has_changed: AtomicBool,
+    pub(super) copy_backoff: CopyBackoff,
     /// The one server that reads go to while it holds the shard, if they are confined.
     pub(super) read_server: Option<SocketAddr>,
     pub(super) whereabouts: ArcSwap<Whereabouts>,
+    /// `whereabouts` is stored anew after each change of this.
+    pub(super) first_calls: ArcSwap<FirstCalls>,
     pub(super) replicas: usize,
     pub(super) leader_hint: AtomicUsize,
     /// When the shard may next be [reminded](super::reminder) of `epoch`.
@@ -40,14 +43,35 @@ pub(super) struct ShardPlace {
     time_hint: Mutex<Hints>,
 }
 
+/// Where a read's first call may go.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct FirstCalls {
+    pub(super) holders: Vec<Holder>,
+    /// How many of the first are near, or 0 if all are alike.
+    pub(super) near: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Holder {
+    /// By its rank, so that a move which only the servers tell of is followed too.
+    Voter(usize),
+    Copy(SocketAddr),
+}
+
 impl ShardPlace {
-    pub(super) fn new(id: u64, whereabouts: Whereabouts, read_server: Option<SocketAddr>) -> Self {
+    pub(super) fn new(
+        id: u64,
+        (whereabouts, first_calls): (Whereabouts, FirstCalls),
+        read_server: Option<SocketAddr>,
+    ) -> Self {
         Self {
             id,
             epoch: AtomicU64::new(0),
             founding: AtomicU32::new(0),
             roster_version: AtomicU32::new(whereabouts.version),
             has_changed: AtomicBool::new(false),
+            copy_backoff: CopyBackoff::default(),
+            first_calls: ArcSwap::from_pointee(first_calls),
             replicas: whereabouts.addresses.len(),
             whereabouts: ArcSwap::from_pointee(whereabouts),
             leader_hint: AtomicUsize::new(0),
@@ -92,6 +116,16 @@ impl ShardPlace {
         } else {
             // Addresses may change though the roster does not.
             self.replace(news, |news, known| news.version >= known.version && news != known);
+        }
+    }
+
+    /// Takes a later map's read copies.
+    pub(super) fn follow_copies(&self, first_calls: FirstCalls) {
+        if **self.first_calls.load() != first_calls {
+            self.first_calls.store(Arc::new(first_calls));
+            // Routes are kept for as long as this is the same in memory.
+            self.whereabouts.rcu(|known| Whereabouts::clone(known));
+            self.has_changed.store(true, Release);
         }
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use oncue::{Buffer, CallError, Client, ErrorKind, Outcome, Refusal, Sink, Time};
 use oncue_store::wire::{FOUND, GetRequest, GetResponse, HOT, MISSING, Place, VOUCHED};
-use oncue_store::{Epoch, Heard, NextCall, PAUSE, Reading, Target, check_key, decode};
+use oncue_store::{
+    Epoch, Heard, NextCall, PAUSE, Reading, Target, check_key, decode, is_passed_on,
+};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::hot::{Answered, Fetch, Share};
@@ -187,6 +189,10 @@ impl Routes {
         let has_moved =
             |whereabouts: &[u8]| decode(whereabouts).is_ok_and(|it| place.take_from_server(it));
         let heard = reading.hear(&header, rest, has_moved)?;
+        // Reads that are confined to a server go on asking it.
+        if is_passed_on(&header, rest) && place.read_server.is_none() {
+            place.copy_backoff.note_passed_on(crate::now());
+        }
         if let Heard::Again(NextCall { vouched, .. }) = heard {
             self.seen(shard).confirm(vouched);
         } else if let Heard::Busy(_) = heard {

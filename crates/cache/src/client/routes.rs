@@ -16,7 +16,7 @@ use super::cache::Cache;
 use super::gates::ServerGate;
 use super::hot_keys::{Hot, HotInBatches};
 use super::open_attempts::Attempts;
-use super::place::ShardPlace;
+use super::place::{Holder, ShardPlace};
 use super::room::Link;
 use super::seen::Sightings;
 use crate::wire::{Whereabouts, call_error};
@@ -118,7 +118,9 @@ impl Routes {
 
     /// The route for a read, which the cache may confine to one server.
     pub(super) fn to_read(&self, shard: usize, target: Target) -> Result<Route<'_>, CallError> {
-        self.to(shard, target, self.place(shard).read_server)
+        let place = self.place(shard);
+        let shuns_copies = target == Target::Any && place.copy_backoff.is_on(crate::now);
+        self.to(shard, if shuns_copies { Target::VOTERS } else { target }, place.read_server)
     }
 
     fn to(
@@ -136,9 +138,10 @@ impl Routes {
         }
         let whereabouts = place.whereabouts.load();
         if !has_changed() {
-            return routes.first.to(&self.client, &whereabouts, target, only).map(Cow::Borrowed);
+            let route = routes.first.to(&self.client, (place, &whereabouts), target, only);
+            return route.map(Cow::Borrowed);
         }
-        let own = |ways: &Ways| ways.to(&self.client, &whereabouts, target, only).cloned();
+        let own = |ways: &Ways| ways.to(&self.client, (place, &whereabouts), target, only).cloned();
         match routes.later.load().as_deref() {
             Some((made_for, ways)) if Arc::ptr_eq(made_for, &whereabouts) => own(ways),
             _ => {
@@ -195,7 +198,7 @@ impl Ways {
     fn to(
         &self,
         client: &Client,
-        Whereabouts { addresses, .. }: &Whereabouts,
+        (place, Whereabouts { addresses, .. }): (&ShardPlace, &Whereabouts),
         target: Target,
         only: Option<SocketAddr>,
     ) -> Result<&Shard, CallError> {
@@ -210,9 +213,19 @@ impl Ways {
         if let Some(route) = cell.get() {
             return Ok(route);
         }
-        let chosen = (0..addresses.len()).filter(|rank| ranks >> rank & 1 == 1);
-        let chosen: Vec<_> = chosen.map(|rank| addresses[rank]).collect();
+        let (chosen, near): (Vec<_>, _) = if target == Target::Any && confined.is_none() {
+            let address = |holder: &Holder| match *holder {
+                Holder::Voter(rank) => addresses[rank],
+                Holder::Copy(address) => address,
+            };
+            let first_calls = place.first_calls.load();
+            (first_calls.holders.iter().map(address).collect(), first_calls.near)
+        } else {
+            let chosen = (0..addresses.len()).filter(|rank| ranks >> rank & 1 == 1);
+            (chosen.map(|rank| addresses[rank]).collect(), 0)
+        };
         let route = client.shard(&chosen).map_err(|error| call_error(ErrorKind::Service, error))?;
+        let route = if near > 0 { route.with_near(near) } else { route };
         Ok(cell.get_or_init(|| preferred.map(|rank| route.preferring(rank)).unwrap_or(route)))
     }
 }

@@ -45,7 +45,8 @@ impl Pool {
         let (near, far): (Vec<_>, Vec<_>) = self.ring.iter().partition(|it| is_near(it.address()));
         let near = &near[..near.len().min(REPLICAS_MAX - FAR_REPLICAS)];
         let routes = near.iter().chain(far.iter().take(FAR_REPLICAS)).map(|&it| Arc::clone(it));
-        let shard = || Shard::of(Replicas::new(Arc::clone(&self.origin), routes).with_near(near.len()));
+        let shard =
+            || Shard::of(Replicas::new(Arc::clone(&self.origin), routes).with_near(near.len()));
         Self { near: (!near.is_empty() && !far.is_empty()).then(shard), ..self }
     }
 

@@ -64,7 +64,8 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
         let preferred = call.replicas.preferred_if_present(now);
         call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
-        own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= u32::from(it.is_near));
+        own.iter()
+            .for_each(|it| servers[it.server as usize].calls_in_reach -= u32::from(it.is_near));
         let place = own[call.first_replica].server;
         let server = &mut servers[place as usize];
         call.stripe = match first_stripe + server.striped_calls / STRIPE_CALLS {

@@ -1,0 +1,108 @@
+//! Which of a shard's copies a caller reads.
+//!
+//! A send costs more than a call, so a page should touch few servers. A caller therefore keeps to
+//! its home cell. That also suits the promise that a session never goes back: it seldom meets a
+//! copy that is behind the one that it read last.
+
+use std::sync::LazyLock;
+
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::unique::unique;
+use crate::{CacheEntry, CopyLayout, ShardMap};
+
+/// A page that went to fewer servers would fill their cores, so small cells are read together.
+const NEAR_SERVERS_MIN: usize = 32;
+/// More would only make a page slower to plan.
+const NEAR_CELLS_MAX: usize = 4;
+/// Enough for a hedge and a retry.
+const FAR_CELLS: usize = 2;
+
+/// Where a caller is, which decides the copies that it reads.
+///
+/// The default is the same throughout a process, so all its caches are read in one cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Locality {
+    /// Its failure domain, as the map's servers name theirs. It then reads there if it can.
+    pub domain: Option<String>,
+    /// Picks its cell. The default is random. Callers that are numbered in a row load the cells
+    /// more evenly.
+    pub number: u64,
+}
+
+impl Default for Locality {
+    fn default() -> Self {
+        static NUMBER: LazyLock<u64> = LazyLock::new(unique);
+        Self { domain: None, number: *NUMBER }
+    }
+}
+
+/// The servers that a read of one shard may start at, as indices into the map's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Readers {
+    /// The near ones come first.
+    pub servers: SmallVec<[usize; NEAR_CELLS_MAX + FAR_CELLS]>,
+    /// How many are near. It is 0 if all are alike.
+    pub near: usize,
+}
+
+/// The order in which one caller prefers the cells of one cache.
+#[derive(Clone, Debug)]
+pub struct ReadOrder {
+    cells: Vec<usize>,
+    near_cells: usize,
+    domain: Option<String>,
+}
+
+impl ReadOrder {
+    /// For a caller at `locality`. `layout` is the cache's in this `map`.
+    pub fn new(map: &ShardMap, layout: &CopyLayout, locality: &Locality) -> Self {
+        let Locality { domain, number } = locality;
+        let (mut sizes, mut in_domain) = (vec![0; layout.cells()], vec![0; layout.cells()]);
+        for (index, server) in map.servers.iter().enumerate() {
+            if let Some(cell) = layout.cell_of(index) {
+                sizes[cell] += 1;
+                in_domain[cell] += usize::from(domain.is_some() && server.domain == *domain);
+            }
+        }
+        let is_away = |cell: usize| 2 * in_domain[cell] <= sizes[cell];
+        let home = layout.home_cell(domain.as_deref(), *number);
+        // Each caller has its own order, so a dead server's load falls on all the other cells.
+        let draw = |cell: usize| xxh3_64_with_seed(&[cell as u8], *number);
+        let mut cells = Vec::from_iter(0..layout.cells());
+        cells.sort_by_key(|&cell| (cell != home, is_away(cell), draw(cell)));
+        let (mut near_cells, mut servers) = (0, 0);
+        for &cell in cells.iter().take(NEAR_CELLS_MAX) {
+            if servers < NEAR_SERVERS_MIN && is_away(cell) == is_away(home) {
+                (near_cells, servers) = (near_cells + 1, servers + sizes[cell]);
+            }
+        }
+        Self { cells, near_cells, domain: domain.clone() }
+    }
+
+    /// Where a read of `shard` may start.
+    pub fn readers(
+        &self,
+        (map, cache, layout): (&ShardMap, &CacheEntry, &CopyLayout),
+        shard: usize,
+    ) -> Readers {
+        let holder = |&cell: &usize| layout.holder_in(shard, cell);
+        let (near, far) = self.cells.split_at(self.near_cells);
+        let mut servers = SmallVec::from_iter(near.iter().filter_map(holder));
+        if !servers.is_empty() {
+            let near = servers.len();
+            servers.extend(far.iter().filter_map(holder).take(FAR_CELLS));
+            return Readers { servers, near };
+        }
+        let is_near = |&it: &usize| self.domain.is_some() && map.servers[it].domain == self.domain;
+        servers.extend(cache.shards[shard].iter().copied());
+        servers.sort_by_key(|it| !is_near(it));
+        Readers { near: servers.iter().filter(|it| is_near(it)).count(), servers }
+    }
+
+    /// Whether a server is in a cell that this caller reads.
+    pub fn is_near(&self, layout: &CopyLayout, server: usize) -> bool {
+        layout.cell_of(server).is_some_and(|cell| self.cells[..self.near_cells].contains(&cell))
+    }
+}
