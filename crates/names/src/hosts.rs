@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use oncue::{Client, Part, Pool, Reroute, Shard};
+use parking_lot::Mutex;
 
 use crate::Error;
 use crate::shards::{hash, shard_at};
@@ -47,9 +48,22 @@ struct Inner {
     view: ArcSwap<View>,
     /// What to tell a caller that finds no host.
     advice: ArcSwap<String>,
+    /// Which hosts are near. It is held while `view` changes.
+    is_near: Mutex<Box<dyn Fn(SocketAddr) -> bool + Send>>,
 }
 
 impl Hosts {
+    /// Has calls start at the hosts that `is_near` picks, such as those in the caller's zone, or on
+    /// the machines whose caches it reads. A shard's other hosts are called if it has no near one,
+    /// or that is silent or more loaded. It holds for all clones, and for hosts that come later.
+    pub fn prefer(&self, is_near: impl Fn(SocketAddr) -> bool + Send + 'static) {
+        let (mut kept, view) = (self.0.is_near.lock(), self.0.view.load());
+        let near = |(pool, part): (Pool, Part)| (pool.with_near(&is_near), part);
+        let pools = view.pools.iter().map(|it| it.clone().map(near)).collect();
+        self.0.view.store(Arc::new(View { pools, outlook: view.outlook }));
+        *kept = Box::new(is_near);
+    }
+
     /// The replicas of the shard that holds `key`, by [`shard_of`](crate::shard_of).
     ///
     /// A call that meets a change of the shard count waits for it, within its deadline, and goes to
@@ -174,7 +188,8 @@ impl Feed {
         is_listed: bool,
     ) -> (Self, Hosts) {
         let (view, shown) = (ArcSwap::default(), ArcSwap::from_pointee(advice.clone()));
-        let inner = Arc::new(Inner { service: service.into(), view, advice: shown });
+        let is_near = Mutex::new(Box::new(|_| false) as Box<_>);
+        let inner = Arc::new(Inner { service: service.into(), view, advice: shown, is_near });
         let (hosts, client, table) = (Arc::downgrade(&inner), client.clone(), Table::default());
         (
             Self {
@@ -210,14 +225,16 @@ impl Feed {
         let (next, rank) = (self.table.after(&listing, count), rank.unwrap_or(0));
         let Some(hosts) = self.hosts.upgrade() else { return Ok(()) };
         if next != self.table || rank != self.rank || outlook != hosts.view.load().outlook {
+            let is_near = hosts.is_near.lock();
             // The old pools live until the new are made, so what is known of each host is kept.
             let pools = next.0.iter().zip(0..).map(|(replicas, number)| {
                 let part = Part::new(&hosts.service, next.0.len() as u32, number);
                 let is_plain = self.is_listed && next.0.len() == 1;
                 let part = if is_plain { part.or_unannounced() } else { part };
-                Some((self.client.pool(replicas).ok()?, part.after_changes(rank)))
+                Some((self.client.pool(replicas).ok()?.with_near(&*is_near), part.after_changes(rank)))
             });
             hosts.view.store(Arc::new(View { pools: pools.collect(), outlook }));
+            drop(is_near);
             tracing::debug!("using {:?}", Hosts(hosts));
             (self.table, self.rank) = (next, rank);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
-use oncue_cache::{Cache, CacheEntry, Class, ServerEntry, Session, ShardMap};
+use oncue_cache::{Cache, CacheEntry, Class, Locality, ServerEntry, Session, ShardMap};
 use oncue_fleet::MapSource;
 
 use super::SECRET_FILE;
@@ -53,6 +53,10 @@ pub(crate) struct CacheFlags {
     /// The cache, of those in the map.
     #[arg(long, value_name = "NAME", default_value = DEFAULT_CACHE)]
     cache: String,
+    /// The failure domain that this process is in, as the map's servers name theirs. Reads then
+    /// stay there if they can.
+    #[arg(long, value_name = "NAME", env = "ONCUE_DOMAIN")]
+    domain: Option<String>,
 }
 
 impl CacheFlags {
@@ -73,7 +77,13 @@ impl CacheFlags {
     pub(crate) fn open(&self, config: impl FnOnce(SocketAddr) -> Config) -> Result<(Host, Cache)> {
         let source = self.map.open(None)?;
         let map = source.latest();
-        let cache = Cache::new(&map, &self.cache).context("change --cache")?;
+        let locality = Locality { domain: self.domain.clone(), ..Locality::default() };
+        if let Some(domain) = &self.domain
+            && map.servers.iter().all(|server| server.domain != self.domain)
+        {
+            tracing::warn!("no server of the map is in the domain {domain:?}, so reads go anywhere");
+        }
+        let cache = Cache::near(&map, &self.cache, locality).context("change --cache")?;
         let follower = cache.clone();
         source.follow(move |map| follower.follow(map))?;
         Ok((calling_host(&map, self.map.secret()?, config)?, cache))

@@ -17,6 +17,7 @@ const FAR_REPLICAS: usize = 2;
 
 /// Any number of hosts that can all answer the same calls. Make it with
 /// [`Client::pool`](crate::Client::pool), and [draw](Self::draw) from it for each call.
+#[derive(Clone)]
 pub struct Pool {
     origin: Arc<Origin>,
     /// Every caller has its own order, so the load that avoids one host does not all fall on the
