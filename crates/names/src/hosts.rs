@@ -231,7 +231,10 @@ impl Feed {
                 let part = Part::new(&hosts.service, next.0.len() as u32, number);
                 let is_plain = self.is_listed && next.0.len() == 1;
                 let part = if is_plain { part.or_unannounced() } else { part };
-                Some((self.client.pool(replicas).ok()?.with_near(&*is_near), part.after_changes(rank)))
+                Some((
+                    self.client.pool(replicas).ok()?.with_near(&*is_near),
+                    part.after_changes(rank),
+                ))
             });
             hosts.view.store(Arc::new(View { pools: pools.collect(), outlook }));
             drop(is_near);

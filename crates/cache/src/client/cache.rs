@@ -58,10 +58,11 @@ impl Reads {
                 Some(copy) => Readers { servers: [copy].into_iter().collect(), near: 0 },
                 None => order.readers((map, cache, &layout), shard),
             };
-            let holder = |server: usize| match cache.shards[shard].iter().position(|&it| it == server) {
-                Some(rank) => Holder::Voter(rank),
-                None => Holder::Copy(map.servers[server].address),
-            };
+            let holder =
+                |server: usize| match cache.shards[shard].iter().position(|&it| it == server) {
+                    Some(rank) => Holder::Voter(rank),
+                    None => Holder::Copy(map.servers[server].address),
+                };
             FirstCalls { holders: servers.into_iter().map(holder).collect(), near }
         })
     }

@@ -81,7 +81,9 @@ impl CacheFlags {
         if let Some(domain) = &self.domain
             && map.servers.iter().all(|server| server.domain != self.domain)
         {
-            tracing::warn!("no server of the map is in the domain {domain:?}, so reads go anywhere");
+            tracing::warn!(
+                "no server of the map is in the domain {domain:?}, so reads go anywhere"
+            );
         }
         let cache = Cache::near(&map, &self.cache, locality).context("change --cache")?;
         let follower = cache.clone();

@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use oncue_cache::{CopyLayout, ServerEntry, ShardMap};
+use oncue_cache::{CopyLayout, Locality, ReadOrder, Readers, ServerEntry, ShardMap};
 
 /// Of every shard, those that vote.
 pub const REPLICAS: usize = 3;
@@ -15,12 +15,14 @@ pub struct Placement {
     /// At least [`REPLICAS`].
     pub servers: usize,
     layout: Arc<CopyLayout>,
+    /// With one cache, if there are read copies.
+    map: Option<Arc<ShardMap>>,
 }
 
 impl Placement {
     /// With no read copies.
     pub fn new(servers: usize) -> Self {
-        Self { servers, layout: Arc::default() }
+        Self { servers, layout: Arc::default(), map: None }
     }
 
     /// With that many copies of each shard in all.
@@ -32,7 +34,7 @@ impl Placement {
             |n: usize| ServerEntry::new(format!("s{n}"), (Ipv4Addr::from_bits(n as u32), 1).into());
         let mut map = ShardMap::spread((0..servers).map(entry).collect(), &["any"], servers);
         map.caches[0].copies = Some(copies as u8);
-        Self { servers, layout: Arc::new(map.copy_layout(&map.caches[0])) }
+        Self { servers, layout: Arc::new(map.copy_layout(&map.caches[0])), map: Some(map.into()) }
     }
 
     /// How many servers hold each shard.
@@ -58,6 +60,13 @@ impl Placement {
     /// The cell that the builder with this number reads from, if there are cells.
     pub fn home_cell(&self, builder: usize) -> Option<usize> {
         (self.layout.cells() > 0).then(|| self.layout.home_cell(None, builder as u64))
+    }
+
+    /// Where the builder with this number starts its calls to each shard, if there are cells.
+    pub fn readers(&self, builder: u64) -> Option<impl Fn(usize) -> Readers + Send + Sync + use<>> {
+        let (map, layout) = (Arc::clone(self.map.as_ref()?), Arc::clone(&self.layout));
+        let order = ReadOrder::new(&map, &layout, &Locality { domain: None, number: builder });
+        Some(move |shard| order.readers((&map, &map.caches[0], &layout), shard))
     }
 
     /// The three servers that the product draws for a shard of a service.
