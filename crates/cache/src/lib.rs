@@ -57,6 +57,7 @@ pub use map::{
     COPIES_MAX, CacheEntry, Class, CopyLayout, EtcdEntry, MapChange, MoveEntry, Replicas,
     RosterEntry, ServerEntry, ServerState, ShardMap, ShardTable, SparseShardTable,
 };
+pub use oncue_store::copy::CopyState;
 pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
     KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, PROMPT_TIME, Problem, REPLICAS_MAX,
@@ -68,7 +69,10 @@ pub use server::disk::{Export, import, read_set_aside};
 /// The data folder's files, for the fuzzers. They may change in any release.
 #[doc(hidden)]
 pub use server::disk::{Log, opens_with_a_whole_log, snapshots};
-pub use server::{DiskStats, MapHook, ReadHook, ScrubStats, Server, ServerConfig, exit_on_panic};
+pub use server::{
+    CopyStats, DiskStats, MapHook, ReadCopyStatus, ReadHook, ScrubStats, Server, ServerConfig,
+    exit_on_panic,
+};
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

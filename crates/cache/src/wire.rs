@@ -15,6 +15,9 @@ use crate::{CacheEntry, ShardMap};
 pub(crate) const STORE_SERVICE: &str = oncue::STORE_SERVICE;
 /// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
+/// These two are for [read copies](oncue_store::copy), which no map has before format 13.
+pub(crate) const PULL: RawMethod = Method::raw_read(STORE_SERVICE, "pull");
+pub(crate) const FILL: RawMethod = Method::raw_read(STORE_SERVICE, "fill");
 /// Its answer is [compressed](compress).
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 pub(crate) const SLOW_DISK: RawMethod = Method::raw_read(STORE_SERVICE, "slow-disk");

@@ -12,6 +12,7 @@ pub mod batch;
 mod checkpoint;
 mod codec;
 mod compactor;
+pub mod copy;
 mod copy_backoff;
 mod date;
 mod dates;

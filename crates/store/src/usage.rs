@@ -128,6 +128,11 @@ impl Usage {
         self.claimed_bytes(limit_bytes).min(limit_bytes - kept_bytes)
     }
 
+    /// What read copies may take. They give way to the keys of every voter.
+    pub fn left_for_copies_bytes(&self, limit_bytes: u64) -> u64 {
+        limit_bytes.saturating_sub(self.key_bytes() + self.incoming_bytes())
+    }
+
     /// What they leave to one replica, which is receiving `own_incoming_bytes`.
     pub(crate) fn headroom(
         &self,

@@ -91,6 +91,11 @@ impl CacheEntry {
         self.epochs.get(shard).copied().unwrap_or_default()
     }
 
+    /// Whether more copies are asked for than its voters.
+    pub fn has_read_copies(&self) -> bool {
+        self.copies() > REPLICAS_MAX
+    }
+
     /// How many copies of each shard are asked for, its voters included.
     pub fn copies(&self) -> usize {
         self.copies.map_or(REPLICAS_MAX, usize::from)

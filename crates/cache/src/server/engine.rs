@@ -155,7 +155,7 @@ impl Engine {
                         drop(done.send((self.shared.slot(slot).id, estate)));
                     }
                     self.outlets.farewells.insert(slot, done);
-                    self.outlets.free(replica.map(Retired::Replica));
+                    self.outlets.reclaimer.free(replica.map(Retired::Replica));
                 }
                 Order::SaveEntriesAgain { slot } => {
                     self.replicas.with_replica(slot, Replica::save_entries_again)
@@ -334,7 +334,7 @@ impl Engine {
         }
         self.outlets.send_saves();
         self.inbox().usage.store(self.replicas.usage());
-        self.outlets.free_outgrown_views();
+        self.outlets.reclaimer.free_outgrown_views();
     }
 }
 

@@ -19,6 +19,7 @@ pub(super) struct Holding {
     pub(super) wish: Option<Move>,
     pub(super) epoch: Epoch,
     pub(super) quota_bytes: u64,
+    pub(super) has_copies: bool,
     pub(super) format: u32,
     pub(super) warrant_need: WarrantNeed,
     /// The map lives in etcd, which has not confirmed it since the start.
@@ -33,6 +34,7 @@ impl Holding {
         replica.handle_map(self.roster, self.wish);
         replica.set_map_is_a_copy(self.is_from_a_copy);
         replica.set_warrant_need(self.warrant_need);
+        replica.set_has_copies(self.has_copies);
         replica.set_quota(self.quota_bytes);
     }
 

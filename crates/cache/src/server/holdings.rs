@@ -54,6 +54,7 @@ pub(super) fn holdings<'a>(
             wish,
             epoch: cache.epoch(shard),
             quota_bytes: cache.shard_quota_bytes(),
+            has_copies: cache.has_read_copies(),
             format: map.format(),
             warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
             is_from_a_copy: map.etcd.is_some(),
@@ -159,6 +160,7 @@ impl Keeper {
             shared.directory.store(Arc::new(slot::directory(map)));
         }
         let map = Arc::clone(map);
+        shared.copies.note_map(&map);
         shared.map.store(Arc::clone(&map));
         self.wanted = wanted;
         let _counted = change.departures.first().map(|_| Arc::clone(&shared.copies_to_mend));

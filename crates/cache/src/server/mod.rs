@@ -20,6 +20,8 @@
 //! | `slot`, `slots`, `usage` | what the engines publish of each shard, and of their memory |
 //! | `driver` | which thread takes the next turn |
 //! | `engine`, `outlets` | one turn of a group of replicas, and where its outputs go |
+//! | `reclaimer` | freeing the views that readers no longer get |
+//! | `copies` | the read copies that it holds of other servers' shards |
 //! | `answers` | waking the handlers that wait for an engine |
 //! | `links`, `pulses` | replication, as notes and calls to other servers; noticing a dead one |
 //! | `workers`, `disk` | the threads that may block, and the data folder |
@@ -43,6 +45,7 @@ mod answers;
 pub(crate) mod children;
 mod commit_watch;
 mod config;
+mod copies;
 pub(crate) mod disk;
 mod disk_stats;
 mod driver;
@@ -63,6 +66,7 @@ mod map_saver;
 mod outlets;
 mod pruner;
 mod pulses;
+mod reclaimer;
 mod recorder;
 mod records;
 mod reservation;
@@ -85,11 +89,13 @@ mod workers;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, SyncSender};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 pub use config::{MapHook, ReadHook, ServerConfig};
+pub use copies::{CopyStats, ReadCopyStatus};
 pub use disk_stats::DiskStats;
 pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
@@ -110,10 +116,11 @@ use self::inventory::Inventory;
 use self::links::Links;
 use self::map_saver::{MapSaver, Unsaved};
 use self::outlets::Queues;
+use self::reclaimer::Reclaimer;
 use self::scrubber::Scrubber;
 use self::shared::Shared;
 use self::slot::Slot;
-use self::workers::Worker;
+use self::workers::{Retired, Worker};
 use crate::wire::STORE_SERVICE;
 use crate::{Error, ReplicaStatus, ShardMap};
 
@@ -139,7 +146,7 @@ impl Server {
     /// Loads the data folder and starts the server's threads. `client` is that of the host that
     /// will run [`Server::services`].
     pub fn start(config: ServerConfig, client: Client) -> Result<Self, Error> {
-        let client = client.with_top_rank();
+        let (plain_client, client) = (client.clone(), client.with_top_rank());
         config.map.check()?;
         config.map.check_format()?;
         let own_server = config.map.servers[config.map.server_index(&config.name)?].id();
@@ -186,7 +193,9 @@ impl Server {
         };
         let (watcher, keeper) = (Arc::clone(&shared), Arc::clone(&server.keeper));
         server.start_inventory(Arc::clone(&disk))?;
-        server.start_engines(own_server, Arc::clone(&disk))?;
+        let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
+        server.start_engines(own_server, Arc::clone(&disk), (retired.clone(), retired_queue))?;
+        server.start_copies(plain_client, retired)?;
         server.start_recorder(Arc::clone(&disk))?;
         server.start_roll_call(disk)?;
         server.spawn("store-space", move || housekeeper.run())?;
@@ -197,11 +206,15 @@ impl Server {
     }
 
     /// Starts the engines, the links, and the threads that work for them.
-    fn start_engines(&mut self, own_server: u32, disk: Arc<Disk>) -> Result<(), Error> {
+    fn start_engines(
+        &mut self,
+        own_server: u32,
+        disk: Arc<Disk>,
+        (retired, retired_queue): (SyncSender<Retired>, Receiver<Retired>),
+    ) -> Result<(), Error> {
         let (shared, wait_max) = (Arc::clone(&self.shared), self.client.core_wait_max());
         let (saves, save_queue) = mpsc::channel();
         let (snapshots, snapshot_queue) = mpsc::channel();
-        let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
         let queues = Queues { saves, snapshots: snapshots.clone(), retired };
         let links = Links::new(own_server, &self.client, &shared)?;
         // All are made before any runs, so that each knows what memory the others take.
@@ -224,6 +237,12 @@ impl Server {
     fn drive(&mut self, name: &str, number: usize, machine: Box<dyn Driven>) -> Result<(), Error> {
         let shared = Arc::clone(&self.shared);
         self.spawn(name, move || shared.driver.run(number, machine, || shared.is_stopping()))
+    }
+
+    fn start_copies(&mut self, client: Client, retired: SyncSender<Retired>) -> Result<(), Error> {
+        let shared = Arc::clone(&self.shared);
+        let reclaimer = Reclaimer::new(Arc::clone(&shared), retired);
+        self.spawn("store-copies", move || copies::thread::run(&shared, &client, reclaimer))
     }
 
     fn start_roll_call(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
@@ -303,6 +322,9 @@ impl Server {
     }
 
     /// Whether it has its replicas, and every one has caught up, answers reads and can save.
+    ///
+    /// After a start it also waits for its read copies to be filled, or a rolling restart would
+    /// leave all reads to the voters. It never waits for one that has no memory or no voter.
     pub fn is_ready(&self) -> bool {
         // A cache that is added can be founded only once all its servers have restarted.
         let is_founded = |slot: &Slot| slot.latest().epoch.number > 0;
@@ -313,6 +335,7 @@ impl Server {
         let mut members = awaited.filter(|slot| status::is_member(slot));
         !self.may_lack_replicas()
             && !self.needs_restart()
+            && !self.shared.copies.is_warming()
             && self.has_disk_room()
             && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, &slot))
@@ -404,6 +427,11 @@ impl Server {
     /// What the scrubbing of its disk has read, found and mended.
     pub fn scrub_stats(&self) -> ScrubStats {
         *self.shared.scrub.lock()
+    }
+
+    /// How its read copies are doing, and what it has done for those of others.
+    pub fn copy_stats(&self) -> CopyStats {
+        self.shared.copies.stats()
     }
 
     /// How each replica on it is doing.

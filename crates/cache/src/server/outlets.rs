@@ -8,19 +8,17 @@ use std::time::Duration;
 
 use oncue_store::link::{Departure, Parcel};
 use oncue_store::wire::NO_RANK;
-use oncue_store::{
-    Answer, Epoch, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time, View,
-};
+use oncue_store::{Answer, Epoch, Refusal, Replica, Save, Snapshot, Surroundings, Table, Time};
 
 use super::answers::{Ushers, Waiter};
 use super::inbox::Farewell;
+use super::reclaimer::Reclaimer;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
 use super::workers::{Retired, SnapshotWork};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
-const OUTGROWN_MAX: usize = 16;
 
 /// An engine's ends of the queues to the workers. Each replica bounds what it puts in.
 #[derive(Clone)]
@@ -46,43 +44,16 @@ pub(super) struct Outlets {
     pub(super) farewells: BTreeMap<usize, Farewell>,
     pub(super) ushers: Ushers,
     published: BTreeMap<usize, Published>,
-    /// Views that later writes have replaced.
-    outgrown: Vec<Arc<View>>,
+    pub(super) reclaimer: Reclaimer,
     /// The saves of one turn go to the disk together.
     saves: Vec<(usize, Save)>,
 }
 
 impl Outlets {
     pub(super) fn new(shared: Arc<Shared>, queues: Queues) -> Self {
-        let (farewells, outgrown, published, saves, ushers) = Default::default();
-        Self { shared, queues, farewells, outgrown, published, saves, ushers }
-    }
-
-    /// Has another thread free this memory, if that thread has room.
-    pub(super) fn free(&self, memory: Option<Retired>) {
-        if memory.is_some_and(|memory| self.queues.retired.try_send(memory).is_err()) {
-            self.shared.turned_away.add(Bound::Retired, 1);
-        }
-    }
-
-    /// Frees what this turn's writes replaced, which costs little while it is in this core's cache.
-    /// A view that a reader still holds waits for a later turn.
-    pub(super) fn free_outgrown_views(&mut self) {
-        self.outgrown.retain(|view| Arc::strong_count(view) > 1);
-        while self.outgrown.len() > OUTGROWN_MAX {
-            let oldest = self.outgrown.remove(0);
-            self.free(Some(Retired::View(oldest)));
-        }
-    }
-
-    /// Has another thread free a view that no later one follows. The outgrown ones go along, since
-    /// any of them might be left with the last reference to that whole table.
-    fn free_table_of(&mut self, view: Option<Arc<View>>) {
-        if view.is_some() {
-            for view in std::mem::take(&mut self.outgrown).into_iter().chain(view) {
-                self.free(Some(Retired::View(view)));
-            }
-        }
+        let (farewells, published, saves, ushers) = Default::default();
+        let reclaimer = Reclaimer::new(Arc::clone(&shared), queues.retired.clone());
+        Self { shared, queues, farewells, reclaimer, published, saves, ushers }
     }
 
     /// Leaves envelopes for the links, and asks for their turn even if there are none.
@@ -122,23 +93,23 @@ impl Surroundings for Outlets {
             slot.readable_until_ns.store(0, Ordering::Release);
             slot.leader.store(NO_RANK, Ordering::Relaxed);
             slot.status.store(None);
-            let view = slot.view.swap(None);
-            return self.free_table_of(view);
+            slot.feed.store(None);
+            return self.reclaimer.replace(&slot.view, None);
         };
-        let mut retired = None;
+        if slot.feed.load().as_ref().map(Arc::as_ptr) != replica.feed().map(Arc::as_ptr) {
+            slot.feed.store(replica.feed().cloned());
+        }
         let shown = Some((replica.progress().position, replica.lineage()));
         if published.shown != shown
             && let Some(view) = replica.view()
         {
             published.shown = shown;
-            let view = Arc::new(view);
-            retired = slot.view.swap(Some(Arc::clone(&view)));
-            self.outgrown.extend(retired.take_if(|old| view.follows(old)));
+            self.reclaimer.replace(&slot.view, Some(view));
         } else if published.shown == shown
             && published.copies != replica.copies()
             && let Some(view) = slot.view.load().as_ref().and_then(|it| replica.with_copies(it))
         {
-            self.outgrown.extend(slot.view.swap(Some(Arc::new(view))));
+            self.reclaimer.replace(&slot.view, Some(view));
         }
         published.copies = replica.copies();
         slot.leader.store(replica.leader().map_or(NO_RANK, |rank| rank as u8), Ordering::Relaxed);
@@ -156,7 +127,6 @@ impl Surroundings for Outlets {
         }
         let until = if slot.awaits_founded_map() { Time::ZERO } else { replica.readable_until() };
         slot.readable_until_ns.store(until.as_nanos() as u64, Ordering::Release);
-        self.free_table_of(retired);
     }
 
     fn save(&mut self, slot: usize, save: Save) {
@@ -182,7 +152,7 @@ impl Surroundings for Outlets {
     }
 
     fn retire(&mut self, table: Table) {
-        self.free(Some(Retired::Table(table)));
+        self.reclaimer.free(Some(Retired::Table(table)));
     }
 
     fn note_gone(&mut self, slot: usize) {

@@ -23,7 +23,7 @@ use super::inventory::Inventory;
 use super::shared::Shared;
 use super::slot::Slot;
 use super::turned_away::Bound;
-use super::{exchange, recorder, status};
+use super::{copies, exchange, recorder, status};
 use crate::admin;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, Methods, NOTE_NEW, REACH, REPLICATE,
@@ -109,7 +109,7 @@ pub(super) fn store_service(
         [(); 6].map(|()| Arc::clone(shared));
     let [for_scans, for_founder, for_slowness, for_inquiry] = [(); 4].map(|()| Arc::clone(shared));
     let [for_warrants, for_operator] = [(); 2].map(|()| Arc::clone(shared));
-    Service::new(STORE_SERVICE)
+    copies::feeding::add_to(Service::new(STORE_SERVICE), shared)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
             let link_id = link_id_of(&payload);
@@ -272,11 +272,22 @@ fn read(
     (get @ Get { request, .. }, keys): (&Get, &[&[u8]]),
     respond: impl FnOnce(&Slot, &View) -> Buffer,
 ) -> Result<Buffer, Failure> {
-    let answer = shared.slots.with_shard(request.shard_id.get(), |slot| {
-        context.check_access(slot.cache, Access::Read)?;
-        read_slot(shared, slot, (get, keys), respond)
-    });
-    answer.unwrap_or_else(|| Err(not_here()))
+    let shard_id = request.shard_id.get();
+    shared.copies.with_shard(shard_id, |copy| {
+        let Some(copy) = copy else {
+            let answer = shared.slots.with_shard(shard_id, |slot| {
+                context.check_access(slot.cache, Access::Read)?;
+                read_slot(shared, slot, (get, keys), respond)
+            });
+            return answer.unwrap_or_else(|| Err(not_here()));
+        };
+        context.check_access(copy.slot.cache, Access::Read)?;
+        copy.read((get, keys), respond).or_else(|respond| {
+            // A voter may be moving here.
+            let voter = shared.slots.held(shard_id);
+            read_slot(shared, voter.as_ref().unwrap_or(&copy.slot), (get, keys), respond)
+        })
+    })
 }
 
 #[inline]
@@ -298,7 +309,7 @@ fn read_slot(
             }
             return Err(other_history());
         }
-        if slot.was_never_here() {
+        if slot.was_never_here() && !shared.copies.has_had_any() {
             return Err(not_here());
         }
         return Ok(get.send_elsewhere(
@@ -410,7 +421,7 @@ async fn begin_epoch(shared: Arc<Shared>, request: Buffer) -> Result<Buffer, Fai
     Ok(encode(&taken.is_ready()).into())
 }
 
-fn malformed<Cause>(_: Cause) -> Failure {
+pub(super) fn malformed<Cause>(_: Cause) -> Failure {
     Failure::Error(Malformed.to_string())
 }
 

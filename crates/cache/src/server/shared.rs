@@ -13,6 +13,7 @@ use oncue_store::{REPLICAS_MAX, Receipts, Vouching};
 use parking_lot::Mutex;
 
 use super::config::ServerConfig;
+use super::copies::Copies;
 use super::disk::Verdict;
 use super::driver::Driver;
 use super::holding::Holding;
@@ -35,6 +36,7 @@ pub(super) struct Shared {
     /// It has a clone for each copy in `set-aside/` that may still need what is only in memory.
     pub(super) copies_to_mend: Arc<()>,
     pub(super) slots: Slots,
+    pub(super) copies: Copies,
     pub(super) directory: ArcSwap<Directory>,
     /// The last map that the server has followed.
     pub(super) map: Arc<ArcSwap<ShardMap>>,
@@ -89,6 +91,7 @@ impl Shared {
             memory_limit_bytes: config.memory_limit_bytes,
             copies_to_mend: Arc::default(),
             slots: Slots::new(Arc::clone(&latest_map), name),
+            copies: Copies::new(map),
             directory: ArcSwap::from_pointee(directory(map)),
             map: latest_map,
             records: ArcSwap::default(),

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_utils::CachePadded;
+use oncue_store::copy::Feed;
 use oncue_store::wire::NO_RANK;
 use oncue_store::{Epoch, Latest, Roster, Status, View, WRITE_WEIGHT_BYTES};
 
@@ -40,6 +41,8 @@ pub(super) struct Slot {
     pub(super) rank: AtomicU8,
     pub(super) view: ArcSwapOption<View>,
     pub(super) readable_until_ns: AtomicU64,
+    /// Set while its replica feeds read copies.
+    pub(super) feed: ArcSwapOption<Feed>,
     pub(super) leader: AtomicU8,
     /// The last span that a reader has doubted, of which the engine is told once.
     pub(super) doubted_span: AtomicU32,
@@ -80,6 +83,7 @@ impl Slot {
             rank: AtomicU8::new(NO_RANK),
             view: ArcSwapOption::empty(),
             readable_until_ns: AtomicU64::new(0),
+            feed: ArcSwapOption::empty(),
             leader: AtomicU8::new(NO_RANK),
             doubted_span: AtomicU32::new(0),
             room_in_line_bytes: AtomicUsize::new(usize::MAX).into(),

@@ -79,10 +79,15 @@ impl Slots {
     /// this caller alone, so nothing that is stored in it lasts.
     pub(super) fn slot(&self, index: usize) -> Arc<Slot> {
         let kept = self.kept.load().by_index.get(&index).cloned();
-        kept.unwrap_or_else(|| self.make_slot(index).expect("a shard has this index"))
+        kept.unwrap_or_else(|| self.slot_apart(index))
     }
 
-    /// The same for the path of a call, since it writes to no memory that cores share. It returns
+    /// One that is made for this caller alone, and so never shows a replica.
+    pub(super) fn slot_apart(&self, index: usize) -> Arc<Slot> {
+        self.make_slot(index).expect("a shard has this index")
+    }
+
+    /// As [`Self::slot`], for the path of a call, since it writes to no memory that cores share. It returns
     /// `None` if no shard has this index.
     #[inline]
     pub(super) fn with_slot<T>(&self, index: usize, work: impl FnOnce(&Slot) -> T) -> Option<T> {

@@ -173,6 +173,10 @@ impl Cluster {
         std::fs::rename(self.folder(server).with_extension("old"), self.folder(server)).unwrap();
     }
 
+    pub(crate) fn runs(&self, server: usize) -> bool {
+        self.nodes[server].is_some()
+    }
+
     pub(crate) fn server(&self, server: usize) -> &Server {
         &self.nodes[server].as_ref().expect("it runs").1
     }

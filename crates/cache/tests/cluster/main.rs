@@ -12,6 +12,7 @@ mod hot_keys;
 mod identity;
 mod moves;
 mod power_cuts;
+mod read_copies;
 mod reads;
 mod space;
 mod stopping;

@@ -182,6 +182,7 @@ impl Replica {
             warrants,
             stopping,
             is_server_catching_up,
+            feeding,
             settings: _,
             node: _,
             promises: _,
@@ -215,6 +216,7 @@ impl Replica {
         (self.quota_bytes, self.volatile, self.warrants) = (quota_bytes, volatile, warrants);
         (self.stopping, self.is_server_catching_up) = (stopping, is_server_catching_up);
         (self.clock, self.format) = (clock.for_later_epoch(), format);
+        self.feeding = feeding;
         self.let_go(state.table);
     }
 }

@@ -18,7 +18,7 @@ const SHRINK_BYTES_MAX: u64 = 8 << 20;
 /// For each replica that is left behind. They take 16 bytes each.
 pub(super) const HASHES_KEPT_MAX: u64 = 16 << 10;
 
-pub(super) fn entry_bytes(entry: &Entry) -> u64 {
+pub(crate) fn entry_bytes(entry: &Entry) -> u64 {
     entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
 }
 

@@ -39,6 +39,7 @@
 //! | `volatile` | what a replica that keeps no keys on disk does in place of saving them |
 //! | `renewal` | beginning a volatile shard again, empty, where a durable one would stop |
 //! | `eviction` | keeping a volatile shard within its quota |
+//! | `feeding` | showing read copies what it has applied |
 //! | `inspection` | what a simulation holds against the rules |
 
 mod admission;
@@ -54,6 +55,7 @@ mod eviction;
 mod exchange;
 mod export;
 mod failover;
+mod feeding;
 mod forks;
 mod headroom;
 mod incoming;
@@ -98,9 +100,11 @@ pub use epoch::{NewEpoch, ReplicaChanged};
 pub use estate::Estate;
 pub use headroom::Headroom;
 pub use inspection::Glance;
+pub(crate) use log::entry_bytes;
 pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
+pub(crate) use settings::{BEAT, FRESHNESS, next_multiple};
 pub use settings::{Limits, Room, Settings};
 pub use space::{Intake, RESTORE_EXCESS_BYTES};
 pub(crate) use spans::ENTRIES_APART;
@@ -114,7 +118,6 @@ use self::log::Log;
 use self::message::LogEnd;
 use self::peer::Peer;
 use self::recovery_election::RecoveryElection;
-use self::settings::{BEAT, next_multiple};
 use crate::state::{Action, Command, State};
 use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
@@ -194,6 +197,7 @@ pub struct Replica {
     saving: saving::Saving,
     transfers: transfer::Transfers,
     receiving: incoming::Receiving,
+    feeding: Option<Box<crate::copy::Feeding>>,
     outputs: VecDeque<Output>,
     garbage: Vec<Table>,
 }
@@ -253,6 +257,7 @@ impl Replica {
             saving,
             transfers: transfer::Transfers::default(),
             receiving: incoming::Receiving::default(),
+            feeding: None,
             outputs,
             garbage: Vec::new(),
         }
@@ -310,6 +315,7 @@ impl Replica {
         self.drain_library();
         self.refresh();
         self.heed_record();
+        self.tend_feed();
     }
 
     fn beat(&mut self) {

@@ -300,6 +300,7 @@ impl Replica {
     pub(super) fn apply(&mut self, entries: &[Entry]) {
         let commands = entries.iter().map(Command::of).collect::<Result<Vec<_>, _>>();
         let commands = commands.expect("a committed entry was encoded by a leader");
+        self.feeding.iter_mut().for_each(|feeding| feeding.note_applied(entries));
         self.rounds.note_applying(entries.len(), self.now);
         self.state.table.prefetch(commands.iter().flatten().flat_map(Command::keys));
         for (entry, command) in entries.iter().zip(commands) {

@@ -9,7 +9,7 @@ use crate::usage::headroom_bytes;
 use crate::{Member, Roster, Table, Time};
 
 /// Heartbeats fall on multiples of this, so that those of all the shards on a host leave together.
-pub(super) const BEAT: Duration = Duration::from_millis(40);
+pub(crate) const BEAT: Duration = Duration::from_millis(40);
 /// A follower that heard its leader this recently helps nobody to replace it.
 pub(super) const LOYALTY: Duration = Duration::from_millis(65);
 /// The silence after which the first replica campaigns: longer than a beat and a stall of the
@@ -26,7 +26,7 @@ pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// A leader that no majority has answered for this long steps down.
 pub(super) const ABDICATION: Duration = Duration::from_millis(400);
 /// How long after it last seemed to be up to date a replica answers reads.
-pub(super) const FRESHNESS: Duration = Duration::from_millis(500);
+pub(crate) const FRESHNESS: Duration = Duration::from_millis(500);
 /// The same, from when it is sure to have been, however late its news came. Under a second is
 /// promised.
 pub(super) const STALENESS_MAX: Duration = Duration::from_millis(900);
@@ -34,7 +34,7 @@ pub(super) const STALENESS_MAX: Duration = Duration::from_millis(900);
 pub(super) const FLUSH_STALL: Duration = Duration::from_millis(150);
 
 /// The first multiple of `interval` after `now`.
-pub(super) fn next_multiple(now: Time, interval: Duration) -> Time {
+pub(crate) fn next_multiple(now: Time, interval: Duration) -> Time {
     now + interval - Duration::from_nanos((now.as_nanos() % interval.as_nanos()) as u64)
 }
 

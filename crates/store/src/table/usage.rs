@@ -64,7 +64,11 @@ impl Default for Hits {
 
 impl Hits {
     pub(crate) fn add(&self, table: &Table, key: &[u8]) {
-        let place = place_of(key, table.seed());
+        self.add_place(place_of(key, table.seed()));
+    }
+
+    /// Takes one that [`Hits::take`] gave, of a table with the same seed.
+    pub(crate) fn add_place(&self, place: u32) {
         self.0[place as usize % REPORTED_MAX].store(place, Relaxed);
     }
 

@@ -1,0 +1,74 @@
+//! A snapshot on its way to a new copy.
+
+use std::time::Duration;
+
+use super::fills::PATIENCE;
+use super::messages::{Origin, Part, WantPart};
+use crate::state::State;
+use crate::{SnapshotReader, Table, Time, decode};
+
+/// Between a call that has brought nothing and the next.
+const PAUSE: Duration = Duration::from_millis(10);
+
+pub(super) struct Filling {
+    pub(super) source: u32,
+    pub(super) id: u64,
+    parts: u64,
+    reader: Option<(Origin, SnapshotReader)>,
+    /// When it next asks, which is never while it waits for an answer.
+    pub(super) asks_at: Time,
+    /// When it began, or last got a part.
+    moved_at: Time,
+}
+
+/// It cannot go on.
+pub(super) struct Failed;
+
+impl Filling {
+    pub(super) fn new(source: u32, id: u64, now: Time) -> Self {
+        Self { source, id, parts: 0, reader: None, asks_at: now, moved_at: now }
+    }
+
+    pub(super) fn ask(&mut self, shard_id: u64) -> WantPart {
+        self.asks_at = Time::MAX;
+        WantPart { shard_id, fill_id: self.id, number: self.parts }
+    }
+
+    /// Known from the first part on.
+    pub(super) fn origin(&self) -> Option<Origin> {
+        self.reader.as_ref().map(|(origin, _)| *origin)
+    }
+
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.reader.as_ref().map_or(0, |(_, reader)| reader.memory_bytes())
+    }
+
+    pub(super) fn into_table(self) -> Option<Table> {
+        self.reader.map(|(_, reader)| reader.into_tables().0)
+    }
+
+    /// Takes the answer to its call, if any came. Returns the state if that was the last part.
+    pub(super) fn hear(
+        &mut self,
+        answer: Option<&[u8]>,
+        now: Time,
+    ) -> Result<Option<State>, Failed> {
+        let (origin, chunks) = match answer.map_or(Ok(Part::Later), decode) {
+            Ok(Part::Chunks(origin, chunks)) => (origin, chunks),
+            Ok(Part::Later) if now < self.moved_at + PATIENCE => {
+                // A part that has come before shows that the voter was only busy for a moment.
+                let is_brief = answer.is_some() && self.parts > 0;
+                self.asks_at = if is_brief { now } else { now + PAUSE };
+                return Ok(None);
+            }
+            _ => return Err(Failed),
+        };
+        let (first, reader) =
+            self.reader.get_or_insert_with(|| (origin, SnapshotReader::new(origin.seed)));
+        if *first != origin {
+            return Err(Failed);
+        }
+        (self.parts, self.asks_at, self.moved_at) = (self.parts + 1, now, now);
+        Ok(reader.push(chunks).map_err(|_| Failed)?.map(|snapshot| snapshot.state))
+    }
+}

@@ -1,0 +1,55 @@
+//! Read copies: copies of a shard that have no vote and no disk.
+//!
+//! A copy's holder *pulls* the entries that a voter has applied, from that voter's [`Feed`]. So a
+//! voter keeps nothing for any one copy, and never waits for one. Each answer also names the end of
+//! the voter's log, by its epoch, index and hash, and says for how much longer the voter would
+//! answer reads. A copy shows only a state that has come to such an end. It counts that time from
+//! when it *asked*, by its own clock, so it stops no later than the voter would have.
+//!
+//! | module | its job |
+//! |---|---|
+//! | `messages` | what holders and voters say |
+//! | `feed`, `fills` | a voter's side: its latest entries, and the snapshots that it is sending |
+//! | `holder` | all of a server's copies: when to ask, and which fit in memory |
+//! | `sources` | which voter each copy asks |
+//! | `read_copy`, `filling` | one copy, and the snapshot that it begins with |
+
+mod feed;
+mod filling;
+mod fills;
+mod holder;
+mod messages;
+mod read_copy;
+mod sources;
+
+use std::time::Duration;
+
+pub(crate) use feed::Feeding;
+pub use feed::{Feed, answer_pull};
+pub use fills::answer_fill;
+pub use holder::{Counts, Holder, Host, Wanted};
+pub use read_copy::{CopyState, CopyStatus};
+
+use crate::wire::Get;
+use crate::{Time, View};
+
+/// How long a holder's host gives each of its calls.
+pub const CALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What a holder's call asks a voter's server for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ask {
+    /// The latest entries of many shards, by [`answer_pull`].
+    Pull,
+    /// The next part of one shard's snapshot, by [`answer_fill`].
+    Fill,
+}
+
+/// Whether a copy that may answer reads can answer this one, of these `keys`, from its `view`.
+/// Otherwise it sends the read elsewhere: only a voter vouches, or tells a client that it is wrong.
+#[inline]
+pub fn may_answer(view: &View, get: &Get, keys: &[&[u8]], now: Time) -> bool {
+    get.may_read(view)
+        && !get.needs_vouching(view)
+        && !matches!(keys, [key] if view.is_overdue(key, || now))
+}
