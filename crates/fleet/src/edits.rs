@@ -53,13 +53,14 @@ pub fn add_cache(map: &mut ShardMap, cache: CacheEntry) -> Result<(), Error> {
     }
     let describe = |it: &CacheEntry| {
         let quota = it.quota_mib.map_or("no quota".into(), |mib| format!("a quota of {mib} MiB"));
-        format!("{}, with {} shards and {quota}", it.class, it.shards.len())
+        let copies = it.copies.map_or(String::new(), |copies| format!(" of {copies} copies"));
+        format!("{}, with {} shards{copies} and {quota}", it.class, it.shards.len())
     };
     match map.cache(&cache.name).map(describe) {
         Ok(known) if known == describe(&cache) => Ok(()),
         Ok(known) => Err(invalid(format!(
             "the map has {} already, which is {known}; choose another name, or use `oncue cache \
-             quota`",
+             quota` or `oncue cluster copies`",
             cache.name
         ))),
         Err(_) => {
@@ -89,6 +90,14 @@ pub fn set_quota(map: &mut ShardMap, name: &str, mib: Option<NonZeroU32>) -> Res
     map.cache(name)?;
     map.caches.iter_mut().filter(|it| it.name == name).for_each(|it| it.quota_mib = mib);
     Ok(())
+}
+
+/// Changes how many [copies](CacheEntry::copies) a cache has of each shard.
+pub fn set_copies(map: &mut ShardMap, name: &str, copies: u8) -> Result<(), Error> {
+    map.cache(name)?;
+    let copies = Some(copies).filter(|&it| usize::from(it) != REPLICAS_MAX);
+    map.caches.iter_mut().filter(|it| it.name == name).for_each(|it| it.copies = copies);
+    Ok(map.check()?)
 }
 
 /// Removes a server unless it holds something. Its heir is then filled, since a repair may have

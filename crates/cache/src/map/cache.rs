@@ -30,6 +30,10 @@ pub struct CacheEntry {
     /// voters [only serve reads](super::CopyLayout). It needs format 13.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copies: Option<u8>,
+    /// Shards that are this far apart have their read copies together, since they began with the
+    /// same leader. It is [recorded](super::ShardMap::record_cells) once, so leave it as it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_groups: Option<NonZeroU32>,
     /// Another cache, whose service takes this one's calls. A host's services are fixed as it
     /// starts, so this lets a cache be added with no restart. Without it, a cache has a service of
     /// its own name, and so its own share of the cores.

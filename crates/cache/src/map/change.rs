@@ -14,7 +14,7 @@ use crate::Error;
 /// the map.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MapChange {
-    /// The later map without its servers and the rows of its shards. So a field that is added to
+    /// The later map without its servers, their cells and the rows of its shards. So a field that is added to
     /// the map or to a cache needs no code here.
     outline: ShardMap,
     /// The indices of the servers that leave. This comes first, and renumbers the others.
@@ -24,6 +24,9 @@ pub struct MapChange {
     servers: BTreeMap<usize, ServerEntry>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     caches: BTreeMap<String, CacheChange>,
+    /// By number of copies.
+    #[serde(default, skip_serializing_if = "Rows::is_empty")]
+    cells: Rows<String>,
 }
 
 /// By shard, its new row, or `None` if it loses its row.
@@ -51,7 +54,9 @@ impl MapChange {
         let mut before = before.clone();
         before.remove_servers(&removed);
 
-        let mut outline = ShardMap { etcd: None, ..after.clone() };
+        let mut outline = ShardMap { etcd: None, cells: BTreeMap::new(), ..after.clone() };
+        let cells = differences(&after.cells, &before.cells, String::eq);
+        let cells = cells.map(|copies| (copies, after.cells.get(&copies).cloned())).collect();
         let servers = std::mem::take(&mut outline.servers).into_iter().enumerate();
         let servers =
             servers.filter(|(index, it)| before.servers.get(*index) != Some(it)).collect();
@@ -61,14 +66,16 @@ impl MapChange {
             let change = CacheChange::between(before.cache(&cache.name).unwrap_or(bare), cache);
             caches.extend((change != CacheChange::default()).then(|| (cache.name.clone(), change)));
         }
-        Self { outline, removed, servers, caches }
+        Self { outline, removed, servers, caches, cells }
     }
 
     /// Makes the later map from the earlier one, and checks it. The `etcd` table stays as it was.
     pub fn apply(mut self, before: &ShardMap) -> Result<ShardMap, Error> {
         let mut earlier = before.clone();
         earlier.remove_servers(&self.removed);
-        let mut map = ShardMap { etcd: earlier.etcd, servers: earlier.servers, ..self.outline };
+        let ShardMap { etcd, servers, cells, .. } = earlier;
+        let mut map = ShardMap { etcd, servers, cells, ..self.outline };
+        put_entries(&mut map.cells, self.cells);
         for (index, server) in self.servers {
             match map.servers.get_mut(index) {
                 Some(entry) => *entry = server,
@@ -112,12 +119,16 @@ impl CacheChange {
                 None => cache.rosters.remove(&shard),
             };
         }
-        for (shard, row) in self.moves {
-            match row {
-                Some(row) => cache.moves.insert(shard, row),
-                None => cache.moves.remove(&shard),
-            };
-        }
+        put_entries(&mut cache.moves, self.moves);
+    }
+}
+
+fn put_entries<Row>(table: &mut BTreeMap<usize, Row>, rows: Rows<Row>) {
+    for (key, row) in rows {
+        match row {
+            Some(row) => table.insert(key, row),
+            None => table.remove(&key),
+        };
     }
 }
 
@@ -183,7 +194,7 @@ mod tests {
         let [one, other] = [(); 2].map(|()| random.random_range(0..servers));
         let shard = random.random_range(0..map.caches[number].shards.len());
         let cache = &mut map.caches[number];
-        match random.random_range(0..17) {
+        match random.random_range(0..19) {
             0 => map.servers.push(server(random.random_range(0..99))),
             1 => map.servers.swap(one, other),
             2 => map.servers[one].address.set_port(random.random_range(0..99)),
@@ -202,6 +213,8 @@ mod tests {
             13 => cache.name = one.to_string(),
             14 => map.caches.reverse(),
             15 if servers > 9 && map.check().is_ok() => drop(map.remove_server(one)),
+            16 => map.caches[number].copies = Some(random.random_range(3..7)),
+            17 if map.check().is_ok() => map.record_cells(),
             _ => map.repair_after_seconds = Some(random.random()),
         }
     }

@@ -6,6 +6,7 @@ use std::hash::Hash;
 use oncue_store::REPLICAS_MAX;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
+use super::copies::is_record_of_cells;
 use super::{COPIES_MAX, CacheEntry, MoveEntry, ServerEntry, ShardMap};
 use crate::Error;
 use crate::wire::STORE_SERVICE;
@@ -25,6 +26,9 @@ impl ShardMap {
                 distinct("address", self.servers.iter().map(|server| server.address))?;
             }
             self.check_recorders()?;
+            if !self.cells.values().all(|record| is_record_of_cells(record)) {
+                return Err("the `cells` are wrong; undo your edit of them".into());
+            }
             distinct("cache name", self.caches.iter().map(|cache| &cache.name))?;
             // A row that has not changed may name a server or a shard that is no longer there.
             let sound = sound.filter(|sound| sound.servers.len() <= self.servers.len());

@@ -11,6 +11,7 @@ mod spread;
 mod stewards;
 mod tables;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::Path;
@@ -61,6 +62,10 @@ pub struct ShardMap {
     /// If set, the map lives there, and a file is only the last copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub etcd: Option<EtcdEntry>,
+    /// For each number of copies that a cache has, the [cell](CopyLayout) of each server, as one
+    /// hexadecimal digit. Commands and stewards [keep it](Self::record_cells), so leave it as it is.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub cells: BTreeMap<usize, String>,
     /// The servers.
     pub servers: Vec<ServerEntry>,
     /// The caches.
@@ -88,6 +93,7 @@ impl ShardMap {
             format,
             repair_after_seconds: None,
             etcd: None,
+            cells: BTreeMap::new(),
             servers,
             caches,
         }

@@ -113,6 +113,10 @@ impl ShardMap {
             new_indices.push(self.servers.len());
             if indices.contains(&index) { &mut removed } else { &mut self.servers }.push(server);
         }
+        for record in self.cells.values_mut() {
+            let kept = record.chars().enumerate().filter(|(index, _)| !indices.contains(index));
+            *record = kept.map(|(_, cell)| cell).collect();
+        }
         for cache in &mut self.caches {
             let newcomers = cache.moves.values_mut().map(|entry| &mut entry.to);
             let all = cache.shards.iter_mut().flatten().chain(newcomers);

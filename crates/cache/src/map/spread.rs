@@ -39,7 +39,7 @@ pub(super) fn spread(servers: &[ServerEntry], shards: usize) -> ShardTable<Repli
 }
 
 /// The largest first.
-fn domains(servers: &[ServerEntry]) -> Vec<Domain> {
+pub(super) fn domains(servers: &[ServerEntry]) -> Vec<Domain> {
     let mut domains = Vec::<Domain>::new();
     for (index, server) in servers.iter().enumerate() {
         let is_its = |domain: &&mut Domain| servers[domain[0]].domain == server.domain;

@@ -109,6 +109,12 @@ pub(crate) struct NewCacheFlags {
     /// The memory for one copy of its keys [default: all that its servers' limits allow].
     #[arg(long, value_name = "MIB")]
     quota_mib: Option<NonZeroU32>,
+    // Three by default. More let a page read from fewer servers, and cost memory in proportion.
+    // Raise it where pages are wide and servers are many. See journal/placement.md.
+    /// How many copies of each shard in all, up to 16. Those beyond three only serve reads
+    /// [default: 3].
+    #[arg(long, value_name = "N", value_parser = super::copies())]
+    copies: Option<u8>,
 }
 
 impl NewCacheFlags {
@@ -129,13 +135,16 @@ impl NewCacheFlags {
         let shards = self.shards.map_or(shards, usize::from);
         let cache = CacheEntry::spread(name, servers, shards);
         let class = if self.volatile { Class::Volatile } else { Class::Durable };
-        CacheEntry { class, quota_mib: self.quota_mib, ..cache }
+        let copies = self.copies.filter(|&it| usize::from(it) > oncue_cache::REPLICAS_MAX);
+        CacheEntry { class, quota_mib: self.quota_mib, copies, ..cache }
     }
 
     /// A new cluster's map, with this as its one cache.
     pub(crate) fn map(&self, servers: Vec<ServerEntry>) -> ShardMap {
         let caches = vec![self.entry(DEFAULT_CACHE, &servers)];
-        ShardMap { caches, ..ShardMap::spread(servers, &[], 0) }
+        let mut map = ShardMap { caches, ..ShardMap::spread(servers, &[], 0) };
+        map.record_cells();
+        map
     }
 
     /// A flag that was given, and that a cache which exists does not match, with what it has.
@@ -145,6 +154,8 @@ impl NewCacheFlags {
             Some(("--shards", format!("{shards} shards")))
         } else if self.volatile && !cache.is_volatile() {
             Some(("--volatile", "a durable cache".into()))
+        } else if self.copies.is_some_and(|it| usize::from(it) != cache.copies()) {
+            Some(("--copies", format!("{} copies", cache.copies())))
         } else {
             let differs = self.quota_mib.is_some() && self.quota_mib != cache.quota_mib;
             differs.then(|| ("--quota-mib", "a cache with another quota".into()))

@@ -30,3 +30,8 @@ pub(crate) struct DaemonFlags {
 pub(crate) fn milliseconds() -> clap::builder::RangedU64ValueParser {
     clap::value_parser!(u64).range(1..=5000)
 }
+
+/// How many copies a shard has in all.
+pub(crate) fn copies() -> clap::builder::RangedI64ValueParser<u8> {
+    clap::value_parser!(u8).range(oncue_cache::REPLICAS_MAX as i64..=oncue_cache::COPIES_MAX as i64)
+}

@@ -345,6 +345,11 @@ fn changed(
     before.check_format()?;
     let mut after = before.clone();
     change(&mut after)?;
-    after.version += u64::from(after != *before);
+    if after != *before {
+        // The cells are read from the tables, so those must be sound.
+        after.check()?;
+        after.record_cells();
+        after.version += 1;
+    }
     Ok(after)
 }

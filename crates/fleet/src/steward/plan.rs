@@ -31,6 +31,8 @@ impl Deed {
 
 pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed> {
     let mut deeds = Vec::new();
+    // The map may have been given its copies by hand.
+    map.record_cells();
     settle_moves(map, survey, ages, &mut deeds);
     notice_absence(map, survey, ages, &mut deeds);
     unfounded::place_again(map, survey, &mut deeds);

@@ -1,6 +1,7 @@
 //! `oncue cluster`: which servers a cluster has, and where its map lives.
 
 mod can_stop;
+mod copies;
 pub(super) mod found;
 mod progress;
 mod status;
@@ -70,6 +71,9 @@ pub(crate) enum Command {
         #[command(flatten)]
         map: MapFlag,
     },
+    /// Sets how many copies there are of each shard, with no restart. More let a page read from
+    /// fewer servers, and cost memory in proportion.
+    Copies(copies::Arguments),
     /// Sets how long a server may be silent, or stay unready, before its shards are copied again.
     Repair {
         // Off in a new map. It brings a shard back to three replicas with no operator; that gain
@@ -160,6 +164,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             })?;
             status::describe_repair(&map)
         }
+        Command::Copies(arguments) => copies::run(&arguments)?,
         Command::Upgrade(map) => upgrade::run(&map)?,
         Command::UseEtcd(arguments) => use_etcd::run(arguments)?,
     };

@@ -57,6 +57,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
     lines.push(describe_warrants(&map, &survey));
+    let with_copies = map.caches.iter().filter(|cache| cache.copies.is_some());
+    lines.extend(with_copies.map(|cache| super::copies::describe(&map, cache)));
     lines.extend(source.unchecked_refill().filter(|_| !map.has_recorder_quorum()));
     match freshness {
         Ok(_) => lines.extend(source.unrecorded()),
@@ -75,6 +77,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(set_back.iter().map(ToString::to_string));
     lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
+    lines.extend(steward::copies_without_room(&map, &survey));
     lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let exposed = steward::shards_without_recorders(&map, &survey);
