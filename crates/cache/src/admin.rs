@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, RESERVE,
-    RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error, decompress,
-    undecodable,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, READ_COPIES,
+    RESERVE, RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error,
+    decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -227,6 +227,15 @@ pub async fn report(
         let caches = nameplate.epochs.into_iter().map(|(cache, _)| cache).collect();
         Ok((replicas, capacity, caches, nameplate.map_seen))
     })
+}
+
+/// The status of every read copy on a server. Ask only in a cluster of format 13 or later.
+pub async fn read_copies(
+    client: &Client,
+    server: SocketAddr,
+) -> Outcome<Vec<crate::ReadCopyStatus>> {
+    let outcome = call(client, server, READ_COPIES, &[]).await;
+    outcome.and_then(|response| decode(&decompress(&response)?).map_err(|_| undecodable()))
 }
 
 /// How much of a server's disk its snapshots and more log could take, if it shed all that it has.

@@ -18,6 +18,8 @@ pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replic
 /// These two are for [read copies](oncue_store::copy), which no map has before format 13.
 pub(crate) const PULL: RawMethod = Method::raw_read(STORE_SERVICE, "pull");
 pub(crate) const FILL: RawMethod = Method::raw_read(STORE_SERVICE, "fill");
+/// Nothing; a `ReadCopyStatus` for each copy, [compressed](compress).
+pub(crate) const READ_COPIES: RawMethod = Method::raw_read(STORE_SERVICE, "read-copies");
 /// Its answer is [compressed](compress).
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 pub(crate) const SLOW_DISK: RawMethod = Method::raw_read(STORE_SERVICE, "slow-disk");

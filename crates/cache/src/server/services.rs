@@ -109,7 +109,7 @@ pub(super) fn store_service(
         [(); 6].map(|()| Arc::clone(shared));
     let [for_scans, for_founder, for_slowness, for_inquiry] = [(); 4].map(|()| Arc::clone(shared));
     let [for_warrants, for_operator] = [(); 2].map(|()| Arc::clone(shared));
-    copies::feeding::add_to(Service::new(STORE_SERVICE), shared)
+    copies::handlers::add_to(Service::new(STORE_SERVICE), shared)
         .handle(REPLICATE, move |context, payload| {
             let arrived_at = Time::from_nanos(context.arrived_at().as_nanos());
             let link_id = link_id_of(&payload);
@@ -282,7 +282,7 @@ fn read(
             return answer.unwrap_or_else(|| Err(not_here()));
         };
         context.check_access(copy.slot.cache, Access::Read)?;
-        copy.read((get, keys), respond).or_else(|respond| {
+        shared.copies.read(copy, (get, keys), respond).or_else(|respond| {
             // A voter may be moving here.
             let voter = shared.slots.held(shard_id);
             read_slot(shared, voter.as_ref().unwrap_or(&copy.slot), (get, keys), respond)

@@ -102,7 +102,10 @@ fn a_copy_passes_on_a_read_that_has_seen_more_or_otherwise() {
     let position = cluster.map.caches[0].epoch(0).position(applied);
     let ahead = Seen { position: position + 100, fingerprint: 0 };
     for seen in [ahead, Seen { position, fingerprint: u64::MAX }] {
+        let before = cluster.server(3).copy_stats();
         assert_eq!(ask(&cluster, 3, "key", seen), Said::Elsewhere);
+        let after = cluster.server(3).copy_stats();
+        assert!(after.answered == before.answered && after.passed_on > before.passed_on);
     }
 }
 

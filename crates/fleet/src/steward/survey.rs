@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use futures_lite::future::block_on;
 use oncue::{Client, ErrorKind, Outcome};
 use oncue_cache::{
-    CacheEntry, Capacity, MapSeen, MoveEntry, ReplicaStatus, ServerEntry, ServerState, ShardMap,
-    admin,
+    CacheEntry, Capacity, MapSeen, MoveEntry, ReadCopyStatus, ReplicaStatus, ServerEntry,
+    ServerState, ShardMap, admin,
 };
 
 use super::health::CatchUps;
@@ -69,6 +69,17 @@ impl Survey {
     ) {
         let heard = servers.filter(|it| self.hears(&it.name)).collect();
         self.disks = block_on(ask_each(heard, |at| admin::usable_disk_bytes(client, at)));
+    }
+
+    /// By name, the read copies of each server that was heard, or `None` if that answer was lost.
+    pub fn read_copies(
+        &self,
+        client: &Client,
+        map: &ShardMap,
+    ) -> BTreeMap<String, Option<Vec<ReadCopyStatus>>> {
+        let has_any = map.caches.iter().any(CacheEntry::has_read_copies);
+        let heard = map.servers.iter().filter(|it| has_any && self.hears(&it.name)).collect();
+        block_on(ask_each(heard, |at| admin::read_copies(client, at)))
     }
 
     pub(super) async fn ask(

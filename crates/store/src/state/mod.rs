@@ -234,8 +234,9 @@ impl View {
     }
 
     /// What the log's time would be if it had moved on.
+    #[doc(hidden)]
     #[inline]
-    fn log_time_ms(&self, now: Time) -> u64 {
+    pub fn log_time_ms(&self, now: Time) -> u64 {
         let age = self.made_at.map(|made_at| now.saturating_sub(made_at)).unwrap_or_default();
         self.made_ms + age.as_millis() as u64
     }
@@ -260,6 +261,12 @@ impl View {
     /// Whether the last flush left values in doubt. They may all have been replaced since.
     pub fn has_had_doubtful_values(&self) -> bool {
         self.doubtful_cas_max > 0
+    }
+
+    /// As [`Self::get`], but it counts as no use of the key, for a simulation's checks.
+    #[doc(hidden)]
+    pub fn peek(&self, key: &[u8]) -> Option<ItemRef<'_>> {
+        self.table.get(key, self.time_ms).filter(|item| !self.is_doubtful(item)).map(Item::as_ref)
     }
 
     /// Whether a delayed flush is still to come, for a simulation's checks.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use oncue_store::{Answer, Change, Ending, Holds, Reply, Seen, Step, Time, View, Write, Writer};
 use rand::prelude::*;
 
+use crate::copies::Copies;
 use crate::network::{CLIENTS, Network, Packet};
 use crate::server::Server;
 
@@ -106,7 +107,7 @@ impl Clients {
     pub(crate) fn step(
         &mut self,
         now: Time,
-        servers: &[Server],
+        (servers, copies): (&[Server], &mut Copies),
         network: &mut Network,
         random: &mut StdRng,
     ) {
@@ -123,6 +124,9 @@ impl Clients {
                 && self.reading
             {
                 self.read(client, &view, random.random_range(0..KEYS));
+            }
+            if let Some(view) = copies.draw(now).filter(|_| self.reading) {
+                self.read(client, &view, copies.random.random_range(0..KEYS));
             }
         }
         if random.random_bool(0.05) {

@@ -151,9 +151,10 @@ impl Trial {
     }
 
     fn read(&mut self, client: usize) {
-        let World { servers, random, now, .. } = &mut self.world;
+        let World { servers, copies, random, now, .. } = &mut self.world;
         let (key, seen) = (random.random_range(self.keys.clone()), &mut self.clients[client].seen);
-        let Some(view) = servers.choose(random).unwrap().readable_view(*now) else { return };
+        let voter = servers.choose(random).unwrap();
+        let Some(view) = copies.divert(*now).or_else(|| voter.readable_view(*now)) else { return };
         assert_ne!(view.holds(*seen), Holds::Never, "a sound client would be refused");
         if view.holds(*seen) == Holds::Yes {
             *seen = view.seen();

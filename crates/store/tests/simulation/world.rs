@@ -7,6 +7,7 @@ use oncue_store::{Answer, Ending, NewEpoch, Replica, Roster, Status, Time};
 use rand::prelude::*;
 
 use crate::clients::Clients;
+use crate::copies::Copies;
 use crate::disk::Disk;
 use crate::network::{Network, Packet};
 use crate::recorders::Recorders;
@@ -20,6 +21,7 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) servers: Vec<Server>,
     pub(crate) clients: Clients,
+    pub(crate) copies: Copies,
     /// `None` once a test has gone beyond the promises, to make two logs.
     pub(crate) rules: Option<Rules>,
     /// Those that can reach the shard.
@@ -74,6 +76,7 @@ impl World {
             network,
             servers,
             clients,
+            copies: Copies::new(0, seed, true),
             rules: Some(Rules::default()),
             stewards: Vec::new(),
             recorders: None,
@@ -183,7 +186,14 @@ impl World {
                 self.servers[index].step(self.now, &mut self.network, &mut self.random);
                 self.rules.iter_mut().for_each(|rules| rules.check(&self.servers, index));
             }
-            self.clients.step(self.now, &self.servers, &mut self.network, &mut self.random);
+            let wanted = self.wanted();
+            self.copies.step(&mut self.servers, &wanted, self.now);
+            self.clients.step(
+                self.now,
+                (&self.servers, &mut self.copies),
+                &mut self.network,
+                &mut self.random,
+            );
         }
     }
 
@@ -243,5 +253,6 @@ impl World {
         for server in self.servers.iter().filter(|server| server.process.is_some()) {
             self.clients.check_endings(&server.readable_view(self.now).expect("it is still ready"));
         }
+        self.copies.readable_views(self.now).for_each(|view| self.clients.check_endings(&view));
     }
 }

@@ -1,19 +1,22 @@
 //! The read copies that the map gives to this server, as its cores and its operator see them.
 //! [`oncue_store::copy`] has their logic, and `thread` runs that.
 
-pub(super) mod feeding;
+pub(super) mod handlers;
 mod stats;
+mod tally;
 pub(super) mod thread;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use oncue_store::View;
+use oncue_store::copy::may_answer;
 use oncue_store::wire::Get;
-use oncue_store::{View, copy};
 use rustc_hash::FxHashMap;
 pub use stats::{CopyStats, ReadCopyStatus};
 
+use self::tally::Tally;
 use super::slot::Slot;
 use crate::{CacheEntry, ShardMap};
 
@@ -27,6 +30,8 @@ pub(super) struct Copies {
     stats: ArcSwap<CopyStats>,
     /// The entries that its voters have given to copies.
     fed: AtomicU64,
+    answered: Tally,
+    passed_on: Tally,
 }
 
 /// What has been published of one copy. Nothing but reads looks at it, so no recorder, backup or
@@ -38,24 +43,6 @@ pub(super) struct Shown {
     readable_until_ns: AtomicU64,
 }
 
-impl Shown {
-    /// Has `respond` answer from its view, if it may.
-    #[inline]
-    pub(super) fn read<T, Respond: FnOnce(&Slot, &View) -> T>(
-        &self,
-        (get, keys): (&Get, &[&[u8]]),
-        respond: Respond,
-    ) -> Result<T, Respond> {
-        // In this order: a view is published before the time that allows it to be read.
-        let (now, until_ns) = (crate::now(), self.readable_until_ns.load(Ordering::Acquire));
-        let (is_readable, view) = ((now.as_nanos() as u64) < until_ns, self.view.load());
-        match view.as_ref().filter(|view| is_readable && copy::may_answer(view, get, keys, now)) {
-            Some(view) => Ok(respond(&self.slot, view)),
-            None => Err(respond),
-        }
-    }
-}
-
 fn has_any(map: &ShardMap) -> bool {
     map.caches.iter().any(CacheEntry::has_read_copies)
 }
@@ -63,8 +50,16 @@ fn has_any(map: &ShardMap) -> bool {
 impl Copies {
     pub(super) fn new(map: &ShardMap) -> Self {
         let has_any = has_any(map);
-        let (shown, stats, fed) = Default::default();
-        Self { shown, has_had_any: has_any.into(), is_warming: has_any.into(), stats, fed }
+        let (shown, stats, fed, answered, passed_on) = Default::default();
+        Self {
+            shown,
+            has_had_any: has_any.into(),
+            is_warming: has_any.into(),
+            stats,
+            fed,
+            answered,
+            passed_on,
+        }
     }
 
     /// It writes to no memory that cores share.
@@ -78,6 +73,26 @@ impl Copies {
         self.has_had_any.fetch_or(has_any(map), Ordering::Relaxed);
     }
 
+    /// Has `respond` answer from the view of one of its copies, if that may.
+    #[inline]
+    pub(super) fn read<T, Respond: FnOnce(&Slot, &View) -> T>(
+        &self,
+        copy: &Shown,
+        (get, keys): (&Get, &[&[u8]]),
+        respond: Respond,
+    ) -> Result<T, Respond> {
+        // In this order: a view is published before the time that allows it to be read.
+        let (now, until_ns) = (crate::now(), copy.readable_until_ns.load(Ordering::Acquire));
+        let (is_readable, view) = ((now.as_nanos() as u64) < until_ns, copy.view.load());
+        let Some(view) = view.as_ref().filter(|it| is_readable && may_answer(it, get, keys, now))
+        else {
+            self.passed_on.add_one();
+            return Err(respond);
+        };
+        self.answered.add_one();
+        Ok(respond(&copy.slot, view))
+    }
+
     pub(super) fn has_had_any(&self) -> bool {
         self.has_had_any.load(Ordering::Relaxed)
     }
@@ -87,6 +102,11 @@ impl Copies {
     }
 
     pub(super) fn stats(&self) -> CopyStats {
-        CopyStats { fed: self.fed.load(Ordering::Relaxed), ..CopyStats::clone(&self.stats.load()) }
+        CopyStats {
+            fed: self.fed.load(Ordering::Relaxed),
+            answered: self.answered.sum(),
+            passed_on: self.passed_on.sum(),
+            ..CopyStats::clone(&self.stats.load())
+        }
     }
 }

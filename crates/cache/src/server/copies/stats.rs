@@ -4,11 +4,15 @@ use oncue_store::copy::CopyState;
 use serde::{Deserialize, Serialize};
 
 /// A server's read copies as of a tenth of a second ago, and its work for copies since it started.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyStats {
     /// In the order of their caches' names and their shards.
     pub copies: Vec<ReadCopyStatus>,
-    /// The entries that those have applied.
+    /// The calls that those have answered.
+    pub answered: u64,
+    /// The calls that they have left to voters.
+    pub passed_on: u64,
+    /// The entries that they have applied.
     pub applied: u64,
     /// The writes in those entries.
     pub applied_writes: u64,

@@ -152,7 +152,15 @@ fn report(holder: &Holder, outlets: &Outlets, age: Duration) {
     };
     let is_warming = copies.iter().any(is_awaited);
     let Counts { applied, applied_writes, pulls, fills, filled_bytes } = holder.counts();
-    let stats = CopyStats { copies, applied, applied_writes, fed: 0, pulls, fills, filled_bytes };
+    let stats = CopyStats {
+        copies,
+        applied,
+        applied_writes,
+        pulls,
+        fills,
+        filled_bytes,
+        ..CopyStats::default()
+    };
     if **outlets.shared.copies.stats.load() != stats {
         outlets.shared.copies.stats.store(Arc::new(stats));
     }

@@ -4,6 +4,7 @@ mod can_stop;
 mod copies;
 pub(super) mod found;
 mod progress;
+mod read_copies;
 mod status;
 mod upgrade;
 mod use_etcd;

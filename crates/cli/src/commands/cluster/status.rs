@@ -30,6 +30,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let time = Duration::from_millis(arguments.timeout_ms);
     let survey = Survey::take_within(&host.client(), &map, time);
+    let read_copies =
+        super::read_copies::describe(&host.client().with_timeout(time), &map, &survey);
     drop(host);
     if survey.servers.is_empty() {
         survey.check_allowed()?;
@@ -82,6 +84,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(steward::unfinished_caches(&map, &survey));
     let exposed = steward::shards_without_recorders(&map, &survey);
     lines.extend(exposed.clone());
+    lines.extend(read_copies);
     let short = describe_shards(&map, &survey, &mut lines);
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");

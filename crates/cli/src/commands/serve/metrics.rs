@@ -1,6 +1,6 @@
 //! What a server of the store adds to its host's figures.
 
-use oncue_cache::{DiskStats, ReplicaStatus, ScrubStats};
+use oncue_cache::{CopyState, CopyStats, DiskStats, ReplicaStatus, ScrubStats};
 use oncue_operate::metrics::Page;
 
 use super::Snapshot;
@@ -41,7 +41,39 @@ pub(super) fn render(snapshot: &Snapshot) -> String {
         .replicas
         .iter()
         .for_each(|replica| add_replica(&mut page, replica, snapshot.memory_limit_bytes));
+    add_read_copies(&mut page, &snapshot.read_copies);
     page.to_string()
+}
+
+fn add_read_copies(page: &mut Page, stats: &CopyStats) {
+    for (name, help, count) in [
+        ("copy_applied_entries", "Entries that its read copies have applied.", stats.applied),
+        ("copy_fed_entries", "Entries that its voters have given to read copies.", stats.fed),
+        ("copy_fills", "Times that it has begun to fill a read copy.", stats.fills),
+        ("copy_filled_bytes", "What those fills have brought.", stats.filled_bytes),
+    ] {
+        page.counter(name, help, &[], count as f64);
+    }
+    for (outcome, count) in [("answered", stats.answered), ("passed_on", stats.passed_on)] {
+        let help = "Calls that its read copies have answered, or left to voters.";
+        page.counter("copy_reads", help, &[("outcome", outcome)], count as f64);
+    }
+    for copy in &stats.copies {
+        let (shard, is) = (copy.shard.to_string(), |state| u64::from(copy.state == state));
+        for (name, help, value) in [
+            ("copy_serving", "1 while the read copy answers reads.", is(CopyState::Serving)),
+            (
+                "copy_lacks_memory",
+                "1 while it is empty for lack of memory.",
+                is(CopyState::NoMemory),
+            ),
+            ("copy_applied_index", "The last log entry that it applied.", copy.applied),
+            ("copy_keys", "Keys that it holds.", copy.keys),
+            ("copy_memory_bytes", "Memory that it takes.", copy.memory_bytes),
+        ] {
+            page.gauge(name, help, &[("cache", &copy.cache), ("shard", &shard)], value as f64);
+        }
+    }
 }
 
 fn add_map(page: &mut Page, map: &MapState) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use oncue_cache::{DiskStats, ReplicaStatus, ScrubStats};
+use oncue_cache::{CopyStats, DiskStats, ReplicaStatus, ScrubStats};
 use oncue_fleet::MapSource;
 use oncue_operate::Report;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub(crate) struct Snapshot {
     pub(crate) memory_limit_bytes: u64,
     #[serde(default)]
     pub(crate) replicas: Vec<ReplicaStatus>,
+    #[serde(default)]
+    pub(crate) read_copies: CopyStats,
     #[serde(default)]
     pub(crate) map: MapState,
 }
@@ -62,6 +64,7 @@ impl Running {
             disk: self.server.disk_stats(),
             memory_limit_bytes: self.memory_limit_bytes,
             replicas: self.server.status(),
+            read_copies: self.server.copy_stats(),
             map: MapState::of(&self.source),
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use oncue_store::copy::may_answer;
 use oncue_store::hot::{Basis, Fetched, Heat, HotKeys, KEEP, Shared};
 use oncue_store::wire::{FOUND, Get, GetRequest, GetResponse, HOT};
 use oncue_store::{Answer, Ending, Retry, Time, Write};
@@ -112,7 +113,8 @@ impl HotSession {
             GetRequest { known, seen: seen.into(), stands_for, ..GetRequest::new_zeroed() };
         let (get, now) = (Get { request, others: &[], key: KEY }, world.now);
         let index = world.random.random_range(0..world.servers.len());
-        let view = world.servers[index].readable_view(now).filter(|view| get.may_read(view));
+        let copy = world.copies.divert(now).filter(|view| may_answer(view, &get, &[], now));
+        let view = copy.or(world.servers[index].readable_view(now).filter(|it| get.may_read(it)));
         let response = view.map(|view| {
             let (heat, item) = (self.heats.entry(index).or_default(), view.get(KEY));
             let bytes = heat.respond((&get, now), (&view, item), || [0; 2], |it| it.concat());

@@ -13,14 +13,15 @@ use rand::prelude::*;
 
 use self::callers::Callers;
 use self::plan::{Cache, Plan};
-use self::strikes::Striker;
+use self::strikes::{Strike, Striker};
+use crate::copies::Copies;
 use crate::network::Speeds;
 use crate::steward::Steward;
 use crate::volatile::Trial;
 use crate::world::World;
 
-pub(crate) const COUNTED: &str =
-    "appends, sets, hits, saved late, dropped, flushes, expired, shared reads, moves and epochs";
+pub(crate) const COUNTED: &str = "appends, sets, hits, saved late, dropped, flushes, expired, shared reads, moves and epochs, \
+     reads at copies";
 
 struct Run {
     plan: Plan,
@@ -29,7 +30,7 @@ struct Run {
     callers: Callers,
 }
 
-pub(crate) fn run(seed: u64) -> [u64; 9] {
+pub(crate) fn run(seed: u64) -> [u64; 10] {
     let mut run = Run::new(Plan::draw(seed));
     run.strike_until_the_end(|_| {});
     run.finish().0
@@ -49,6 +50,8 @@ impl Run {
         world.stewards = if plan.has_stewards { Steward::of_all_ages() } else { Vec::new() };
         let speeds = Speeds { entries_bytes_per_ms: 5_000, snapshot_bytes_per_ms: 500 };
         world.network.speeds = plan.has_slow_links.then_some(speeds);
+        world.copies = Copies::new(plan.read_copies, plan.seed, !plan.has(Strike::JumpClock));
+        world.copies.strike_odds = plan.copy_strike_odds;
         let (striker, callers) = (Striker::new(&world), Callers::new(&plan));
         let mut run = Self { plan, trial: Trial::of(world), striker, callers };
         (0..300).for_each(|_| run.callers.run_1_ms(&mut run.trial, &run.plan));
@@ -68,9 +71,10 @@ impl Run {
     }
 
     /// Ends the faults, demands progress, and has each kind of client check its record.
-    fn finish(self) -> ([u64; 9], World) {
+    fn finish(self) -> ([u64; 10], World) {
         let Self { plan, mut trial, mut striker, mut callers } = self;
         striker.heal(&mut trial.world);
+        trial.world.copies.heal();
         (0..1_000).for_each(|_| callers.run_1_ms(&mut trial, &plan));
         let commands = striker.finish(&mut trial.world);
         let [late, dropped, flushes, expired, shared] = callers.finish(&mut trial, &plan);
@@ -79,6 +83,10 @@ impl Run {
         }
         let appends = trial.world.saved_since(0) as u64;
         let [sets, hits] = trial.finish();
-        ([appends, sets, hits, late, dropped, flushes, expired, shared, commands], trial.world)
+        trial.world.await_copies();
+        let copied = trial.world.copies.reads;
+        let counts =
+            [appends, sets, hits, late, dropped, flushes, expired, shared, commands, copied];
+        (counts, trial.world)
     }
 }

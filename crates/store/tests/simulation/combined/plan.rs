@@ -41,6 +41,9 @@ pub(super) struct Plan {
     pub(super) gateway_timeout: Duration,
     /// When gateways begin to date their writes, as after an upgrade. Two more then share keys.
     pub(super) dates_from: Option<Duration>,
+    pub(super) read_copies: usize,
+    /// The chance that the holder of one is struck in a millisecond.
+    pub(super) copy_strike_odds: f64,
 }
 
 impl Plan {
@@ -90,6 +93,8 @@ impl Plan {
                 .choose(random)
                 .unwrap()
                 .map(Duration::from_secs),
+            read_copies: random.random_range(0..4),
+            copy_strike_odds: *[0.0, 0.002, 0.01].choose(random).unwrap(),
         }
     }
 

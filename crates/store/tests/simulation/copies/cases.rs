@@ -1,0 +1,107 @@
+//! What the search does not demand of copies: that they are prompt, and seldom filled.
+
+use std::time::Duration;
+
+use oncue_store::{Time, Write, WriteRequest};
+
+use super::Copies;
+use crate::network::Packet;
+use crate::world::World;
+
+fn with_copies(mut world: World, seed: u64) -> World {
+    world.copies = Copies::new(2, seed, true);
+    world.settle();
+    world.await_copies();
+    world
+}
+
+fn fills(world: &World) -> u64 {
+    world.copies.servers.iter().map(|server| server.holder.counts().fills).sum()
+}
+
+/// Sends the leader a request that sets these keys.
+fn set(world: &mut World, keys: impl Iterator<Item = u32>, bytes: usize) {
+    let writes = keys.map(|key| Write::set(key.to_le_bytes(), vec![key as u8; bytes])).collect();
+    let (sequence, time) = (world.now.as_millis() as u64, Duration::from_secs(1));
+    let request = WriteRequest { client: 1, sequence, expires_ms: u64::MAX / 2, writes };
+    let leader = (0..3).find(|&rank| world.status(rank).is_some_and(|it| it.leads)).unwrap();
+    world.servers[leader].deliver(Packet::Write { ticket: 0, request, time }, world.now);
+}
+
+#[test]
+fn a_copy_of_a_busy_shard_is_a_few_milliseconds_behind_and_that_of_an_idle_one_asks_seldom() {
+    let mut world = with_copies(World::new(1, 3), 1);
+    let lags = Vec::from_iter((0..200).map(|_| (world.run_ms(7), world.await_copies()).1));
+    assert!(lags.iter().sum::<Duration>() < 200 * Duration::from_millis(3), "{lags:?}");
+    world.clients.writing = false;
+    world.run_ms(1_000);
+    let pulls = |world: &World| world.copies.servers[0].holder.counts().pulls;
+    let before = pulls(&world);
+    for _ in 0..1_000 {
+        world.run_ms(1);
+        assert_eq!(world.copies.readable_views(world.now).count(), 2);
+    }
+    assert!(pulls(&world) - before <= 26);
+}
+
+#[test]
+fn a_copy_outlives_each_voter_without_another_fill_or_a_pause_in_its_answers() {
+    for seed in 0..10 {
+        let mut world = with_copies(World::new(seed, 3), seed);
+        for rank in 0..3 {
+            world.kill(rank);
+            for _ in 0..1_000 {
+                world.run_ms(1);
+                assert_eq!(world.copies.readable_views(world.now).count(), 2, "seed {seed}");
+            }
+            assert!(world.await_copies() < Duration::from_millis(20), "seed {seed}");
+            world.start(rank);
+            world.settle();
+            world.run_ms(3_000);
+        }
+        assert_eq!(fills(&world), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_that_falls_far_behind_holds_up_no_write_and_is_filled_again() {
+    let mut world = with_copies(World::new(1, 3), 1);
+    world.copies.servers[0].paused_until = Time::MAX;
+    world.run_ms(1_000);
+    assert_eq!(world.copies.readable_views(world.now).count(), 1);
+    assert!(world.await_write() < Duration::from_millis(20));
+    world.copies.heal();
+    assert!(world.await_copies() < Duration::from_millis(300));
+    assert_eq!(fills(&world), 3);
+}
+
+#[test]
+fn a_large_shard_is_filled_at_its_pace_through_losses_while_it_is_written_to() {
+    let mut world = World::new(1, 3);
+    for first in (0..5_000).step_by(50) {
+        set(&mut world, first..first + 50, 1_000);
+        world.run_ms(50);
+    }
+    assert!(world.status(0).unwrap().keys > 5_000);
+    world.copies = Copies::new(2, 1, true);
+    world.copies.servers[1].harm = 0.1;
+    world.run_ms(400);
+    assert_eq!(world.copies.readable_views(world.now).count(), 0, "5 MB take half a second");
+    world.await_copies();
+    assert_eq!(world.copies.servers[0].holder.counts().fills, 1);
+}
+
+#[test]
+fn keys_that_are_read_only_at_a_copy_are_kept_by_a_shard_that_evicts() {
+    let mut world = with_copies(World::volatile(1, 3, 100_000), 1);
+    set(&mut world, 0..20, 100);
+    for first in (100..4_000).step_by(10) {
+        world.run_ms(20);
+        set(&mut world, first..first + 10, 100);
+        let view = world.copies.readable_views(world.now).next().unwrap();
+        (0..10u32).for_each(|key| _ = view.get(&key.to_le_bytes()));
+    }
+    let view = world.copies.readable_views(world.now).next().unwrap();
+    let kept = (0..20u32).filter(|key| view.get(&key.to_le_bytes()).is_some());
+    assert_eq!(Vec::from_iter(kept), Vec::from_iter(0..10));
+}
