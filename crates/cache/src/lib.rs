@@ -73,6 +73,9 @@ pub use server::{
     CopyStats, DiskStats, MapHook, ReadCopyStatus, ReadHook, ScrubStats, Server, ServerConfig,
     exit_on_panic,
 };
+/// For rigs that play holders of read copies.
+#[doc(hidden)]
+pub use wire::PULL;
 
 /// The host's clock, as the store's core takes it.
 fn now() -> oncue_store::Time {

@@ -16,7 +16,8 @@ pub(crate) const STORE_SERVICE: &str = oncue::STORE_SERVICE;
 /// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
 /// These two are for [read copies](oncue_store::copy), which no map has before format 13.
-pub(crate) const PULL: RawMethod = Method::raw_read(STORE_SERVICE, "pull");
+/// A holder of read copies asks a voter for its latest entries.
+pub const PULL: RawMethod = Method::raw_read(STORE_SERVICE, "pull");
 pub(crate) const FILL: RawMethod = Method::raw_read(STORE_SERVICE, "fill");
 /// Nothing; a `ReadCopyStatus` for each copy, [compressed](compress).
 pub(crate) const READ_COPIES: RawMethod = Method::raw_read(STORE_SERVICE, "read-copies");

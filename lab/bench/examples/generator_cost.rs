@@ -11,7 +11,7 @@ const CALLS: u32 = 2_000_000;
 
 fn main() -> anyhow::Result<()> {
     let workload = include_str!("../../../workloads/peak.toml").parse()?;
-    let plan = Plan::new(workload, Size { servers: 1, cores: 16, whole_pages: false });
+    let plan = Plan::new(workload, Size { servers: 1, shards: 1, cores: 16, whole_pages: false });
     let (arrivals, mut bytes) = (Arrivals::new(&plan, 0, 1.0), vec![0; 1 << 20]);
     for (label, with_payloads) in [("drawing", false), ("drawing, writing and checking", true)] {
         let (started, mut due_ns, mut calls) = (Instant::now(), 0, Vec::new());

@@ -15,6 +15,10 @@ impl RunClock {
         let _ = self.0.set(epoch);
     }
 
+    pub(crate) fn wait_for_start(&self) {
+        self.0.wait();
+    }
+
     pub(crate) fn epoch(&self) -> Option<Time> {
         self.0.get().copied()
     }

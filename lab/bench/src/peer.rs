@@ -135,7 +135,15 @@ fn report(site: &Site, stats: &dyn Fn() -> Stats, generator: Option<&Generator>)
     });
     let (plan, clock) = (&site.plan(), &site.clock);
     let handler_waits = &|| Ok(<_>::default());
-    let reporter = Reporter { plan, clock, stats, handler_waits, is_ready: &|| true, generator };
+    let reporter = Reporter {
+        plan,
+        clock,
+        stats,
+        handler_waits,
+        copy_writes: &Default::default,
+        is_ready: &|| true,
+        generator,
+    };
     reporter.report_until_finished(GRACE_NS)
 }
 

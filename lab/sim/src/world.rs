@@ -64,7 +64,7 @@ impl World {
             fleet.cores.max(workload.services.len() + 1) <= Downlink::LANES_MAX,
             "the simulator takes up to 64 cores and 63 services on a server; use fewer"
         );
-        let size = Size { servers, cores: fleet.cores, whole_pages: servers > 1 };
+        let size = Size { servers, shards: servers, cores: fleet.cores, whole_pages: servers > 1 };
         let plan = Plan::new(workload.clone(), size);
         let builders = match (size.whole_pages, fleet.builders) {
             (false, _) => REPLICAS..REPLICAS + 1,

@@ -29,6 +29,9 @@ pub struct ServerConfig {
     /// Once its keys and values take this much, its durable shards accept only writes that need no
     /// more. Its volatile ones evict to stay under it.
     pub memory_limit_bytes: u64,
+    /// Its read copies take what that limit leaves, up to this. Those that do not fit pass their
+    /// reads on.
+    pub copy_memory_limit_bytes: u64,
     /// With less free disk than this, besides what its next snapshots need, it counts as full. The
     /// rest is for deletes, elections and expiry. Half as much again is held back in a file.
     pub disk_reserve_bytes: u64,
@@ -79,6 +82,7 @@ impl ServerConfig {
             name: name.into(),
             data_dir: data_dir.into(),
             memory_limit_bytes: 4 << 30,
+            copy_memory_limit_bytes: u64::MAX,
             disk_reserve_bytes: 64 << 20,
             scrub_interval: Duration::from_secs(3600),
             guaranteed_cores: BTreeMap::new(),

@@ -33,6 +33,7 @@ pub(super) struct Shared {
     pub(super) cluster: String,
     pub(super) name: String,
     pub(super) memory_limit_bytes: u64,
+    pub(super) copy_memory_limit_bytes: u64,
     /// It has a clone for each copy in `set-aside/` that may still need what is only in memory.
     pub(super) copies_to_mend: Arc<()>,
     pub(super) slots: Slots,
@@ -89,6 +90,7 @@ impl Shared {
             cluster: map.cluster.clone(),
             name: name.into(),
             memory_limit_bytes: config.memory_limit_bytes,
+            copy_memory_limit_bytes: config.copy_memory_limit_bytes,
             copies_to_mend: Arc::default(),
             slots: Slots::new(Arc::clone(&latest_map), name),
             copies: Copies::new(map),

@@ -13,6 +13,7 @@
 //! | `holder` | all of a server's copies: when to ask, and which fit in memory |
 //! | `sources` | which voter each copy asks |
 //! | `read_copy`, `filling` | one copy, and the snapshot that it begins with |
+//! | `tap` | a holder that keeps nothing, for rigs |
 
 mod feed;
 mod filling;
@@ -21,6 +22,7 @@ mod holder;
 mod messages;
 mod read_copy;
 mod sources;
+mod tap;
 
 use std::time::Duration;
 
@@ -29,6 +31,8 @@ pub use feed::{Feed, answer_pull};
 pub use fills::answer_fill;
 pub use holder::{Counts, Holder, Host, Wanted};
 pub use read_copy::{CopyState, CopyStatus};
+#[doc(hidden)]
+pub use tap::Tap;
 
 use crate::wire::Get;
 use crate::{Time, View};

@@ -74,7 +74,7 @@ impl CacheSession {
 
     /// The write's ID travels in the value's flags, since a value may be too short to hold it.
     /// `done` is given an empty response if it was stored, and an error for any other reply.
-    fn start_write(
+    pub(super) fn start_write(
         &self,
         key: Key,
         intended_ns: u64,

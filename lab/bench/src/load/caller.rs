@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use oncue::{Buffer, Client, RawMethod, Shard};
-use oncue_cache::{Cache, Position};
+use oncue_cache::{Cache, Locality, Position, Readers};
 
 use super::caches::CacheSession;
 use super::ledger::{Expected, Ledger, Opening};
 use super::pages::PageNumber;
 use crate::measure::{Class, Offer};
 use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, shard_map};
-use crate::plan::{Call, Operation, Placement, Plan};
+use crate::plan::{Call, Operation, Plan};
 use crate::workload::ServiceKind;
 
 /// Why a call is made.
@@ -50,11 +50,14 @@ impl Opening {
 
 /// Where the calls to each service go. Many callers share one.
 pub(super) struct Reach {
-    services: Vec<Route<Vec<SocketAddr>, Cache>>,
+    services: Vec<Route<Addresses, Cache>>,
     /// What every read must have seen.
     position: Option<Position>,
     timeout: Option<Duration>,
 }
+
+/// Those of a shard's replicas, and how many of the first are near.
+type Addresses = (Vec<SocketAddr>, usize);
 
 pub(super) enum Route<Replicas, Store> {
     /// With the replicas of each shard.
@@ -73,12 +76,18 @@ impl Reach {
     /// With `only_server`, every read and compute call goes to that one replica.
     pub(super) fn new(plan: &Plan, node: &NodeSpec, only_server: Option<usize>) -> Result<Self> {
         let map = node.visit.as_ref().map_or_else(|| shard_map(node), |visit| visit.map.clone());
-        let placement = Placement::new(map.servers.len());
+        // A seed picks the cell, and a run's builders take the cells in turn from there.
+        let number = node.builder.as_ref().map_or(0, |builder| builder.number.into());
+        let locality = Locality { domain: None, number: plan.workload.seed.wrapping_add(number) };
+        let first_calls = plan.placement().first_calls(locality.number);
         let address = |server: usize| map.servers[server].address;
-        let shards = |service: &str| {
+        let shards = |service| {
             let replicas = |shard| match only_server {
-                Some(server) => vec![address(server)],
-                None => placement.scattered(service, shard).map(address).to_vec(),
+                Some(server) => (vec![address(server)], 0),
+                None => {
+                    let Readers { servers, near } = first_calls(service, shard);
+                    (servers.into_iter().map(address).collect(), near)
+                }
             };
             (0..plan.size.servers).map(replicas).collect()
         };
@@ -89,10 +98,10 @@ impl Reach {
             };
             Ok(match (&service.kind, only_server) {
                 (ServiceKind::Compute(_), _) => {
-                    Route::Compute(compute_method(compute), shards(&service.name))
+                    Route::Compute(compute_method(compute), shards(service))
                 }
                 (_, Some(server)) => Route::Cache(Cache::reading_from(&map, cache, server)?),
-                (_, None) => Route::Cache(Cache::new(&map, cache)?),
+                (_, None) => Route::Cache(Cache::near(&map, cache, locality.clone())?),
             })
         });
         Ok(Self {
@@ -117,7 +126,9 @@ impl Caller {
         for route in &reach.services {
             services.push(match route {
                 Route::Compute(method, shards) => {
-                    let shards = shards.iter().map(|replicas| client.shard(replicas));
+                    let shards = shards
+                        .iter()
+                        .map(|(all, near)| client.shard(all).map(|it| it.with_near(*near)));
                     Route::Compute(*method, shards.collect::<Result<_, _>>()?)
                 }
                 Route::Cache(cache) => {

@@ -14,13 +14,14 @@ use rand::rngs::SmallRng;
 
 use super::caller::{Caller, Calls, Origin, Reach};
 use super::ledger::{Ledger, Pulse};
+use super::neighbours;
 use super::next_pages::{Drawn, NextPages};
 use super::page_builder::PageBuilder;
 use super::tasks::{Spawner, Tasks};
 use crate::clock::RunClock;
 use crate::measure::Tally;
 use crate::node::{BuilderSpec, NodeSpec};
-use crate::plan::{Arrivals, Call, IncastStart, Plan};
+use crate::plan::{Arrivals, Call, IncastStart, Operation, Plan};
 use crate::workload::Effect;
 
 /// Any core carries on a stream that is overdue by this much.
@@ -64,6 +65,8 @@ struct Stream {
     arrivals: Arrivals,
     /// Those whose calls leave from this stream's core. Over all streams, the draw is still even.
     builders: Vec<usize>,
+    /// How many of the first read from a slice's server. The others only write to it.
+    callers: usize,
     /// The next arrival. The core that moves this on makes that arrival's calls.
     due_ns: CachePadded<AtomicU64>,
     next_scan_ns: CachePadded<AtomicU64>,
@@ -106,6 +109,10 @@ impl Generator {
         }
         let reach = Reach::new(&plan, node, (!plan.size.whole_pages).then_some(0))?;
         let builders = callers(&clients, &reach, spawner.as_ref())?;
+        if plan.size.shards > plan.size.servers && plan.workload.caches().next().is_some() {
+            let holders = spec.holders.iter().map(|&ip| binding.client_from(ip));
+            neighbours::play(&ledger, (node, &reach), clients[0].clone(), holders)?;
+        }
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let generator =
             Self::with_callers(ledger.clone(), node, spec, (builders, tasks), |senders, shard| {
@@ -124,14 +131,17 @@ impl Generator {
     ) -> Result<Self> {
         let (plan, clock) = (ledger.plan.clone(), ledger.clock.clone());
         let cores = node.cores.count() + tasks.as_ref().map_or(0, |it| it.own_cores);
+        let callers = plan.callers_among(builders.len());
         let streams = (0..cores as u64).map(|core| {
             let stream = u64::from(spec.number) << 32 | core;
             let arrivals = Arrivals::new(&plan, stream, spec.page_share / cores as f64);
             let first_ns = if spec.page_share > 0.0 { arrivals.first_ns(&plan) } else { u64::MAX };
             let has_pages = plan.size.whole_pages && spec.page_share > 0.0;
+            let own = (core as usize % builders.len()..builders.len()).step_by(cores);
             Ok(Stream {
                 arrivals,
-                builders: (core as usize % builders.len()..builders.len()).step_by(cores).collect(),
+                callers: own.clone().filter(|&builder| builder < callers).count().max(1),
+                builders: own.collect(),
                 due_ns: AtomicU64::new(first_ns).into(),
                 next_scan_ns: <_>::default(),
                 next_pages: has_pages
@@ -222,19 +232,23 @@ impl Generator {
 
     /// Returns how many calls it started.
     fn arrive(&self, stream: &Stream, due_ns: u64, mut random: SmallRng) -> usize {
-        let builder =
-            &self.builders[stream.builders[random.random_range(0..stream.builders.len())]];
+        let point: f64 = random.random();
+        let one_of =
+            |count: usize| &self.builders[stream.builders[(point * count as f64) as usize]];
         let Some(next_pages) = &stream.next_pages else {
             let page_id = random.random();
             return CALLS.with_borrow_mut(|calls| {
                 calls.clear();
                 stream.arrivals.draw_calls(&self.plan, due_ns, &mut random, calls);
+                let is_write = matches!(calls[..], [Call { operation: Operation::Write(_), .. }]);
+                let builder = one_of(if is_write { stream.builders.len() } else { stream.callers });
                 builder.start(calls, due_ns, page_id, Origin::Single);
                 calls.len()
             });
         };
         let Drawn { id, calls, .. } = next_pages.take(due_ns);
         let page = self.ledger.open_page(due_ns, calls.len());
+        let builder = one_of(stream.builders.len());
         builder.start(&calls, due_ns, id, page.map_or(Origin::Single, Origin::Page));
         calls.len()
     }

@@ -8,6 +8,7 @@ mod caller;
 mod generator;
 mod lanes;
 mod ledger;
+mod neighbours;
 mod next_pages;
 mod page_builder;
 mod pages;

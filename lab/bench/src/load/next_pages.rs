@@ -90,7 +90,10 @@ mod tests {
     #[test]
     fn a_page_is_the_same_whether_or_not_it_was_drawn_ahead() {
         let workload = include_str!("../../../../workloads/peak.toml").parse().unwrap();
-        let plan = Arc::new(Plan::new(workload, Size { servers: 3, cores: 2, whole_pages: true }));
+        let plan = Arc::new(Plan::new(
+            workload,
+            Size { servers: 3, shards: 3, cores: 2, whole_pages: true },
+        ));
         let arrivals = Arrivals::new(&plan, 0, 1.0);
         let pages = NextPages::start(&plan, arrivals, &oncue_rig::usable_cores()).unwrap();
         while pages.drawn.lock().len() < PAGES_MAX {

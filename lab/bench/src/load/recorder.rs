@@ -45,6 +45,7 @@ impl Recorder {
         let stride = (reads * f64::from(spec.processes) / READS_MAX).ceil().max(1.0);
         let room = 10_000 + (reads / stride * LANE_SLACK) as usize / cores;
         let writes = pages * plan.workload.calls_per_page() * plan.workload.write_share();
+        let writes = writes * (plan.size.shards / plan.size.servers) as f64;
         let write_room = 1_000 + (2.0 * writes * LANE_SLACK) as usize / cores;
         Self {
             reads: Lanes::new(cores, || Mutex::new(Reads { seen: 0, kept: touched(room) })),

@@ -31,8 +31,10 @@ struct Builder {
 
 impl Builder {
     fn new(server: SocketAddr) -> Self {
-        let (size, folder) =
-            (Size { servers: 1, cores: 1, whole_pages: false }, tempfile::tempdir().unwrap());
+        let (size, folder) = (
+            Size { servers: 1, shards: 1, cores: 1, whole_pages: false },
+            tempfile::tempdir().unwrap(),
+        );
         let node = NodeSpec {
             secret_file: Default::default(),
             workload: WORKLOAD.parse().unwrap(),
@@ -56,7 +58,7 @@ impl Builder {
     /// One that builds whole pages, for three replicas that are all `server`.
     fn of_pages(server: SocketAddr) -> Self {
         let (mut builder, size) =
-            (Self::new(server), Size { servers: 3, cores: 1, whole_pages: true });
+            (Self::new(server), Size { servers: 3, shards: 3, cores: 1, whole_pages: true });
         (builder.node.size, builder.node.servers) = (size, vec![server; 3]);
         builder.node.spare_cores = oncue_rig::usable_cores();
         Self { plan: Arc::new(Plan::new(builder.node.workload.clone(), size)), ..builder }

@@ -117,12 +117,29 @@ pub struct ServerFigures {
 }
 
 /// The writes that went to copies that do not vote, counted once for each copy.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CopyWrites {
     /// By the measured servers, to their own.
     pub applied: u64,
     /// By the measured servers, to others'.
     pub fed: u64,
+}
+
+impl std::iter::Sum for CopyWrites {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| Self {
+            applied: sum.applied + one.applied,
+            fed: sum.fed + one.fed,
+        })
+    }
+}
+
+impl std::ops::Sub for CopyWrites {
+    type Output = Self;
+
+    fn sub(self, before: Self) -> Self {
+        Self { applied: self.applied - before.applied, fed: self.fed - before.fed }
+    }
 }
 
 /// Shares of the hosts' cores.

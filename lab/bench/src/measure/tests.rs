@@ -14,7 +14,8 @@ impl Run {
     /// A slice on which 9,990 reads were answered in a millisecond.
     fn healthy() -> Self {
         let workload = include_str!("../../../../workloads/peak.toml").parse().unwrap();
-        let plan = Plan::new(workload, Size { servers: 1, cores: 16, whole_pages: false });
+        let plan =
+            Plan::new(workload, Size { servers: 1, shards: 1, cores: 16, whole_pages: false });
         let tally = Tally::new(&plan, Slo::default());
         Self(plan, tally).with(9990, READ, Some(Ending::Right), 1)
     }

@@ -9,23 +9,42 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::Client;
-use oncue_cache::{Server, ServerConfig, ServerEntry, ShardMap, Table};
+use oncue_cache::{CopyStats, Server, ServerConfig, ServerEntry, ShardMap, Table};
 
 use super::compute::Worker;
 use super::{NodeSpec, ServerSpec};
 use crate::clock::RunClock;
-use crate::plan::{Key, PRELOADED, Plan};
+use crate::measure::CopyWrites;
+use crate::plan::{Key, PRELOADED, Plan, REPLICAS};
 
-/// Each cache has a shard for each measured server, placed as [`crate::plan::Placement`] says.
+/// Each cache's shards are placed as [`crate::plan::Placement`] says.
+///
+/// A slice has too little memory for that many whole servers. Its first three vote on the first three
+/// shards. Each of the others is the one voter of three more, as a holder on a ring pulls three
+/// shards from each of its sources. There are no more servers than copies, so the first holds all.
 pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
     let entry =
         |(index, &address): (usize, &SocketAddr)| ServerEntry::new(format!("s{index}"), address);
     let services = &node.workload.services;
     let names: Vec<_> = node.workload.caches().map(|(index, _)| &*services[index].name).collect();
-    let servers = node.servers.iter().enumerate().map(entry).collect();
+    let servers: Vec<_> = node.servers.iter().enumerate().map(entry).collect();
     // Every node makes the map for itself, and they share the secret's path with no other run.
     let cluster = node.secret_file.display().to_string();
-    ShardMap { cluster, ..ShardMap::spread(servers, &names, node.size.servers) }
+    let ring =
+        if node.size.whole_pages { &servers[..] } else { &servers[..REPLICAS.min(servers.len())] };
+    let mut map = ShardMap::spread(ring.to_vec(), &names, node.size.shards);
+    for cache in &mut map.caches {
+        cache.copies = node.workload.copies;
+        for shard in (REPLICAS..node.size.shards).filter(|_| !node.size.whole_pages) {
+            cache.shards[shard] = vec![REPLICAS + (shard - REPLICAS) / REPLICAS].into();
+        }
+    }
+    ShardMap { cluster, servers, ..map }
+}
+
+pub(super) fn copy_writes(server: &Server) -> CopyWrites {
+    let CopyStats { applied_writes, fed, .. } = server.copy_stats();
+    CopyWrites { applied: applied_writes, fed }
 }
 
 /// Makes the servers' data folders, with every key's first value in its shard's snapshot.
@@ -64,6 +83,9 @@ pub(super) fn start_store(
     config.background_cpus = node.spare_cores.clone();
     // The workload says how much there is to hold.
     config.memory_limit_bytes = u64::MAX;
+    if !server.is_measured {
+        config.copy_memory_limit_bytes = 0;
+    }
     // The first start is a recovery election, and no shard can have moved yet. The marker is
     // outside the server's folder, which a fault may empty.
     if File::create_new(node.folder.with_extension("started")).is_ok() {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Usage;
 use crate::load::Pulse;
-use crate::measure::{ServerTimeline, Slo, Tally, WriteGap};
+use crate::measure::{CopyWrites, ServerTimeline, Slo, Tally, WriteGap};
 use crate::plan::Size;
 use crate::workload::Workload;
 
@@ -27,7 +27,7 @@ pub(crate) struct NodeSpec {
     pub(crate) cores: CoreSpec,
     /// For its threads that do not poll.
     pub(crate) spare_cores: Vec<usize>,
-    /// Every host of replicas. On a slice, the first is the server and two more stand in.
+    /// Every host of replicas. On a slice, the first is the server and the others stand in.
     pub(crate) servers: Vec<SocketAddr>,
     /// Its disk.
     pub(crate) folder: PathBuf,
@@ -81,7 +81,7 @@ pub(crate) enum CoreSpec {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ServerSpec {
     pub(crate) index: usize,
-    /// False for a slice's two other replicas, which only take part in writes.
+    /// False for a slice's other voters, which get only the reads that its server passes on.
     pub(crate) is_measured: bool,
     /// Whether it plays every server, for one real builder.
     pub(crate) plays_all: bool,
@@ -99,6 +99,8 @@ pub(crate) struct BuilderSpec {
     /// The hosts that it plays. With none, it builds pages as itself.
     pub(crate) builders: Vec<IpAddr>,
     pub(crate) incast_senders: Vec<IpAddr>,
+    /// The servers that it plays, which have read copies of the shard that a slice's server leads.
+    pub(crate) holders: Vec<IpAddr>,
     /// Whether it also finds the gaps in which a shard saves no write.
     pub(crate) probes_writes: bool,
 }
@@ -120,6 +122,8 @@ pub(crate) struct Status {
     pub(crate) rss_bytes: Option<u64>,
     /// On the last one.
     pub(crate) timeline: ServerTimeline,
+    /// On the last one.
+    pub(crate) copy_writes: CopyWrites,
 }
 
 impl CoreSpec {

@@ -68,6 +68,7 @@ pub fn main() -> Result<()> {
         clock: &node.clock,
         stats: &|| node.stats(),
         handler_waits: &|| Ok([waits::recorded(), node.attached.handler_waits()?].iter().sum()),
+        copy_writes: &|| node.store.iter().map(caches::copy_writes).sum(),
         is_ready: &|| node.store.as_ref().is_none_or(Server::is_ready),
         generator: node.generator.as_deref(),
     };

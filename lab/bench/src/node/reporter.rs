@@ -9,7 +9,7 @@ use oncue::{Stats, Time};
 use super::{Status, Usage, send};
 use crate::clock::RunClock;
 use crate::load::Generator;
-use crate::measure::{Latencies, ServerTimeline};
+use crate::measure::{CopyWrites, Latencies, ServerTimeline};
 use crate::plan::Plan;
 
 const STATUS_PERIOD: Duration = Duration::from_millis(50);
@@ -20,6 +20,8 @@ pub(crate) struct Reporter<'a> {
     pub(crate) stats: &'a dyn Fn() -> Stats,
     /// Those of the measured time so far.
     pub(crate) handler_waits: &'a dyn Fn() -> Result<Latencies>,
+    /// Since the node started.
+    pub(crate) copy_writes: &'a dyn Fn() -> CopyWrites,
     pub(crate) is_ready: &'a dyn Fn() -> bool,
     pub(crate) generator: Option<&'a Generator>,
 }
@@ -32,7 +34,7 @@ impl Reporter<'_> {
             let now = reading();
             Usage::between(&now, &now)
         })?;
-        let first = reading();
+        let (first, earlier_copy_writes) = (reading(), (self.copy_writes)());
         let (mut timeline, mut previous) = (ServerTimeline::default(), first.clone());
         self.report_until(self.plan.end_ns(), || {
             let now = reading();
@@ -44,6 +46,7 @@ impl Reporter<'_> {
             usage
         })?;
         let (end, mut totals) = reading();
+        let copy_writes = (self.copy_writes)() - earlier_copy_writes;
         self.clock.sleep_until(self.plan.end_ns() + grace_ns);
         let tally = self.generator.map(Generator::finish).transpose()?;
         // The promises also cover the calls that started last.
@@ -51,7 +54,7 @@ impl Reporter<'_> {
         totals.core_wait_max_ns = after.core_wait_max_ns;
         totals.refused_after_admission = after.refused_after_admission;
         let status = self.status(Usage::between(&first, &(end, totals)))?;
-        Ok(Status { is_finished: true, tally, timeline, ..status })
+        Ok(Status { is_finished: true, tally, timeline, copy_writes, ..status })
     }
 
     fn in_measured_time<'a>(&self, (at, stats): &'a (Time, Stats)) -> (u64, &'a Stats) {

@@ -7,11 +7,12 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use oncue_cache::Readers;
 use oncue_proto::{Downlink, MethodId, Origin, Replicas, Route, Settings, Time, plan_page};
 use rand::Rng;
 
-use super::{Call, Operation, Placement, Plan, Purpose, REPLICAS, Size};
-use crate::workload::{Bundling, ServiceKind, Workload};
+use super::{Call, Operation, Plan, Purpose, REPLICAS, Size};
+use crate::workload::{Bundling, Workload};
 
 /// Enough to give the sends of a page to within a part in 500.
 const PAGES: usize = 200;
@@ -35,7 +36,8 @@ impl Bundles {
             return None;
         }
         let servers = workload.fleet.servers.max(REPLICAS);
-        let size = Size { servers, cores: workload.fleet.cores, whole_pages: true };
+        let size =
+            Size { servers, shards: servers, cores: workload.fleet.cores, whole_pages: true };
         let fleet = Plan::new(Workload { events: Vec::new(), ..workload.clone() }, size);
         let (builder, mut random) = (Builder::new(&fleet), plan.random(Purpose::Bundles, 0, 0));
         let (mut groups, mut page) = (Vec::new(), Vec::new());
@@ -75,18 +77,16 @@ struct Builder {
 
 impl Builder {
     fn new(fleet: &Plan) -> Self {
-        let (settings, placement) = (Settings::default(), Placement::new(fleet.size.servers));
+        let (settings, placement) = (Settings::default(), fleet.placement());
+        let first_calls = placement.first_calls(0);
         let origin = Arc::new(Origin::new(&settings, None, Arc::new(Downlink::new(&settings, 1))));
         let route = |server| Arc::new(Route::new((Ipv4Addr::from_bits(server), 0).into(), 0, 0));
         let routes = Vec::from_iter((0..placement.servers as u32).map(route));
         let services = fleet.workload.services.iter().map(|service| {
             let shards = (0..placement.servers).map(|shard| {
-                let servers = match service.kind {
-                    ServiceKind::Cache(_) => placement.replicas(shard),
-                    ServiceKind::Compute(_) => placement.scattered(&service.name, shard),
-                };
-                let routes = servers.map(|server| Arc::clone(&routes[server]));
-                Arc::new(Replicas::new(Arc::clone(&origin), routes))
+                let Readers { servers, near } = first_calls(service, shard);
+                let routes = servers.into_iter().map(|server| Arc::clone(&routes[server]));
+                Arc::new(Replicas::new(Arc::clone(&origin), routes).with_near(near))
             });
             (MethodId::new(&service.name, "read"), shards.collect())
         });

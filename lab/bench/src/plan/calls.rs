@@ -55,10 +55,10 @@ impl Plan {
             return self.draw_read_of_shard(service, shard, None, random);
         };
         let key = self.draw_key(service, at_ns, random);
-        let operation = match random.random_bool(cache.write_fraction) {
-            true => Operation::Write(key),
-            false => Operation::Read(key, self.draw_work_ns(service, random)),
-        };
+        if random.random_bool(cache.write_fraction) {
+            return self.write_of(key);
+        }
+        let operation = Operation::Read(key, self.draw_work_ns(service, random));
         Call { service, shard: key.shard(), operation }
     }
 
@@ -70,8 +70,13 @@ impl Plan {
 
     /// A write to a cache.
     pub(super) fn draw_write(&self, service: usize, at_ns: u64, random: &mut impl Rng) -> Call {
-        let key = self.draw_key(service, at_ns, random);
-        Call { service, shard: key.shard(), operation: Operation::Write(key) }
+        self.write_of(self.draw_key(service, at_ns, random))
+    }
+
+    /// A slice's server is sent only the writes of the shard that it leads.
+    fn write_of(&self, key: Key) -> Call {
+        let key = if self.size.whole_pages { key } else { key.in_shard(0) };
+        Call { service: key.service(), shard: key.shard(), operation: Operation::Write(key) }
     }
 
     /// Of a service's calls.

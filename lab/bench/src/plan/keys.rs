@@ -30,6 +30,11 @@ impl Key {
         (self.0 >> 32) as usize & 0xff_ffff
     }
 
+    /// The key that has its place in another shard.
+    pub(super) fn in_shard(self, shard: usize) -> Self {
+        Self::new(self.service(), shard, self.index() as usize)
+    }
+
     /// Its place in its shard.
     pub fn index(self) -> u32 {
         self.0 as u32
@@ -63,7 +68,7 @@ impl KeySpace {
         let ServiceKind::Cache(cache) = &service.kind else { return None };
         let keys_per_shard = (cache.keys_per_server as f64 * plan.shrink()).ceil() as usize;
         let ranked = match cache.zipf_over {
-            ZipfOver::Fleet => keys_per_shard * plan.size.servers,
+            ZipfOver::Fleet => keys_per_shard * plan.size.shards,
             ZipfOver::Shard => keys_per_shard,
         };
         let ranks = Zipf::new(ranked as f64, cache.zipf).expect("the parser checks the ranges");
@@ -91,9 +96,9 @@ impl Plan {
     pub(super) fn draw_key(&self, service: usize, at_ns: u64, random: &mut impl Rng) -> Key {
         if let Some(event) = self.draw_hot_key_event(service, at_ns, random) {
             let mut random = self.random(Purpose::EventServers, event as u64, 0);
-            return self.key(service, random.random_range(0..self.size.servers), 0);
+            return self.key(service, random.random_range(0..self.size.shards), 0);
         }
-        let (space, shards) = (self.key_space(service), self.size.servers);
+        let (space, shards) = (self.key_space(service), self.size.shards);
         let rank = random.sample(space.ranks) as usize - 1;
         match space.over {
             // The offset keeps the most popular keys of different caches on different shards.

@@ -10,6 +10,7 @@ mod faults;
 mod keys;
 mod placement;
 mod schedule;
+mod share;
 #[cfg(test)]
 mod tests;
 
@@ -36,6 +37,9 @@ pub const OUTCOME_LIMIT_NS: u64 = 50_000_000;
 pub struct Size {
     /// One on a slice.
     pub servers: usize,
+    /// Of each cache. There is one for each server, but a slice's may hold its share of all copies.
+    /// It then leads the first shard, follows the next two, and has read copies of the rest.
+    pub shards: usize,
     /// Of each server.
     pub cores: usize,
     /// False on a slice, whose server sees single calls of many pages.
@@ -69,6 +73,7 @@ enum Purpose {
     Value,
     ReadWork,
     Bundles,
+    WritesElsewhere,
 }
 
 impl Plan {
@@ -80,7 +85,7 @@ impl Plan {
         let mut plan = Self {
             workload,
             size,
-            placement: Placement::with_copies(size.servers.max(REPLICAS), copies),
+            placement: Placement::with_copies(size.shards.max(REPLICAS), copies),
             measure_from_ns,
             end_ns,
             windows: Vec::new(),

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use oncue_cache::{CopyLayout, Locality, ReadOrder, Readers, ServerEntry, ShardMap};
 
+use crate::workload::{Service, ServiceKind};
+
 /// Of every shard, those that vote.
 pub const REPLICAS: usize = 3;
 
@@ -57,11 +59,6 @@ impl Placement {
         self.replicas(shard).into_iter().chain(self.layout.read_copies(shard))
     }
 
-    /// The cell that the builder with this number reads from, if there are cells.
-    pub fn home_cell(&self, builder: usize) -> Option<usize> {
-        (self.layout.cells() > 0).then(|| self.layout.home_cell(None, builder as u64))
-    }
-
     /// Where the builder with this number starts its calls to each shard, if there are cells.
     pub fn readers(&self, builder: u64) -> Option<impl Fn(usize) -> Readers + Send + Sync + use<>> {
         let (map, layout) = (Arc::clone(self.map.as_ref()?), Arc::clone(&self.layout));
@@ -75,11 +72,18 @@ impl Placement {
         std::array::from_fn(|_| servers.next().expect("there is one for each replica"))
     }
 
-    /// The servers of a compute service's shard. With cells, they are those of the caches' shard.
-    pub fn compute_holders(&self, service: &str, shard: usize) -> Vec<usize> {
-        match self.layout.cells() {
-            0 => self.scattered(service, shard).into(),
-            _ => self.holders(shard).collect(),
+    /// Where a builder starts its calls to a shard of any service. With cells, a compute shard lies
+    /// where the caches' does.
+    pub fn first_calls(&self, builder: u64) -> impl Fn(&Service, usize) -> Readers {
+        let readers = self.readers(builder);
+        move |service, shard| {
+            let alike =
+                |servers: [usize; REPLICAS]| Readers { servers: servers[..].into(), near: 0 };
+            match (&readers, &service.kind) {
+                (Some(readers), _) => readers(shard),
+                (None, ServiceKind::Cache(_)) => alike(self.replicas(shard)),
+                (None, ServiceKind::Compute(_)) => alike(self.scattered(&service.name, shard)),
+            }
         }
     }
 

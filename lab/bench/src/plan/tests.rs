@@ -1,7 +1,7 @@
 use super::*;
 
-const SLICE: Size = Size { servers: 1, cores: 16, whole_pages: false };
-const CLUSTER: Size = Size { servers: 8, cores: 2, whole_pages: true };
+const SLICE: Size = Size { servers: 1, shards: 1, cores: 16, whole_pages: false };
+const CLUSTER: Size = Size { servers: 8, shards: 8, cores: 2, whole_pages: true };
 
 /// One measured second of the peak, with no warm-up.
 fn plan(size: Size, event: &str) -> Plan {
@@ -122,7 +122,7 @@ fn a_fault_waits_rather_than_take_a_second_replica_of_a_shard() {
 
 fn racked_plan(servers: usize, events: &str) -> Plan {
     let text = format!("{}\n{events}", include_str!("../../../../workloads/rack-dead.toml"));
-    Plan::new(text.parse().unwrap(), Size { servers, ..CLUSTER })
+    Plan::new(text.parse().unwrap(), Size { servers, shards: servers, ..CLUSTER })
 }
 
 fn all_strikes(plan: &Plan) -> Vec<usize> {

@@ -27,6 +27,8 @@ pub(super) struct Fleet {
     pub(super) members: Vec<Member>,
     pub(super) network: Network,
     pub(super) scratch: Scratch,
+    /// The far voters' disks.
+    _far_scratch: Option<Scratch>,
     /// With one, the members are only builders.
     pub(super) running: Option<RunningCluster>,
     pub(super) plan: Plan,
@@ -42,6 +44,8 @@ impl Fleet {
     ) -> Result<Self> {
         let (running, visit) = running.unzip();
         let (network, scratch) = (network(&plan, layout, options)?, Scratch::new()?);
+        let has_far = layout.seats.iter().any(|seat| seat.is_far);
+        let far_scratch = has_far.then(Scratch::in_memory).transpose()?;
         if options.peer.is_some() {
             network.tune_tcp()?;
         }
@@ -72,7 +76,12 @@ impl Fleet {
                 spare_cores: layout.spare_cores.clone(),
                 servers: servers.clone(),
                 visit: visit.clone(),
-                folder: scratch.path().join(&name),
+                folder: far_scratch
+                    .as_ref()
+                    .filter(|_| seat.is_far)
+                    .unwrap_or(&scratch)
+                    .path()
+                    .join(&name),
                 server: seat.holds_replicas.then_some(ServerSpec {
                     index,
                     is_measured: index < plan.size.servers,
@@ -93,7 +102,15 @@ impl Fleet {
             let launch = options.node_command.clone().on(node).pinned(own_cores).piped();
             members.push(Member::spawn(name, &launch, spec)?);
         }
-        Ok(Self { members, network, scratch, running, plan, clock: RunClock::default() })
+        Ok(Self {
+            members,
+            network,
+            scratch,
+            _far_scratch: far_scratch,
+            running,
+            plan,
+            clock: RunClock::default(),
+        })
     }
 
     /// Those that the report is about.
@@ -142,7 +159,7 @@ fn server_addresses((seat, node): (&Seat, &oncue_rig::Node)) -> Vec<SocketAddr> 
 }
 
 fn role(seat: &Seat) -> Role {
-    match seat.builders + seat.incast_senders + seat.played_servers {
+    match seat.builders + seat.incast_senders + seat.holders + seat.played_servers {
         0 => Role::Host,
         addresses => Role::Crowd { addresses },
     }
@@ -174,6 +191,7 @@ fn builder_spec(plan: &Plan, layout: &Layout, index: usize, node: &oncue_rig::No
             && index + 1 == layout.seats.len(),
         page_share: layout.page_share * seat.page_weight as f64 / weights as f64,
         builders: addresses.by_ref().take(seat.builders).collect(),
+        holders: addresses.by_ref().take(seat.holders).collect(),
         incast_senders: addresses.take(seat.incast_senders).collect(),
     }
 }

@@ -44,6 +44,10 @@ pub(super) struct Seat {
     /// Hosts that it plays, to build those pages. With none, it builds them as itself.
     pub(super) builders: usize,
     pub(super) incast_senders: usize,
+    /// Holders of read copies that it plays.
+    pub(super) holders: usize,
+    /// It stands for machines whose disks no measured call waits for, so it keeps off the one disk.
+    pub(super) is_far: bool,
     /// Servers that it plays, in place of being one.
     pub(super) played_servers: usize,
 }
@@ -63,6 +67,8 @@ impl Allotter {
             page_weight: 0,
             builders: 0,
             incast_senders: 0,
+            holders: 0,
+            is_far: false,
             played_servers: 0,
         }
     }
@@ -93,17 +99,24 @@ impl Layout {
         let server = Seat { holds_replicas: true, ..allotter.seat(cores) };
         let stand_in = Seat { holds_replicas: true, ..Allotter(None).seat(2) };
         let left = usable.len().saturating_sub(cores + (usable.len() / 10).max(1));
-        let for_writes = cores_for_writes(workload, cores, left);
+        let shards = workload.copies.map_or(1, usize::from);
+        let holders = shards.saturating_sub(REPLICAS);
+        let far_voter = Seat { holds_replicas: true, is_far: true, ..Allotter(None).seat(1) };
+        // Read copies spare the builders so many sends that the far voters can have a core of theirs.
+        let for_writes = (cores_for_writes(workload, cores, left) + holders.min(1)).min(left);
         let crowd = Seat {
             page_weight: 1,
             builders: builders.min(SLICE_BUILDERS_MAX),
             incast_senders: workload.incast_senders(),
+            holders,
             ..allotter.seat((left - for_writes).max(1))
         };
-        let seats = vec![server, stand_in.clone(), stand_in, crowd];
+        let mut seats = vec![server, stand_in.clone(), stand_in];
+        seats.extend(vec![far_voter; holders.div_ceil(REPLICAS)]);
+        seats.push(crowd);
         Self::new(
             "slice",
-            Size { servers: 1, cores, whole_pages: false },
+            Size { servers: 1, shards, cores, whole_pages: false },
             seats,
             allotter,
             usable,
@@ -162,7 +175,7 @@ impl Layout {
         }
         Self::new(
             "cluster",
-            Size { servers, cores, whole_pages: true },
+            Size { servers, shards: servers, cores, whole_pages: true },
             seats,
             allotter,
             usable,
@@ -192,7 +205,7 @@ impl Layout {
             ..allotter.seat(left.clamp(1, servers))
         };
         let builders = if fleet.builders == 0 { fleet.servers } else { fleet.builders };
-        let size = Size { servers, cores: fleet.cores, whole_pages: true };
+        let size = Size { servers, shards: servers, cores: fleet.cores, whole_pages: true };
         Self {
             page_share: (fleet.servers * cores) as f64 / (builders * servers * fleet.cores) as f64,
             skipped_events: workload.events.iter().map(|event| event.effect.kind()).collect(),
@@ -210,7 +223,7 @@ impl Layout {
         ];
         Self {
             rig: "cluster",
-            size: Size { servers, cores, whole_pages: true },
+            size: Size { servers, shards: servers, cores, whole_pages: true },
             page_share: 1.0,
             skipped_events: Vec::new(),
             seats: vec![builder],

@@ -59,6 +59,7 @@ impl Fleet {
         (figures.builder_cpu, figures.builder_counters) = (builders.cpu(), builders.totals);
         figures.server_rss_mb =
             self.server_rss_bytes_max(visited.as_ref()) as f64 / f64::from(1 << 20);
+        figures.copy_writes = self.servers().map(|it| it.status(|it| it.copy_writes)).sum();
         let gaps = self.builders().flat_map(|builder| builder.status(|it| it.write_gaps.clone()));
         figures.write_gaps = gaps.collect();
         figures.write_gaps.sort_by(|one, other| other.ms.total_cmp(&one.ms));
@@ -123,14 +124,14 @@ impl Fleet {
         }
         let builders =
             layout.seats.iter().filter(|seat| seat.page_weight > 0 && !seat.holds_replicas);
-        let callers = builders.clone().map(|seat| seat.builders.max(1)).sum();
+        let count = builders.clone().map(|seat| seat.builders.max(1)).sum();
         Setting {
             system: "oncue",
             rig: layout.rig,
             servers: size.servers,
             cores: size.cores,
-            builders: callers,
-            callers,
+            builders: count,
+            callers: self.plan.callers_among(count),
             bundles: self.plan.workload.bundling,
             copies: self.plan.placement().copies(),
             builder_cores: builders.map(|seat| seat.cores.count()).sum(),

@@ -64,7 +64,12 @@ fn main() -> Result<()> {
             workload.set_seconds(run.seconds);
             workload.scale_keys(scale_keys);
             workload.take_portion(builder);
-            let size = Size { servers: run.servers.len(), cores, whole_pages: true };
+            let size = Size {
+                servers: run.servers.len(),
+                shards: run.servers.len(),
+                cores,
+                whole_pages: true,
+            };
             (pages::draw(&Plan::new(workload, size), batch), run)
         }
     };

@@ -82,7 +82,8 @@ mod tests {
         let fleet = &mut workload.fleet;
         (fleet.servers, fleet.rack_servers, fleet.link_gbit) = (12, 4, 8.0);
         fleet.uplinks = Some(Uplinks { oversubscription: 4.0, buffer_kb: 3 });
-        let plan = Plan::new(workload, Size { servers: 12, cores: 16, whole_pages: true });
+        let plan =
+            Plan::new(workload, Size { servers: 12, shards: 12, cores: 16, whole_pages: true });
         let (mut fabric, mut times_ns) = (Fabric::new(&plan, 12..20).unwrap(), Vec::new());
         for &(from, to) in paths {
             let bytes = vec![0; 958].into();

@@ -128,7 +128,7 @@ fn follow(map: &ShardMap, holder: &mut Holder, outlets: &mut Outlets) {
 fn memory_left_bytes(shared: &Shared) -> u64 {
     let mut usage = Usage::NONE;
     shared.inboxes.iter().for_each(|inbox| usage.add(&inbox.usage.load()));
-    usage.left_for_copies_bytes(shared.memory_limit_bytes)
+    usage.left_for_copies_bytes(shared.memory_limit_bytes).min(shared.copy_memory_limit_bytes)
 }
 
 fn report(holder: &Holder, outlets: &Outlets, age: Duration) {

@@ -7,7 +7,7 @@ use oncue::{Buffer, Time};
 use oncue_proto::{Answer, Status, Target};
 use oncue_sched::{MethodSpec, ServiceSpec};
 use oncue_store::gate::Notice;
-use oncue_store::wire::{Addressed, Get};
+use oncue_store::wire::{Addressed, Get, NO_RANK};
 use oncue_store::{Refusal, Seen, encode};
 use parking_lot::Mutex;
 use zerocopy::FromBytes;
@@ -30,7 +30,7 @@ pub(super) struct Handlers {
     pub(super) services: Vec<ServiceSpec>,
     /// Each method's name, as the scheduler numbers them.
     methods: Vec<&'static str>,
-    /// By service, then by shard. A shard's replicas share it, as if they were never behind.
+    /// By service, then by shard. A shard's holders share it, and its voters are never behind.
     shards: Vec<Vec<Mutex<PlayedShard>>>,
     staged: Staged,
     clock: RunClock,
@@ -93,12 +93,19 @@ impl Handlers {
     fn get(&self, server: usize, request: &[u8], now: Time) -> Option<Handled> {
         let get = Get::parse(request).ok()?;
         let key = Key::from_name(get.key)?;
-        let (shard, rank) = self.replica(server, key)?;
-        let (position, item) = shard.lock().read(key);
+        let (shard, rank) = self.holding(server, key)?;
+        let (position, item) = match rank {
+            NO_RANK => shard.lock().read_at_copy(key, now),
+            _ => shard.lock().read(key),
+        };
+        let ranks = [rank, if rank == NO_RANK { NO_RANK } else { 0 }];
+        if rank == NO_RANK && position < get.request.seen.get().position {
+            return Some(Handled::after(0, get.send_elsewhere(&[], ranks, join)));
+        }
         let item = item.unwrap_or_else(|| PlayedShard::first_item(&self.plan, key));
         let response = get.respond(
             (Seen { position, fingerprint: 0 }, Some((*item).as_ref())),
-            || [rank as u8, 0],
+            || ranks,
             join,
         );
         Some(Handled::after(self.plan.read_work_ns(key.service(), self.clock.ns_at(now)), response))
@@ -111,8 +118,9 @@ impl Handlers {
         let time_ms = self.clock.ns_at(now) / 1_000_000 + 1;
         let answer = match request.writes.first() {
             None => oncue_store::Answer::Refused(Refusal::Expired { time_ms }),
-            Some(write) => match self.replica(server, Key::from_name(&write.key)?)? {
-                (shard, 0) => shard.lock().write(request, time_ms)?,
+            Some(write) => match self.holding(server, Key::from_name(&write.key)?)? {
+                (shard, 0) => shard.lock().write(request, time_ms, now + SAVE_TIME)?,
+                (_, NO_RANK) => return None,
                 _ => oncue_store::Answer::Refused(Refusal::NotLeader(Some(0))),
             },
         };
@@ -123,12 +131,11 @@ impl Handlers {
         Some(Handled { wait, ..Handled::after(0, response.into()) })
     }
 
-    /// The shard of `key`, and the rank of this server in it, if it has one.
-    fn replica(&self, server: usize, key: Key) -> Option<(&Mutex<PlayedShard>, usize)> {
-        let (shard, servers) =
-            (self.shards.get(key.service())?.get(key.shard())?, self.plan.size.servers);
-        let rank = (server + servers - key.shard()) % servers;
-        (rank < REPLICAS).then_some((shard, rank))
+    /// The shard of `key`, if this server holds it, and its rank there. A read copy has [`NO_RANK`].
+    fn holding(&self, server: usize, key: Key) -> Option<(&Mutex<PlayedShard>, u8)> {
+        let shard = self.shards.get(key.service())?.get(key.shard())?;
+        let place = self.plan.placement().holders(key.shard()).position(|it| it == server)?;
+        Some((shard, if place < REPLICAS { place as u8 } else { NO_RANK }))
     }
 }
 

@@ -45,6 +45,7 @@ pub(super) fn serve(spec: &NodeSpec) -> Result<()> {
         clock: &clock,
         stats: &|| cores.stats(),
         handler_waits: &|| Ok(waits::recorded()),
+        copy_writes: &Default::default,
         is_ready: &|| true,
         generator: None,
     };

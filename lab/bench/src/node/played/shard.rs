@@ -1,8 +1,10 @@
 //! A played shard. It keeps only what was written, and makes the other values from their keys.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use oncue::Time;
 use oncue_store::wire::Addressed;
 use oncue_store::{
     Answer, Change, FIRST_CAS, ItemRef, Progress, Refusal, Reply, WriteRequest, decode,
@@ -12,13 +14,25 @@ use zerocopy::FromBytes;
 
 use crate::plan::{Key, PRELOADED, Plan};
 
+/// How long after a write is saved a read copy shows it. A real one pulls every 2 ms, mostly from a
+/// follower, which hears of the save with the shard's next write.
+const COPY_LAG: Duration = Duration::from_millis(4);
+
 #[derive(Default)]
 pub(super) struct PlayedShard {
     /// How many writes it has run.
     position: u64,
     written: HashMap<Key, Arc<Item>>,
+    /// The latest writes, which read copies may not show yet.
+    unfed: VecDeque<Unfed>,
     /// Each client's last request and its replies, so that a retry does not run again.
     last_requests: HashMap<u128, (u64, Vec<Reply>)>,
+}
+
+struct Unfed {
+    fed_at: Time,
+    key: Key,
+    replaced: Option<Arc<Item>>,
 }
 
 pub(super) struct Item {
@@ -42,8 +56,28 @@ impl PlayedShard {
         (self.position, self.written.get(&key).cloned())
     }
 
+    /// The same, as a read copy has them.
+    pub(super) fn read_at_copy(&mut self, key: Key, now: Time) -> (u64, Option<Arc<Item>>) {
+        self.feed(now);
+        let item = match self.unfed.iter().find(|write| write.key == key) {
+            Some(write) => write.replaced.clone(),
+            None => self.written.get(&key).cloned(),
+        };
+        (self.position - self.unfed.len() as u64, item)
+    }
+
+    fn feed(&mut self, now: Time) {
+        while self.unfed.pop_front_if(|write| write.fed_at <= now).is_some() {}
+    }
+
     /// `None` if the request is not one that a builder makes.
-    pub(super) fn write(&mut self, request: WriteRequest, time_ms: u64) -> Option<Answer> {
+    pub(super) fn write(
+        &mut self,
+        request: WriteRequest,
+        time_ms: u64,
+        saved_at: Time,
+    ) -> Option<Answer> {
+        self.feed(oncue::now());
         let WriteRequest { client, sequence, expires_ms, writes, .. } = request;
         let replies = match self.last_requests.get(&client) {
             Some((last, replies)) if *last == sequence => replies.clone(),
@@ -52,8 +86,9 @@ impl PlayedShard {
                 return Some(Answer::Refused(Refusal::Expired { time_ms }));
             }
             _ => {
-                let set =
-                    |write: oncue_store::Write| self.set(Key::from_name(&write.key)?, write.change);
+                let set = |write: oncue_store::Write| {
+                    self.set(Key::from_name(&write.key)?, write.change, saved_at)
+                };
                 let replies: Vec<_> = writes.into_iter().map(set).collect::<Option<_>>()?;
                 self.last_requests.insert(client, (sequence, replies.clone()));
                 replies
@@ -62,11 +97,13 @@ impl PlayedShard {
         Some(Answer::Done(replies, Progress { position: self.position, fingerprint: 0, time_ms }))
     }
 
-    fn set(&mut self, key: Key, change: Change) -> Option<Reply> {
+    fn set(&mut self, key: Key, change: Change, saved_at: Time) -> Option<Reply> {
         let Change::Set(value) = change else { return None };
         self.position += 1;
         let cas = FIRST_CAS + self.position;
-        self.written.insert(key, Arc::new(Item { value: value.bytes, flags: value.flags, cas }));
+        let item = Arc::new(Item { value: value.bytes, flags: value.flags, cas });
+        let replaced = self.written.insert(key, item);
+        self.unfed.push_back(Unfed { fed_at: saved_at + COPY_LAG, key, replaced });
         Some(Reply::Stored { cas })
     }
 }
