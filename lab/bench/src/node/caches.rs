@@ -19,9 +19,9 @@ use crate::plan::{Key, PRELOADED, Plan, REPLICAS};
 
 /// Each cache's shards are placed as [`crate::plan::Placement`] says.
 ///
-/// A slice has too little memory for that many whole servers. Its first three vote on the first three
-/// shards. Each of the others is the one voter of three more, as a holder on a ring pulls three
-/// shards from each of its sources. There are no more servers than copies, so the first holds all.
+/// A slice has a server for each copy, so the first holds every shard. The first three vote on the
+/// first three shards. Memory is too short for more of that, so each of the others is the one voter
+/// of its own shard: in a fleet too, a holder's copies come from as many servers.
 pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
     let entry =
         |(index, &address): (usize, &SocketAddr)| ServerEntry::new(format!("s{index}"), address);
@@ -36,7 +36,7 @@ pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
     for cache in &mut map.caches {
         cache.copies = node.workload.copies;
         for shard in (REPLICAS..node.size.shards).filter(|_| !node.size.whole_pages) {
-            cache.shards[shard] = vec![REPLICAS + (shard - REPLICAS) / REPLICAS].into();
+            cache.shards[shard] = vec![shard].into();
         }
     }
     ShardMap { cluster, servers, ..map }

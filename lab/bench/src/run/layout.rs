@@ -14,6 +14,8 @@ const VISITOR_CORES: usize = 3;
 const SLICE_BUILDERS_MAX: usize = 15_000;
 /// A second, with three replicas, at which a core is half busy.
 const WRITES_A_SPARE_CORE: f64 = 14_000.0;
+/// Of a slice, at `peak`.
+const FAR_VOTERS_A_CORE: usize = 7;
 /// A second, at which the builders are still on time.
 const CALLS_A_BUILDER_CORE: f64 = 55_000.0;
 
@@ -102,8 +104,10 @@ impl Layout {
         let shards = workload.copies.map_or(1, usize::from);
         let holders = shards.saturating_sub(REPLICAS);
         let far_voter = Seat { holds_replicas: true, is_far: true, ..Allotter(None).seat(1) };
-        // Read copies spare the builders so many sends that the far voters can have a core of theirs.
-        let for_writes = (cores_for_writes(workload, cores, left) + holders.min(1)).min(left);
+        // Read copies spare the builders so many sends that the far voters can have some of their cores.
+        let for_writes = (cores_for_writes(workload, cores, left)
+            + holders.div_ceil(FAR_VOTERS_A_CORE))
+        .min(left);
         let crowd = Seat {
             page_weight: 1,
             builders: builders.min(SLICE_BUILDERS_MAX),
@@ -112,7 +116,7 @@ impl Layout {
             ..allotter.seat((left - for_writes).max(1))
         };
         let mut seats = vec![server, stand_in.clone(), stand_in];
-        seats.extend(vec![far_voter; holders.div_ceil(REPLICAS)]);
+        seats.extend(vec![far_voter; holders]);
         seats.push(crowd);
         Self::new(
             "slice",
