@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use oncue_bench::plan::Readers;
 use oncue_proto::{Buffer, Call, Downlink, MethodId, Origin, Replicas, Route, Time};
 use rand::Rng;
 
@@ -14,6 +15,8 @@ pub(crate) struct Routes {
     /// By server. Like the shards', each is made when it is first used.
     servers: Vec<Option<Arc<Route>>>,
     shards: Vec<Option<Arc<Replicas>>>,
+    /// Where its calls to each shard start, if there are cells.
+    readers: Option<Box<dyn Fn(usize) -> Readers + Send + Sync>>,
     first_lane: usize,
     lanes: usize,
     made: usize,
@@ -27,8 +30,14 @@ impl Routes {
             servers: vec![None; world.placement.servers],
             shards: vec![None; world.plan.size.servers],
             first_lane: usize::from(random.random::<u8>()) + 1,
+            readers: None,
             made: 0,
         }
+    }
+
+    /// Has it read in the home cell of the builder with this number.
+    pub(crate) fn of_builder(self, world: &World, number: u64) -> Self {
+        Self { readers: world.placement.readers(number).map(|it| Box::new(it) as _), ..self }
     }
 
     pub(crate) fn credit_held_bytes(&self) -> u32 {
@@ -40,14 +49,19 @@ impl Routes {
         self.servers[server].as_ref().is_some_and(|route| alone(route).are_away(now))
     }
 
-    /// All of a shard's replicas; on a slice, the one that is measured.
+    /// Where a shard's calls start; on a slice, the one server that is measured.
     pub(crate) fn shard(&mut self, shard: usize, context: &mut Context) -> Arc<Replicas> {
         if let Some(replicas) = &self.shards[shard] {
             return Arc::clone(replicas);
         }
-        let servers = context.world.placement.replicas(shard);
-        let count = if context.world.is_slice() { 1 } else { servers.len() };
-        let replicas = self.to(servers.into_iter().take(count), context.random);
+        let voters = context.world.placement.replicas(shard);
+        let replicas = match self.readers.as_ref().map(|readers| readers(shard)) {
+            _ if context.world.is_slice() => self.to([voters[0]], context.random),
+            None => self.to(voters, context.random),
+            Some(Readers { servers, near }) => {
+                self.to(servers, context.random).with_near(near).into()
+            }
+        };
         Arc::clone(self.shards[shard].insert(replicas))
     }
 

@@ -111,6 +111,12 @@ impl World {
         self.builders.end + self.incast_senders.len()
     }
 
+    /// Builders draw these, as the product's do unless they are given one.
+    pub(crate) fn builder_number(&self, host: usize) -> u64 {
+        if std::env::var("EVEN").is_ok() { return host as u64; }
+        xxhash_rust::xxh3::xxh3_64_with_seed(&host.to_le_bytes(), self.plan.workload.seed)
+    }
+
     pub(crate) fn is_slice(&self) -> bool {
         !self.plan.size.whole_pages
     }
@@ -138,6 +144,7 @@ impl World {
         let spec = &self.plan.workload.services[service];
         match (&spec.kind, self.options.compute_replicas) {
             (ServiceKind::Cache(_), _) | (_, ComputeReplicas::Ring) => None,
+            (_, ComputeReplicas::Scattered) if self.placement.copies() > REPLICAS => None,
             (_, ComputeReplicas::Scattered) => Some(self.placement.scattered(&spec.name, shard)),
             (_, ComputeReplicas::Any) => Some(self.any_servers(service, random)),
         }

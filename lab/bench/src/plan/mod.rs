@@ -24,6 +24,7 @@ pub use calls::{Call, Operation};
 pub use domains::Domains;
 pub use faults::{FaultQueue, Strike};
 pub use keys::{Key, PRELOADED};
+pub use oncue_cache::Readers;
 pub use placement::{Placement, REPLICAS};
 pub use schedule::Window;
 

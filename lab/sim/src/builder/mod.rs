@@ -47,6 +47,8 @@ struct Client {
     routes: Routes,
     /// How far it has seen each shard come.
     positions: Vec<oncue_store::Seen>,
+    /// By shard, for those whose copies have passed a read on.
+    copy_backoffs: BTreeMap<u32, oncue_store::CopyBackoff>,
     /// By service.
     gates: BTreeMap<usize, Gates>,
     writers: BTreeMap<u32, WriteLane>,
@@ -60,6 +62,8 @@ enum Source {
 }
 
 pub(crate) struct Builder {
+    /// It picks the cell that its clients read.
+    number: u64,
     epoch_ns: u64,
     source: Source,
     /// When the source is next due, in the plan's time.
@@ -101,6 +105,7 @@ impl Builder {
         let clients = if world.is_crowd(host) { plan.workload.fleet.builders.max(1) } else { 1 };
         let (probes, probes_due_ns) = Probe::share_of(host, world);
         Self {
+            number: world.builder_number(host),
             epoch_ns: world.epoch_ns,
             source,
             source_due_ns,
@@ -292,7 +297,8 @@ impl Builder {
             self.clients[client] = Some(Client {
                 id: self.new_id(context),
                 gates: BTreeMap::new(),
-                routes: Routes::new(world, link, context.random),
+                routes: Routes::new(world, link, context.random).of_builder(world, self.number),
+                copy_backoffs: BTreeMap::new(),
                 positions: vec![Default::default(); world.services.len() * world.plan.size.servers],
                 writers: BTreeMap::new(),
                 hot_keys: BTreeMap::new(),

@@ -7,7 +7,7 @@ use oncue_bench::plan::{self, Key, REPLICAS};
 use oncue_history::Event;
 use oncue_proto::{Buffer, Call, Ending, Status, Time};
 use oncue_store::wire::{GetRequest, GetResponse, HOT};
-use oncue_store::{Heard, NextCall, Reading, Target};
+use oncue_store::{Heard, NextCall, Reading, Target, is_passed_on};
 use rand::Rng;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -18,9 +18,6 @@ use crate::host::{Context, Token};
 use crate::routes::{join, plain_call};
 
 const TIMEOUT: Duration = Duration::from_millis(20);
-
-/// One bit for each rank.
-const ALL_RANKS: usize = (1 << REPLICAS) - 1;
 
 /// A read of a cache, which may take several calls.
 #[derive(Clone, Copy)]
@@ -47,8 +44,7 @@ pub(super) struct Reread {
 struct Destination {
     service: usize,
     shard: usize,
-    ranks: usize,
-    preferred: Option<usize>,
+    target: Target,
 }
 
 impl Builder {
@@ -62,8 +58,7 @@ impl Builder {
         let to = Destination {
             service: call.service,
             shard: call.shard,
-            ranks: ALL_RANKS,
-            preferred: None,
+            target: Target::Any,
         };
         self.send(pending, to, (payload, context.now() + TIMEOUT), context);
     }
@@ -86,12 +81,11 @@ impl Builder {
         };
         let (target, request) =
             self.rereads.get(&pending).map_or((Target::Any, first), |it| (it.target, it.request));
-        let to = Destination {
-            service: key.service(),
-            shard: key.shard(),
-            ranks: target.ranks(REPLICAS),
-            preferred: target.preferred(),
-        };
+        let now = context.store_now();
+        let backoffs = &self.client(self.pending[pending].client, context).copy_backoffs;
+        let shuns_copies = backoffs.get(&shard_id).is_some_and(|it| it.is_on(|| now));
+        let target = if shuns_copies && target == Target::Any { Target::VOTERS } else { target };
+        let to = Destination { service: key.service(), shard: key.shard(), target };
         self.send(pending, to, (join(&[request.as_bytes(), &key.name()]), read.deadline), context);
     }
 
@@ -104,23 +98,22 @@ impl Builder {
     ) {
         let (pending, world, now) = (self.pending[key], context.world, context.now());
         let is_incast = pending.offer.is_some_and(|offer| offer.class == Class::Incast);
-        let ranks = if is_incast { 1 } else { to.ranks };
+        let target = if is_incast { Target::Only(0) } else { to.target };
+        let ranks = target.ranks(REPLICAS);
         let off_ring = world.compute_replicas(to.service, to.shard, context.random);
         let servers = off_ring.unwrap_or_else(|| world.placement.replicas(to.shard));
         let routes = &mut self.client(pending.client, context).routes;
-        let replicas = if ranks == ALL_RANKS && off_ring.is_none() || world.is_slice() {
+        let replicas = if target == Target::Any && off_ring.is_none() || world.is_slice() {
             routes.shard(to.shard, context)
         } else {
             let chosen = (0..REPLICAS).filter(|rank| ranks >> rank & 1 == 1);
             routes.to(chosen.map(|rank| servers[rank]), context.random)
         };
-        let preferring = to.preferred.map(|rank| replicas.preferring(rank).into());
+        let preferring = to.target.preferred().map(|rank| replicas.preferring(rank).into());
         let replicas = preferring.unwrap_or(replicas);
         let (method, entropy) = (world.method(to.service, false), context.random.random::<u32>());
         let first_replica = match world.options.balance {
-            Balance::LeastLoaded
-                if ranks == ALL_RANKS && to.preferred.is_none() && !world.is_slice() =>
-            {
+            Balance::LeastLoaded if target == Target::Any && !world.is_slice() => {
                 let report = |rank: usize| world.reports.queue(servers[rank], to.service);
                 let ranks = (0..REPLICAS).map(|rank| (rank + entropy as usize) % REPLICAS);
                 ranks.min_by_key(|&rank| report(rank)).expect("there are replicas")
@@ -171,9 +164,13 @@ impl Builder {
     ) -> Option<Verdict> {
         let wrong = || Some(Verdict::Wrong(format!("a read of {:x?} got other bytes", read.key)));
         let Ok((header, rest)) = GetResponse::ref_from_prefix(body) else { return wrong() };
-        let positions = &mut self.client(self.pending[pending].client, context).positions;
-        let position = &mut positions[context.world.shard_id(read.key) as usize];
+        let (shard_id, now) = (context.world.shard_id(read.key), context.store_now());
+        let client = self.client(self.pending[pending].client, context);
+        let position = &mut client.positions[shard_id as usize];
         *position = header.seen.get().max(*position);
+        if is_passed_on(header, rest) {
+            client.copy_backoffs.entry(shard_id).or_default().note_passed_on(now);
+        }
         let reading = self.rereads.remove(&pending).map(|it| it.reading).unwrap_or_default();
         let (saw, version) = (header.flags.get(), header.cas.get());
         match reading.hear(header, rest, |_| false) {

@@ -6,6 +6,7 @@ use oncue_proto::{Counters, Machine};
 
 use super::Host;
 use crate::Digest;
+use crate::server::Server;
 
 #[derive(Default)]
 pub(crate) struct Figures {
@@ -49,7 +50,10 @@ impl Host {
 
     pub(crate) fn add_totals(&mut self, totals: &mut Totals) {
         let figures = &self.figures;
+        let copy_writes = self.server.as_ref().map(Server::copy_writes).unwrap_or_default();
         let own = [
+            ("copy_writes_applied", copy_writes.applied),
+            ("copy_writes_fed", copy_writes.fed),
             ("cores_ns", self.now_ns * self.cpus.len() as u64),
             ("stalled_ns", self.cpus.iter_mut().map(|cpu| cpu.lost_ns(self.now_ns)).sum()),
             ("handlers_ns", figures.handlers_ns),

@@ -268,6 +268,11 @@ impl Host {
                 Token::Builder(errand) => {
                     self.with_builder(surroundings, |it, context| it.hear(errand, ending, context));
                 }
+                Token::Copies(token) => {
+                    self.with_server(surroundings, |it, context| {
+                        it.hear_for_copies(token, ending, context)
+                    });
+                }
                 Token::Link(link, token) => {
                     self.with_server(surroundings, |it, context| {
                         it.hear((link, token), &ending, context)

@@ -74,6 +74,8 @@ impl Context<'_> {
 /// Who hears how a call ended.
 #[derive(Clone, Copy)]
 pub(crate) enum Token {
+    /// A call of a server's holder of read copies.
+    Copies(u64),
     Builder(Errand),
     /// The server's link of this number, and that link's own token for the call.
     Link(usize, u64),

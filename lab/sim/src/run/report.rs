@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use oncue_bench::measure::{
+use oncue_bench::measure::{CopyWrites, 
     CpuShares, Latencies, LinkShares, Report, ServerFigures, Setting, Tally,
 };
 use oncue_bench::workload::Effect;
@@ -68,6 +68,10 @@ pub(super) fn report(fleet: &Fleet, tally: &Tally, readings: &[Reading], faults:
         calls_per_send: servers["calls_answered"] as f64 / servers["sends"].max(1) as f64,
         core_moves_per_second: servers["core_moves"] as f64 / server_seconds,
         stall_share: core_share(&servers, "stalled_ns"),
+        copy_writes: CopyWrites {
+            applied: servers["copy_writes_applied"],
+            fed: servers["copy_writes_fed"],
+        },
         server_counters: servers,
         builder_counters: builders,
         ..ServerFigures::default()

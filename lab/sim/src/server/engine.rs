@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
+use oncue_store::copy::Feed;
 use oncue_store::gate::{Usher, Visit};
 use oncue_store::link::{
     Arrival, CALL_TIMEOUT, Carrier, Due, Finding, Link, Parcel, Pulse, SnapshotPace, TICK, Watch,
@@ -16,6 +17,7 @@ use oncue_store::{
 use rand::Rng;
 use zerocopy::FromBytes;
 
+use super::copies::Copies;
 use crate::hardware::Disk;
 use crate::host::{Context, Ticket, Token};
 use crate::routes::{Routes, plain_call};
@@ -33,6 +35,8 @@ pub(super) enum Input {
     Frame(Buffer),
     Write(Ticket, Buffer, Time),
     CallEnd { link: usize, token: u64, is_delivered: bool },
+    /// The end of a call of its read copies, with the answer if there was one.
+    ForCopies(u64, Option<Buffer>),
 }
 
 /// A write that a replica has taken.
@@ -43,6 +47,7 @@ pub(super) struct Member {
     pub(super) rank: usize,
     pub(super) leader: Option<usize>,
     pub(super) view: Option<View>,
+    pub(super) feed: Option<Arc<Feed>>,
     readable_until: Time,
 }
 
@@ -63,6 +68,7 @@ pub(super) struct Engine {
     pub(super) due_ns: u64,
     /// By slot, which is in the order of their shards' numbers.
     pub(super) members: Vec<Member>,
+    pub(super) copies: Option<Copies>,
     shard_ids: Vec<u32>,
     peers: Vec<Peer>,
     snapshot_pace: SnapshotPace,
@@ -116,8 +122,10 @@ impl Engine {
                     assert_eq!(outcome, Ok(()).into(), "it is new");
                 }
                 let shard_id = world.shard_id(Key::new(service, shard, 0));
+                replica.set_has_copies(world.placement.copies() > REPLICAS);
+                let (feed, readable_until) = (replica.feed().cloned(), Time::ZERO);
                 engine.join(members.len(), (shard_id.into(), rank), replica);
-                members.push(Member { rank, leader: None, view: None, readable_until: Time::ZERO });
+                members.push(Member { rank, leader: None, view: None, feed, readable_until });
                 shard_ids.push(shard_id);
             }
         }
@@ -128,6 +136,7 @@ impl Engine {
         Self {
             due_ns: 0,
             members,
+            copies: Copies::start(server, context),
             shard_ids,
             peers,
             snapshot_pace,
@@ -138,8 +147,8 @@ impl Engine {
         }
     }
 
-    pub(super) fn member(&self, shard_id: u32) -> &Member {
-        &self.members[slot_of(&self.shard_ids, shard_id.into())]
+    pub(super) fn member(&self, shard_id: u32) -> Option<&Member> {
+        self.shard_ids.binary_search(&shard_id).ok().map(|slot| &self.members[slot])
     }
 
     pub(super) fn submit(&mut self, input: Input, context: &Context) {
@@ -158,6 +167,7 @@ impl Engine {
         if self.tick_at <= now {
             self.tick(context);
         }
+        let copies_wake_at = self.run_copies(context);
         let Self { members, shard_ids, peers, usher, .. } = self;
         let mut outlets =
             Outlets { members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
@@ -171,12 +181,23 @@ impl Engine {
                 .expect("no shard moves")
                 .push(label, envelope, now);
         }
-        let wake_at = wake_at.min(self.pump(context));
+        let wake_at = wake_at.min(self.pump(context)).min(copies_wake_at);
         let hardware = &context.world.options.hardware;
         disk.flush(context.now_ns, hardware, context.random);
         let due_ns = context.clock.reaches(host_time(wake_at)).min(disk.due_ns());
         self.due_ns = due_ns.max(context.now_ns).saturating_add(hardware.wake_ns);
         answers
+    }
+
+    /// Returns when they next want a turn.
+    fn run_copies(&mut self, context: &mut Context) -> oncue_store::Time {
+        let Some(copies) = &mut self.copies else { return oncue_store::Time::MAX };
+        for input in self.inbox.extract_if(.., |input| matches!(input, Input::ForCopies(..))) {
+            if let Input::ForCopies(token, answer) = input {
+                copies.hear(token, answer.as_deref(), context);
+            }
+        }
+        copies.advance(context)
     }
 
     /// Takes a note on the core that read it.
@@ -265,6 +286,7 @@ impl Outlets<'_> {
         now: oncue_store::Time,
     ) {
         match input {
+            Input::ForCopies(..) => unreachable!("the copies have taken theirs"),
             Input::CallEnd { link, token, is_delivered } => {
                 self.peers[link].link.handle_call_end(token, is_delivered, now)
             }

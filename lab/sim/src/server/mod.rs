@@ -1,13 +1,16 @@
 //! A server's handlers. Their work is charged to the core instead of being spun.
 
+mod copies;
 mod engine;
 
 use std::collections::BTreeMap;
 
+use oncue_bench::measure::CopyWrites;
 use oncue_bench::payload::ComputeRequest;
 use oncue_bench::plan::{Key, PRELOADED, Window};
 use oncue_bench::workload::{self, ServiceKind};
 use oncue_proto::{Answer, Buffer, Ending, Note, Status, Time};
+use oncue_store::copy::may_answer;
 use oncue_store::hot::Heat;
 use oncue_store::wire::{Addressed, Get, NO_RANK};
 use oncue_store::{FIRST_CAS, ItemRef, View};
@@ -26,6 +29,8 @@ pub(crate) struct Server {
     /// `None` until the process has started.
     engine: Option<Engine>,
     disk: Disk,
+    /// Over all its lives, but for those that its present copies have applied.
+    copy_writes: CopyWrites,
     /// It has never started, and founds its shards when it does.
     is_new: bool,
     /// What a restore from an old copy would find.
@@ -45,6 +50,7 @@ impl Server {
             engine: None,
             is_new: true,
             disk: Disk::default(),
+            copy_writes: CopyWrites::default(),
             backup: BTreeMap::new(),
             slowdowns,
             heat: BTreeMap::new(),
@@ -73,6 +79,20 @@ impl Server {
         self.engine().submit(Input::CallEnd { link, token, is_delivered }, context);
     }
 
+    pub(crate) fn hear_for_copies(&mut self, token: u64, ending: Ending, context: &mut Context) {
+        let answer = match ending {
+            Ending::Response(Status::Ok, answer) => Some(answer),
+            _ => None,
+        };
+        self.engine().submit(Input::ForCopies(token, answer), context);
+    }
+
+    pub(crate) fn copy_writes(&self) -> CopyWrites {
+        let copies = self.engine.iter().flat_map(|engine| &engine.copies);
+        let applied = self.copy_writes.applied + copies.map(|it| it.applied_writes()).sum::<u64>();
+        CopyWrites { applied, ..self.copy_writes }
+    }
+
     pub(crate) fn hear_note(&mut self, note: Note, context: &mut Context) {
         self.engine().hear_note(note.bytes, context);
     }
@@ -88,6 +108,13 @@ impl Server {
         let (world, service) = (context.world, ticket.target.service);
         let look_up_ns = world.options.hardware.look_up_ns;
         let (own_ns, (work_ns, response)) = match world.plan.workload.services.get(service) {
+            None if !ticket.target.is_write => {
+                let engine = self.engine();
+                let feed_of = |shard_id: u64| engine.member(shard_id as u32)?.feed.clone();
+                let (answer, fed) = copies::answer(&request, feed_of, context.store_now());
+                self.copy_writes.fed += fed;
+                (look_up_ns * (1 + fed), (0, answer))
+            }
             None => {
                 self.engine().submit(Input::Frame(request), context);
                 (look_up_ns, (0, Buffer::new()))
@@ -125,9 +152,18 @@ impl Server {
     ) -> (u32, Buffer) {
         let get = Get::parse(request).expect("the transport delivers what was sent");
         let engine = self.engine.as_mut().expect("the store starts before the cores do anything");
-        let member = engine.member(get.request.shard_id.get() as u32);
-        let ranks = [member.rank as u8, member.leader.map_or(NO_RANK, |rank| rank as u8)];
-        let Some(view) = member.readable(context.now()).filter(|view| get.may_read(view)) else {
+        let (shard_id, now) = (get.request.shard_id.get(), context.store_now());
+        let (ranks, view) = match engine.member(shard_id as u32) {
+            Some(member) => (
+                [member.rank as u8, member.leader.map_or(NO_RANK, |rank| rank as u8)],
+                member.readable(context.now()).filter(|view| get.may_read(view)),
+            ),
+            None => {
+                let view = engine.copies.as_ref().and_then(|copies| copies.readable(shard_id, now));
+                ([NO_RANK; 2], view.filter(|view| may_answer(view, &get, &[get.key], now)))
+            }
+        };
+        let Some(view) = view else {
             return (0, get.send_elsewhere(&[], ranks, join));
         };
         let mut preloaded = Buffer::new();
@@ -155,6 +191,7 @@ impl Server {
     }
 
     pub(crate) fn die(&mut self, disk: workload::Disk, random: &mut impl Rng) {
+        self.copy_writes = self.copy_writes();
         self.engine = None;
         self.disk.lose_power(random);
         match disk {
@@ -169,16 +206,16 @@ impl Server {
         self.engine.as_ref().is_some_and(is_ready)
     }
 
-    /// Whether each of its replicas follows, or is, the preferred leader.
+    /// Whether each of its replicas follows, or is, the preferred leader, and its copies are filled.
     pub(crate) fn is_settled(&self) -> bool {
-        self.engine
-            .iter()
-            .flat_map(|engine| &engine.members)
-            .all(|member| member.leader.unwrap_or(member.rank) == 0)
+        self.engine.iter().all(|engine| {
+            engine.members.iter().all(|member| member.leader.unwrap_or(member.rank) == 0)
+                && engine.copies.iter().all(|copies| copies.are_filled())
+        })
     }
 
     pub(crate) fn view(&self, shard_id: u32) -> Option<&View> {
-        self.engine.as_ref()?.member(shard_id).view.as_ref()
+        self.engine.as_ref()?.member(shard_id)?.view.as_ref()
     }
 }
 
