@@ -106,3 +106,58 @@ impl ReadOrder {
         layout.cell_of(server).is_some_and(|cell| self.cells[..self.near_cells].contains(&cell))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::ServerEntry;
+
+    /// Each shard's readers, for a caller in `domain`. The servers are in three zones.
+    fn readers(servers: u16, copies: u8, domain: Option<&str>) -> (ShardMap, Vec<Readers>) {
+        let server = |n: u16| ServerEntry {
+            domain: Some(format!("zone{}", n % 3)),
+            ..ServerEntry::new(format!("s{n}"), ([10, 0, 0, 1], 1 + n).into())
+        };
+        let mut map = ShardMap::spread((0..servers).map(server).collect(), &["a"], servers.into());
+        map.caches[0].copies = Some(copies);
+        let (cache, layout) = (&map.caches[0], map.copy_layout(&map.caches[0]));
+        let order = ReadOrder::new(&map, &layout, &Locality { domain: domain.map(Into::into), number: 7 });
+        let all = (0..servers.into()).map(|shard| order.readers((&map, cache, &layout), shard));
+        (map.clone(), all.collect())
+    }
+
+    fn near_servers(readers: &[Readers]) -> BTreeSet<usize> {
+        readers.iter().flat_map(|it| &it.servers[..it.near]).copied().collect()
+    }
+
+    #[test]
+    fn a_caller_reads_one_large_cell_or_several_small_ones_and_has_others_to_turn_to() {
+        for (servers, copies, near, reach) in [(960, 16, 1, 60), (192, 12, 2, 32), (8, 8, 4, 4)] {
+            let (_, readers) = readers(servers, copies, None);
+            assert_eq!(near_servers(&readers).len(), reach);
+            for it in readers {
+                assert_eq!((it.near, BTreeSet::from_iter(it.servers).len()), (near, near + 2));
+            }
+        }
+    }
+
+    #[test]
+    fn a_caller_that_names_its_zone_reads_only_there() {
+        for copies in [3, 6, 9] {
+            let (map, readers) = readers(36, copies, Some("zone1"));
+            assert!(readers.iter().all(|it| it.near > 0 && it.servers.len() > it.near));
+            let zones = near_servers(&readers).into_iter().map(|it| &map.servers[it].domain);
+            assert!(zones.into_iter().all(|zone| zone.as_deref() == Some("zone1")), "{copies}");
+        }
+    }
+
+    #[test]
+    fn with_no_copies_and_no_zone_the_voters_are_alike() {
+        let (map, readers) = readers(9, 3, None);
+        for (it, voters) in readers.iter().zip(&map.caches[0].shards) {
+            assert_eq!((it.near, &it.servers[..]), (0, &voters[..]));
+        }
+    }
+}

@@ -161,3 +161,43 @@ fn a_call_starts_at_its_preferred_replica_alone_or_in_a_page() {
     assert!(calls.iter().all(|(call, preferred)| call.first_replica == *preferred));
     assert_eq!(calls[0].0.replicas.preferring(3).preferred(), None);
 }
+
+/// The first replicas of a page's 300 reads and of as many single ones. Servers 0 to 49 are near,
+/// and each shares its shards with the servers that are 50 and 100 further on.
+fn reads_in_a_cell(fleet: &mut Fleet) -> [Vec<usize>; 2] {
+    let call = |number: usize| {
+        let routes = [0, 50, 100].map(|cell| Arc::clone(&fleet.routes[cell + number % 50]));
+        let replicas = Arc::new(Replicas::new(Arc::clone(&fleet.origin), routes).with_near(1));
+        (Call { replicas, ..fleet.call(GET) }, ())
+    };
+    let mut calls = Vec::from_iter((0..300).map(call));
+    plan_page(NOW, &mut calls, &mut fleet.random);
+    let server = |call: &Call, replica: usize| call.replicas.routes[replica].address.port().into();
+    let mut alone = |call: &Call| call.replicas.choose(NOW, GET.service, fleet.random.random());
+    [
+        calls.iter().map(|(call, _)| server(call, call.first_replica)).collect(),
+        calls.iter().map(|(call, _)| server(call, alone(call))).collect(),
+    ]
+}
+
+#[test]
+fn calls_stay_near_but_for_those_of_a_silent_or_more_loaded_server() {
+    let mut fleet = Fleet::new(150);
+    let report = Report { load: u8::MAX / 10 * 3, ..Report::NONE };
+    fleet.routes[1].note_silence(NOW);
+    fleet.routes[2].note_report(NOW, GET.service, report);
+    // To leave this one would gain nothing.
+    [3, 53, 103].iter().for_each(|&it| fleet.routes[it].note_report(NOW, GET.service, report));
+    let mut counts = [[0; 150]; 2];
+    for _ in 0..PAGES {
+        for (counts, servers) in counts.iter_mut().zip(reads_in_a_cell(&mut fleet)) {
+            servers.into_iter().for_each(|server| counts[server] += 1);
+        }
+    }
+    for counts in counts {
+        let whole = 6 * PAGES;
+        assert!((3..50).all(|server| counts[server] == whole), "{counts:?}");
+        assert!(counts[1] == 0 && counts[51].min(counts[101]) > whole / 3, "{counts:?}");
+        assert!((1..whole / 6).contains(&counts[2]), "{counts:?}");
+    }
+}
