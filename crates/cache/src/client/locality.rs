@@ -78,6 +78,9 @@ impl ReadOrder {
                 (near_cells, servers) = (near_cells + 1, servers + sizes[cell]);
             }
         }
+        // A trial: with as many near cells as there are, a caller covers its pages on the whole ring.
+        let trial = std::env::var("ONCUE_TRIAL_NEAR").map(|it| it.parse().expect("a number"));
+        let near_cells = trial.map_or(near_cells, |it: usize| it.min(cells.len()));
         Self { cells, near_cells, domain: domain.clone() }
     }
 
@@ -92,7 +95,7 @@ impl ReadOrder {
         let mut servers = SmallVec::from_iter(near.iter().filter_map(holder));
         if !servers.is_empty() {
             let near = servers.len();
-            servers.extend(far.iter().filter_map(holder).take(FAR_CELLS));
+            servers.extend(far.iter().filter_map(holder).take(FAR_CELLS.min(8 - near)));
             return Readers { servers, near };
         }
         let is_near = |&it: &usize| self.domain.is_some() && map.servers[it].domain == self.domain;
@@ -123,7 +126,8 @@ mod tests {
         let mut map = ShardMap::spread((0..servers).map(server).collect(), &["a"], servers.into());
         map.caches[0].copies = Some(copies);
         let (cache, layout) = (&map.caches[0], map.copy_layout(&map.caches[0]));
-        let order = ReadOrder::new(&map, &layout, &Locality { domain: domain.map(Into::into), number: 7 });
+        let order =
+            ReadOrder::new(&map, &layout, &Locality { domain: domain.map(Into::into), number: 7 });
         let all = (0..servers.into()).map(|shard| order.readers((&map, cache, &layout), shard));
         (map.clone(), all.collect())
     }

@@ -55,11 +55,7 @@ impl Builder {
         payload: Buffer,
         context: &mut Context,
     ) {
-        let to = Destination {
-            service: call.service,
-            shard: call.shard,
-            target: Target::Any,
-        };
+        let to = Destination { service: call.service, shard: call.shard, target: Target::Any };
         self.send(pending, to, (payload, context.now() + TIMEOUT), context);
     }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use oncue_bench::measure::{CopyWrites, 
-    CpuShares, Latencies, LinkShares, Report, ServerFigures, Setting, Tally,
+use oncue_bench::measure::{
+    CopyWrites, CpuShares, Latencies, LinkShares, Report, ServerFigures, Setting, Tally,
 };
 use oncue_bench::workload::Effect;
 

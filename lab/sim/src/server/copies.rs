@@ -62,7 +62,9 @@ impl Copies {
     }
 
     pub(super) fn hear(&mut self, token: u64, answer: Option<&[u8]>, context: &mut Context) {
-        self.with_holder(context, |holder, host, now| holder.handle_answer(token, answer, host, now));
+        self.with_holder(context, |holder, host, now| {
+            holder.handle_answer(token, answer, host, now)
+        });
     }
 
     /// Returns when it next wants a turn.

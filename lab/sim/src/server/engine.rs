@@ -34,7 +34,11 @@ const CONDITIONS: Conditions = Conditions {
 pub(super) enum Input {
     Frame(Buffer),
     Write(Ticket, Buffer, Time),
-    CallEnd { link: usize, token: u64, is_delivered: bool },
+    CallEnd {
+        link: usize,
+        token: u64,
+        is_delivered: bool,
+    },
     /// The end of a call of its read copies, with the answer if there was one.
     ForCopies(u64, Option<Buffer>),
 }
