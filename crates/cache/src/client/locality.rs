@@ -10,14 +10,12 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::unique::unique;
-use crate::{CacheEntry, CopyLayout, ShardMap};
+use crate::{CacheEntry, CopyLayout, REPLICAS_MAX, ShardMap};
 
 /// A page that went to fewer servers would fill their cores, so small cells are read together.
 const NEAR_SERVERS_MIN: usize = 32;
 /// More would only make a page slower to plan.
 const NEAR_CELLS_MAX: usize = 4;
-/// Enough for a hedge and a retry.
-const FAR_CELLS: usize = 2;
 
 /// Where a caller is, which decides the copies that it reads.
 ///
@@ -41,17 +39,16 @@ impl Default for Locality {
 /// The servers that a read of one shard may start at, as indices into the map's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Readers {
-    /// The near ones come first.
-    pub servers: SmallVec<[usize; NEAR_CELLS_MAX + FAR_CELLS]>,
+    /// The near ones, and then the other voters. So copies never make a shard less available.
+    pub servers: SmallVec<[usize; NEAR_CELLS_MAX + REPLICAS_MAX]>,
     /// How many are near. It is 0 if all are alike.
     pub near: usize,
 }
 
-/// The order in which one caller prefers the cells of one cache.
+/// The cells of one cache that one caller reads.
 #[derive(Clone, Debug)]
 pub struct ReadOrder {
     cells: Vec<usize>,
-    near_cells: usize,
     domain: Option<String>,
 }
 
@@ -68,7 +65,7 @@ impl ReadOrder {
         }
         let is_away = |cell: usize| 2 * in_domain[cell] <= sizes[cell];
         let home = layout.home_cell(domain.as_deref(), *number);
-        // Each caller has its own order, so a dead server's load falls on all the other cells.
+        // Each caller has its own order, so that all cells are read alike.
         let draw = |cell: usize| xxh3_64_with_seed(&[cell as u8], *number);
         let mut cells = Vec::from_iter(0..layout.cells());
         cells.sort_by_key(|&cell| (cell != home, is_away(cell), draw(cell)));
@@ -81,7 +78,8 @@ impl ReadOrder {
         // A trial: with as many near cells as there are, a caller covers its pages on the whole ring.
         let trial = std::env::var("ONCUE_TRIAL_NEAR").map(|it| it.parse().expect("a number"));
         let near_cells = trial.map_or(near_cells, |it: usize| it.min(cells.len()));
-        Self { cells, near_cells, domain: domain.clone() }
+        cells.truncate(near_cells);
+        Self { cells, domain: domain.clone() }
     }
 
     /// Where a read of `shard` may start.
@@ -90,23 +88,22 @@ impl ReadOrder {
         (map, cache, layout): (&ShardMap, &CacheEntry, &CopyLayout),
         shard: usize,
     ) -> Readers {
-        let holder = |&cell: &usize| layout.holder_in(shard, cell);
-        let (near, far) = self.cells.split_at(self.near_cells);
-        let mut servers = SmallVec::from_iter(near.iter().filter_map(holder));
-        if !servers.is_empty() {
-            let near = servers.len();
-            servers.extend(far.iter().filter_map(holder).take(FAR_CELLS.min(8 - near)));
-            return Readers { servers, near };
+        let voters = cache.shards[shard].iter().copied();
+        let in_cells = self.cells.iter().filter_map(|&cell| layout.holder_in(shard, cell));
+        let is_in_domain =
+            |&it: &usize| self.domain.is_some() && map.servers[it].domain == self.domain;
+        let in_domain = voters.clone().filter(|it| self.cells.is_empty() && is_in_domain(it));
+        let mut servers = SmallVec::from_iter(in_cells.chain(in_domain));
+        let near = servers.len();
+        for voter in voters {
+            servers.extend((!servers.contains(&voter) && servers.len() < 8).then_some(voter));
         }
-        let is_near = |&it: &usize| self.domain.is_some() && map.servers[it].domain == self.domain;
-        servers.extend(cache.shards[shard].iter().copied());
-        servers.sort_by_key(|it| !is_near(it));
-        Readers { near: servers.iter().filter(|it| is_near(it)).count(), servers }
+        Readers { servers, near }
     }
 
     /// Whether a server is in a cell that this caller reads.
     pub fn is_near(&self, layout: &CopyLayout, server: usize) -> bool {
-        layout.cell_of(server).is_some_and(|cell| self.cells[..self.near_cells].contains(&cell))
+        layout.cell_of(server).is_some_and(|cell| self.cells.contains(&cell))
     }
 }
 
@@ -137,12 +134,14 @@ mod tests {
     }
 
     #[test]
-    fn a_caller_reads_one_large_cell_or_several_small_ones_and_has_others_to_turn_to() {
+    fn a_caller_reads_one_large_cell_or_several_small_ones_and_can_turn_to_every_voter() {
         for (servers, copies, near, reach) in [(960, 16, 1, 60), (192, 12, 2, 32), (8, 8, 4, 4)] {
-            let (_, readers) = readers(servers, copies, None);
+            let (map, readers) = readers(servers, copies, None);
             assert_eq!(near_servers(&readers).len(), reach);
-            for it in readers {
-                assert_eq!((it.near, BTreeSet::from_iter(it.servers).len()), (near, near + 2));
+            for (it, voters) in readers.iter().zip(&map.caches[0].shards) {
+                let all = BTreeSet::from_iter(&it.servers);
+                assert_eq!((it.near, all.len()), (near, it.servers.len()));
+                assert!(voters.iter().all(|voter| all.contains(voter)));
             }
         }
     }

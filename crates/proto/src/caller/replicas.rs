@@ -54,6 +54,10 @@ impl Replicas {
         self.near.into()
     }
 
+    pub(super) fn near_routes(&self) -> &[Arc<Route>] {
+        &self.routes[..self.near()]
+    }
+
     /// Starts to fetch what a call to them will need: their count of references, and their routes.
     #[inline]
     pub fn prefetch(self: &Arc<Self>) {

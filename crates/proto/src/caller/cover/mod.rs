@@ -24,11 +24,12 @@ use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrayvec::ArrayVec;
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::Call;
 use super::route::Class;
+use super::{Call, REPLICAS_MAX, Route};
 use crate::Time;
 use crate::tuning::{STRIPE_CALLS, STRIPED_OF_A_SERVICE};
 
@@ -51,7 +52,7 @@ pub(super) const SMALL_BYTES_MAX: usize = 512;
 pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     sort(calls);
     let (mut servers, candidates) = find_candidates(now, calls, random);
-    let reach = servers.iter().filter(|server| server.calls_in_reach > 0).count();
+    let reach = servers.all.len();
     let calls_max = if calls.len() < reach { reach.ilog2() / 2 } else { 0 };
     static TRIAL: std::sync::LazyLock<Option<u32>> =
         std::sync::LazyLock::new(|| std::env::var("ONCUE_TRIAL_CALLS_MAX").ok()?.parse().ok());
@@ -62,15 +63,20 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     // From the last, so that the few large calls choose among the servers of the many small ones.
     for (call, _) in calls.iter_mut().rev() {
         call.started_at = now;
-        let own = rest.split_off(rest.len() - call.replicas.routes.len()..);
+        let own = rest.split_off(rest.len() - call.replicas.near()..);
         let own = own.expect("each replica is a candidate");
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
         let preferred = call.replicas.preferred_if_present(now);
-        call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
-        own.iter()
-            .for_each(|it| servers[it.server as usize].calls_in_reach -= u32::from(it.is_near));
-        let place = own[call.first_replica].server;
-        let server = &mut servers[place as usize];
+        let widened = servers.widen(now, (call, own), random);
+        let all = widened.as_deref().unwrap_or(own);
+        call.first_replica =
+            preferred.unwrap_or_else(|| choose(all, &servers.all, service, calls_max));
+        own.iter().for_each(|it| servers.all[it.server as usize].calls_in_reach -= 1);
+        let place = match all.get(call.first_replica) {
+            Some(candidate) => candidate.server,
+            None => servers.place_of(&call.replicas.routes[call.first_replica], random),
+        };
+        let server = &mut servers.all[place as usize];
         call.stripe = match first_stripe + server.striped_calls / STRIPE_CALLS {
             0 => 0,
             stripe => {
@@ -85,7 +91,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         places.push((place, service as u8));
     }
     for ((call, _), (server, service)) in calls.iter_mut().rev().zip(places) {
-        let calls = servers[server as usize].calls_of_service[usize::from(service)];
+        let calls = servers.all[server as usize].calls_of_service[usize::from(service)];
         call.siblings = u8::try_from(calls - 1).unwrap_or(u8::MAX);
     }
 }
@@ -115,6 +121,7 @@ struct Server {
 }
 
 /// One replica of one call.
+#[derive(Clone, Copy)]
 struct Candidate {
     server: u32,
     class: Class,
@@ -122,36 +129,69 @@ struct Candidate {
     weight: f32,
 }
 
-/// The servers within reach, and each call's replicas in order.
+/// The servers that a page has looked at.
+struct Servers {
+    all: Vec<Server>,
+    /// An origin has one route to each server, so a route's address in memory names the server.
+    by_route: FxHashMap<*const Route, u32>,
+}
+
+impl Servers {
+    #[inline]
+    fn place_of(&mut self, route: &Arc<Route>, random: &mut impl Rng) -> u32 {
+        *self.by_route.entry(Arc::as_ptr(route)).or_insert_with(|| {
+            // In a large fleet each route is a cache miss, and a loop over them waits for none.
+            oncue_sync::prefetch(&route.lane);
+            self.all.push(Server { draw: random.random(), ..Server::default() });
+            self.all.len() as u32 - 1
+        })
+    }
+
+    /// All of a call's replicas, unless one of its `near` ones is eligible whatever the others are.
+    fn widen(
+        &mut self,
+        now: Time,
+        (call, near): (&Call, &[Candidate]),
+        random: &mut impl Rng,
+    ) -> Option<ArrayVec<Candidate, REPLICAS_MAX>> {
+        let far = &call.replicas.routes[near.len()..];
+        let is_sure = |it: &Candidate| {
+            it.class == Class::Willing && self.all[it.server as usize].draw < it.weight
+        };
+        if far.is_empty() || near.iter().any(is_sure) {
+            return None;
+        }
+        let far = far.iter().map(|route| Candidate {
+            server: self.place_of(route, random),
+            class: route.class(now, call.service_and_priority()),
+            is_near: false,
+            weight: route.weight(now, call.method.service),
+        });
+        Some(near.iter().copied().chain(far).collect())
+    }
+}
+
+/// The servers within reach, and each call's near replicas in order.
 fn find_candidates<T>(
     now: Time,
     calls: &[(Call, T)],
     random: &mut impl Rng,
-) -> (Vec<Server>, Vec<Candidate>) {
-    let count = calls.iter().map(|(call, _)| call.replicas.routes.len()).sum::<usize>();
-    let mut candidates = Vec::with_capacity(count);
-    let mut servers = Vec::with_capacity(count.min(SERVERS_EXPECTED_MAX));
-    // An origin has one route to each server, so a route's address in memory names the server.
-    let mut server_of_route =
-        FxHashMap::with_capacity_and_hasher(servers.capacity(), FxBuildHasher);
-    let routes = calls.iter().flat_map(|(Call { replicas, .. }, _)| {
-        replicas.routes.iter().enumerate().map(|(place, route)| (route, place < replicas.near()))
-    });
-    for (route, is_near) in routes {
-        let server = *server_of_route.entry(Arc::as_ptr(route)).or_insert_with(|| {
-            // In a large fleet each route is a cache miss, and this loop does not wait for any.
-            oncue_sync::prefetch(&route.lane);
-            servers.push(Server { draw: random.random(), ..Server::default() });
-            servers.len() as u32 - 1
-        });
-        servers[server as usize].calls_in_reach += u32::from(is_near);
-        candidates.push(Candidate { server, class: Class::Willing, is_near, weight: 1.0 });
+) -> (Servers, Vec<Candidate>) {
+    let count = calls.iter().map(|(call, _)| call.replicas.near()).sum::<usize>();
+    let (mut candidates, expected) = (Vec::with_capacity(count), count.min(SERVERS_EXPECTED_MAX));
+    let by_route = FxHashMap::with_capacity_and_hasher(expected, FxBuildHasher);
+    let mut servers = Servers { all: Vec::with_capacity(expected), by_route };
+    for route in calls.iter().flat_map(|(call, _)| call.replicas.near_routes()) {
+        let server = servers.place_of(route, random);
+        servers.all[server as usize].calls_in_reach += 1;
+        candidates.push(Candidate { server, class: Class::Willing, is_near: true, weight: 1.0 });
     }
     // Loads are on lines that the lanes write, so all are asked for before any is read.
     let (mut unjudged, mut loaded) = (candidates.iter_mut(), Vec::with_capacity(count));
     for (call, _) in calls {
         let (routes, service) = (&call.replicas.routes, call.method.service);
-        for (route, candidate) in routes.iter().zip(&mut unjudged).filter(|_| routes.len() > 1) {
+        let near = call.replicas.near_routes().iter();
+        for (route, candidate) in near.zip(&mut unjudged).filter(|_| routes.len() > 1) {
             candidate.class = route.class(now, call.service_and_priority());
             if route.prefetch_load(now, service) {
                 loaded.push((&**route, service, &mut candidate.weight));

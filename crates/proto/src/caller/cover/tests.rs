@@ -4,7 +4,7 @@ use rand::seq::index::sample;
 
 use super::*;
 use crate::wire::Report;
-use crate::{Downlink, MethodId, Origin, Replicas, Route, Settings};
+use crate::{Downlink, MethodId, Origin, Replicas, Settings};
 
 const NOW: Time = Time::from_nanos(1_000_000_000);
 const GET: MethodId = MethodId::new("cache", "get");
