@@ -123,10 +123,14 @@ impl NewCacheFlags {
         self.entry_or(name, servers, holders * ShardMap::SHARDS_A_SERVER)
     }
 
-    /// A command that is run again gets the same shards, though servers have come or gone.
+    /// A command that is run again gets the same shards, though servers have come or gone, and
+    /// the copies that the cache has been given since.
     pub(crate) fn entry_in(&self, name: &str, map: &ShardMap) -> CacheEntry {
         match map.cache(name) {
-            Ok(known) => self.entry_or(name, &map.servers, known.shards.len()),
+            Ok(known) => {
+                let cache = self.entry_or(name, &map.servers, known.shards.len());
+                CacheEntry { copies: self.copies.map_or(known.copies, |_| cache.copies), ..cache }
+            }
             Err(_) => self.entry(name, &map.servers),
         }
     }

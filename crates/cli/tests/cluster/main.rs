@@ -28,6 +28,7 @@ mod noreply;
 mod outage;
 mod pipelines;
 mod production;
+mod read_copies;
 mod readiness;
 mod refusals;
 mod restart;

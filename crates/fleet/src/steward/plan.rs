@@ -100,7 +100,18 @@ pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
     silent.count() > (holders.count() / BRAKE_RATIO).max(1)
 }
 
+/// The ids of the servers that may have read copies, and have no replica. No leader can witness
+/// their silence, and none need, since a mistake only has some copies filled again.
+fn servers_with_only_copies(map: &ShardMap) -> Vec<u32> {
+    let has_copies = map.caches.iter().any(oncue_cache::CacheEntry::has_read_copies);
+    let all = map.servers.iter().zip(map.replica_counts());
+    all.filter(|(it, count)| has_copies && it.takes_replicas() && *count == 0)
+        .map(|it| it.0.id())
+        .collect()
+}
+
 fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
+    let has_only_copies = servers_with_only_copies(map);
     let (is_braked, leaders) = (is_braked(map, survey), survey.leaders());
     let patience = map.repair_after_seconds.map(|seconds| Duration::from_secs(seconds.into()));
     let are_too_old = Vec::from_iter(map.servers.iter().map(|it| survey.is_too_old(&it.name, map)));
@@ -120,7 +131,7 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
         } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)
             && server.state.takes_shards()
             && !is_braked
-            && (survey.hears(name) || is_missed())
+            && (survey.hears(name) || is_missed() || has_only_copies.contains(&id))
         {
             let what = if survey.hears(name) { "stays unready" } else { "is gone" };
             deeds.push(Deed::Alarming(format!("{name} {what}; its shards are copied again")));

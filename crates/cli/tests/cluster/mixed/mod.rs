@@ -1,7 +1,8 @@
 //! Every feature at once, on the shipped programs, with all that the clients saw checked.
 //!
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
-//! round a fault strikes while an operator's command runs. For more rounds, and other pairs:
+//! round a fault strikes while an operator's command runs. Where there are read copies, their
+//! number changes meanwhile too. For more rounds, and other pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture
@@ -27,6 +28,7 @@ use self::faults::{FAULTS, Machines};
 use self::load::Load;
 use self::operator::CHORES;
 use self::rivals::Rivals;
+use crate::read_copies::await_answers_of_copies;
 use crate::support::Cluster;
 
 #[test]
@@ -41,10 +43,26 @@ fn every_feature_keeps_its_promises_through_faults_with_the_map_in_etcd() {
     }
 }
 
+#[test]
+fn every_feature_keeps_its_promises_with_read_copies_and_the_map_in_a_file() {
+    mix(&["--servers", "6", "--copies", "6"]);
+}
+
+#[test]
+fn every_feature_keeps_its_promises_with_read_copies_and_the_map_in_etcd() {
+    if require(Need::Etcd) {
+        mix(&["--servers", "7", "--copies", "5", "--etcd"]);
+    }
+}
+
 fn mix(flags: &[&str]) {
+    let has_copies = flags.contains(&"--copies");
     let (mut random, folder) = (oncue_faults::random(), tempfile::tempdir().unwrap());
     let cluster = Cluster::start(folder.path(), &[flags, &["--shards", "4"]].concat());
     operator::add_caches(&cluster);
+    if has_copies {
+        operator::insist(&cluster, "cluster copies 5");
+    }
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
@@ -59,11 +77,18 @@ fn mix(flags: &[&str]) {
             std::thread::scope(|scope| {
                 let (operator, mut own) = (&operator, SmallRng::from_rng(&mut random));
                 scope.spawn(move || operator.carry_out(chore, &mut own));
+                if has_copies {
+                    let mut own = SmallRng::from_rng(&mut random);
+                    scope.spawn(move || operator.change_copies(&mut own));
+                }
                 std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
                 machines.inflict(fault, &mut random);
             })
         });
         load.await_progress(&mut machines);
+        if has_copies {
+            await_answers_of_copies(&cluster, 100, || machines.assert_running());
+        }
     }
     load.assert_no_error_passes_for_a_miss();
     load.check();

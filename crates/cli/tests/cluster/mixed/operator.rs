@@ -2,9 +2,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use oncue_faults::now_ns;
 use oncue_testing::wait_until;
+use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
@@ -70,6 +72,14 @@ impl Operator<'_> {
                 let class = ["", " --volatile"].choose(random).unwrap();
                 insist(cluster, &format!("cache add c{} --shards 1{class}", now_ns()));
             }
+        }
+    }
+
+    /// It may take all read copies away for a moment, and ends with some.
+    pub(super) fn change_copies(&self, random: &mut SmallRng) {
+        for fewest in [3, 4] {
+            std::thread::sleep(Duration::from_millis(random.random_range(0..2000)));
+            insist(self.cluster, &format!("cluster copies {}", random.random_range(fewest..=7)));
         }
     }
 
