@@ -16,7 +16,7 @@ use super::holding::Holding;
 use super::inbox::Order;
 use super::map_saver::{MapSaver, Unsaved};
 use super::shared::Shared;
-use super::{slot, workers};
+use super::{copies, slot, workers};
 use crate::unique::unique;
 use crate::wire::Methods;
 use crate::{CacheEntry, Error, ShardMap};
@@ -186,6 +186,7 @@ impl Keeper {
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
         shared.end_doubt();
+        copies::follow_map(&shared);
         Ok(())
     }
 

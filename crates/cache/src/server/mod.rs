@@ -241,6 +241,7 @@ impl Server {
 
     fn start_copies(&mut self, client: Client, retired: SyncSender<Retired>) -> Result<(), Error> {
         let shared = Arc::clone(&self.shared);
+        copies::follow_map(&shared);
         let reclaimer = Reclaimer::new(Arc::clone(&shared), retired);
         self.spawn("store-copies", move || copies::thread::run(&shared, &client, reclaimer))
     }

@@ -6,13 +6,15 @@ use std::time::Duration;
 use super::Feed;
 use super::messages::{Origin, Part, WantPart};
 use crate::history::Hashes;
-use crate::state::{Chunks, State};
+use crate::state::{CHUNK_BYTES, Chunks, State};
 use crate::{Epoch, Malformed, Snapshot, Table, Time, decode, encode};
 
 /// Each keeps alive the values that are replaced while it lasts.
 const FILLS_MAX: usize = 4;
 /// A part takes a core for about as long as a large read does.
 const CHUNKS_A_PART: usize = 2;
+/// The usual size of one.
+pub(super) const PART_BYTES: u64 = (CHUNKS_A_PART * CHUNK_BYTES) as u64;
 /// A fill is given up if its next part is not asked for in this time.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// The same once its last part has gone, which is only kept to be sent again.

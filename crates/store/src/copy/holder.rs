@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use super::Ask;
 use super::filling::Filling;
+use super::fills::PART_BYTES;
 use super::messages::Pulled;
 use super::read_copy::{CopyStatus, ReadCopy};
-use super::sources::{Source, Yield, prefer_few};
+use super::sources::{Source, Yield, interval_among, prefer_few};
 use crate::compactor::Compactor;
 use crate::wire::Known;
 use crate::{Table, Time, View, decode, encode};
 
 /// Each has one call under way, so a few are needed to keep the pace.
-const FILLS_MAX: usize = 4;
+const FILLS_MAX: usize = 8;
 /// Fills may make up for this much time in which they were behind their pace.
 const FILL_BURST: Duration = Duration::from_millis(1);
 /// A fill begins only if it leaves this part of the memory, or it would soon be thrown away.
@@ -83,6 +84,7 @@ pub struct Holder {
     copies: BTreeMap<u64, ReadCopy>,
     /// By server id.
     sources: BTreeMap<u32, Source>,
+    pull_interval: Duration,
     /// By token.
     calls: BTreeMap<u64, Call>,
     last_token: u64,
@@ -103,6 +105,7 @@ impl Holder {
             fill_bytes_per_s: fill_bytes_per_s.max(1),
             copies,
             sources,
+            pull_interval: interval_among(0),
             calls,
             last_token: 0,
             memory_limit_bytes: u64::MAX,
@@ -115,6 +118,8 @@ impl Holder {
     /// Holds these copies and no others. One that it has already keeps its keys.
     pub fn hold(&mut self, mut all: Vec<Wanted>, host: &mut impl Host, now: Time) {
         prefer_few(all.iter_mut().map(|wanted| &mut wanted.voters).collect(), self.salt);
+        let preferred = BTreeSet::from_iter(all.iter().filter_map(|it| it.voters.first()));
+        self.pull_interval = interval_among(preferred.len());
         let voters = BTreeSet::from_iter(all.iter().flat_map(|it| &it.voters).copied());
         self.sources.retain(|server, _| voters.contains(server));
         voters.into_iter().for_each(|server| _ = self.sources.entry(server).or_default());
@@ -160,12 +165,13 @@ impl Holder {
                             outcome.max(copy.hear((source, after, asked_at), pulled, host, now));
                     }
                 }
-                self.sources.entry(source).and_modify(|source| source.note_end(outcome, now));
+                self.sources
+                    .entry(source)
+                    .and_modify(|source| source.note_end(outcome, self.pull_interval, now));
             }
             Some(Call::Fill { shard_id, fill_id }) => {
                 let bytes = answer.map_or(0, <[u8]>::len) as u64;
-                let cost = Duration::from_nanos(bytes * 1_000_000_000 / self.fill_bytes_per_s);
-                self.fills_paid_at = self.fills_paid_at.max(now.saturating_sub(FILL_BURST)) + cost;
+                self.pay_for(bytes.saturating_sub(PART_BYTES), now);
                 self.counts.filled_bytes += bytes;
                 if let Some(copy) = self.copies.get_mut(&shard_id)
                     && copy.filling().is_some_and(|filling| filling.id == fill_id)
@@ -246,24 +252,29 @@ impl Holder {
         }
     }
 
-    /// Returns when it next would.
+    fn pay_for(&mut self, bytes: u64, now: Time) {
+        let cost = Duration::from_nanos(bytes * 1_000_000_000 / self.fill_bytes_per_s);
+        self.fills_paid_at = self.fills_paid_at.max(now.saturating_sub(FILL_BURST)) + cost;
+    }
+
+    /// Each part is paid for as it is asked for, so that they do not reach the link together.
+    /// Returns when the next is due.
     fn ask_for_parts(&mut self, host: &mut impl Host, now: Time) -> Time {
-        let mut wake_at = Time::MAX;
-        for (&shard_id, copy) in &mut self.copies {
-            let Some(filling) = copy.filling() else { continue };
-            if filling.asks_at.max(self.fills_paid_at) <= now {
-                self.last_token += 1;
-                self.calls.insert(self.last_token, Call::Fill { shard_id, fill_id: filling.id });
-                host.call(
-                    filling.source,
-                    Ask::Fill,
-                    encode(&filling.ask(shard_id)),
-                    self.last_token,
-                );
+        loop {
+            let fills =
+                self.copies.iter_mut().filter_map(|(&id, copy)| Some((id, copy.filling()?)));
+            let Some((shard_id, filling)) = fills.min_by_key(|(_, it)| it.asks_at) else {
+                return Time::MAX;
+            };
+            let due_at = filling.asks_at.max(self.fills_paid_at);
+            if now < due_at {
+                return due_at;
             }
-            wake_at = wake_at.min(filling.asks_at.max(self.fills_paid_at));
+            self.last_token += 1;
+            self.calls.insert(self.last_token, Call::Fill { shard_id, fill_id: filling.id });
+            host.call(filling.source, Ask::Fill, encode(&filling.ask(shard_id)), self.last_token);
+            self.pay_for(PART_BYTES, now);
         }
-        wake_at
     }
 
     /// Sends one pull to each source that is due, for all the copies that it feeds. A silent one

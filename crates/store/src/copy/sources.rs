@@ -6,13 +6,19 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Time;
-use crate::replica::{BEAT, next_multiple};
+use crate::replica::next_multiple;
 
 /// Between two pulls from a server whose shards are being written to. A copy is half of this behind
 /// on average, and a read that finds it behind costs a second call.
 const INTERVAL_MIN: Duration = Duration::from_millis(2);
-/// As a server stays quiet, the interval grows to this part of that time, up to a beat.
+/// The interval is at least this for each server that a holder pulls from, which bounds what its
+/// pulls cost, however scattered its shards are.
+const TIME_A_PULL: Duration = Duration::from_micros(400);
+/// As a server stays quiet, the interval grows to this part of that time.
 const QUIET_RATIO: u32 = 8;
+/// It grows so many times at most, and stays short enough that a lease outlasts a lost pull.
+const GROWTH_MAX: u32 = 20;
+const INTERVAL_MAX: Duration = Duration::from_millis(100);
 
 /// Another server, which has voters of this holder's shards.
 #[derive(Default)]
@@ -54,18 +60,25 @@ impl Source {
     }
 
     /// Pulls fall on multiples of their interval, so that those to all servers share a wake-up.
-    pub(super) fn note_end(&mut self, outcome: Yield, now: Time) {
+    pub(super) fn note_end(&mut self, outcome: Yield, interval: Duration, now: Time) {
         let was_silent = std::mem::replace(&mut self.is_silent, outcome == Yield::Silence);
         if outcome >= Yield::Entries {
             self.news_at = now;
         }
-        let quiet = (now.saturating_sub(self.news_at) / QUIET_RATIO).clamp(INTERVAL_MIN, BEAT);
-        let steps = if was_silent { BEAT } else { quiet }.div_duration_f32(INTERVAL_MIN) as u32;
+        let quiet =
+            if was_silent { INTERVAL_MAX } else { now.saturating_sub(self.news_at) / QUIET_RATIO };
+        let steps =
+            (quiet.min(INTERVAL_MAX).div_duration_f32(interval) as u32).clamp(1, GROWTH_MAX);
         self.pull_at = match outcome {
             Yield::More => now,
-            _ => next_multiple(now, INTERVAL_MIN * steps),
+            _ => next_multiple(now, interval * steps),
         };
     }
+}
+
+/// Between two pulls from a busy server, for a holder that pulls from so many.
+pub(super) fn interval_among(sources: usize) -> Duration {
+    (TIME_A_PULL * sources as u32).clamp(INTERVAL_MIN, INTERVAL_MAX)
 }
 
 /// Puts first in each list of voters a server that is in many, so that a few pulls serve them all.

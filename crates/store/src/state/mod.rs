@@ -31,7 +31,7 @@ pub use replay::Unsure;
 use results::{Record, Results};
 pub use scan::{ScanCursor, ScanPart};
 use serde::{Deserialize, Serialize};
-pub(crate) use snapshot::Chunks;
+pub(crate) use snapshot::{CHUNK_BYTES, Chunks};
 pub use snapshot::{Snapshot, SnapshotReader};
 
 use crate::batch::EntryRef;

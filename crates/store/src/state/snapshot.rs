@@ -13,7 +13,7 @@ use crate::table::{Fingerprint, Header, Item, Items};
 use crate::{Epoch, Malformed, Table, decode_record, encode};
 
 /// A chunk ends with the piece that takes it past this.
-const CHUNK_BYTES: usize = 48 << 10;
+pub(crate) const CHUNK_BYTES: usize = 48 << 10;
 /// Roughly what a client's last result takes in memory.
 const RECORD_BYTES: u64 = 128;
 

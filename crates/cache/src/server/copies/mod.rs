@@ -2,6 +2,7 @@
 //! [`oncue_store::copy`] has their logic, and `thread` runs that.
 
 pub(super) mod handlers;
+mod share;
 mod stats;
 mod tally;
 pub(super) mod thread;
@@ -14,6 +15,7 @@ use oncue_store::View;
 use oncue_store::copy::may_answer;
 use oncue_store::wire::Get;
 use rustc_hash::FxHashMap;
+pub(super) use share::follow_map;
 pub use stats::{CopyStats, ReadCopyStatus};
 
 use self::tally::Tally;
@@ -21,6 +23,8 @@ use super::slot::Slot;
 use crate::{CacheEntry, ShardMap};
 
 pub(super) struct Copies {
+    /// One that the thread has yet to take.
+    share: ArcSwapOption<share::Share>,
     /// By shard id.
     shown: ArcSwap<FxHashMap<u64, Arc<Shown>>>,
     /// Some map of this process has had read copies, so a caller may look for one here.
@@ -50,8 +54,9 @@ fn has_any(map: &ShardMap) -> bool {
 impl Copies {
     pub(super) fn new(map: &ShardMap) -> Self {
         let has_any = has_any(map);
-        let (shown, stats, fed, answered, passed_on) = Default::default();
+        let (share, shown, stats, fed, answered, passed_on) = Default::default();
         Self {
+            share,
             shown,
             has_had_any: has_any.into(),
             is_warming: has_any.into(),
@@ -68,7 +73,7 @@ impl Copies {
         work(self.shown.load().get(&id).map(Arc::as_ref))
     }
 
-    /// Takes a later map, which the copies' thread follows in its own time.
+    /// Takes a later map, ahead of [`follow_map`].
     pub(super) fn note_map(&self, map: &ShardMap) {
         self.has_had_any.fetch_or(has_any(map), Ordering::Relaxed);
     }

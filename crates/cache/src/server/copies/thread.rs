@@ -8,20 +8,22 @@ use std::time::Duration;
 
 use oncue::{Buffer, Client, Outcome, PageClass, Shard, Sink};
 use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, Holder, Host, Wanted};
-use oncue_store::wire::Known;
 use oncue_store::{Table, Time, Usage, View};
 use rustc_hash::FxHashMap;
 
+use super::share::Share;
 use super::{CopyStats, ReadCopyStatus, Shown};
-use crate::ShardMap;
 use crate::server::reclaimer::Reclaimer;
 use crate::server::shared::Shared;
-use crate::server::workers::{self, Retired};
+use crate::server::workers::Retired;
 use crate::unique::unique;
 use crate::wire::{FILL, PULL};
 
 /// How often it looks at the map and at its voters' memory, and says how its copies are doing.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// The log's thread passes it, but it keeps a quarter of a contended CPU. With a tenth, busy copies
+/// fell so far behind that they were filled again, which costs far more.
+const NICENESS: i32 = 5;
 /// Fills take this part of the link, which leaves room for a peak's reads.
 const FILL_SHARE: f64 = 0.25;
 /// After a start, `/ready` waits for the first answers, and then for the fills up to this limit.
@@ -85,27 +87,7 @@ impl Host for Outlets {
     }
 }
 
-/// The copies that the map gives to this server, each with its slot's index.
-fn wanted_by(map: &ShardMap, shared: &Shared) -> Vec<(usize, Wanted)> {
-    let Ok(own) = map.server_index(&shared.name) else { return Vec::new() };
-    let mut all = Vec::new();
-    for cache in map.caches.iter().filter(|cache| cache.has_read_copies()) {
-        let layout = map.copy_layout(cache);
-        let shards = 0..cache.shards.len();
-        for shard in shards.filter(|&shard| layout.read_copies(shard).any(|holder| holder == own)) {
-            let (shard_id, latest) = (map.shard_id(cache, shard), map.latest(cache, shard));
-            let voters = cache.shards[shard].iter().map(|&it| map.servers[it].id()).collect();
-            let known = Known::new(latest.epoch, latest.roster.version);
-            all.extend(
-                shared.find(shard_id).map(|slot| (slot, Wanted { shard_id, voters, known })),
-            );
-        }
-    }
-    all
-}
-
-fn follow(map: &ShardMap, holder: &mut Holder, outlets: &mut Outlets) {
-    let wanted = wanted_by(map, &outlets.shared);
+fn follow(Share { map, copies: wanted }: &Share, holder: &mut Holder, outlets: &mut Outlets) {
     let shown = FxHashMap::from_iter(wanted.iter().map(|&(index, Wanted { shard_id, .. })| {
         let shown = outlets.shown.get(&shard_id).cloned().unwrap_or_else(|| {
             let (view, readable_until_ns) = Default::default();
@@ -118,7 +100,7 @@ fn follow(map: &ShardMap, holder: &mut Holder, outlets: &mut Outlets) {
         shown.slot.follow(map);
         (shard_id, shown)
     }));
-    holder.hold(wanted.into_iter().map(|(_, wanted)| wanted).collect(), outlets, crate::now());
+    holder.hold(wanted.iter().map(|(_, wanted)| wanted.clone()).collect(), outlets, crate::now());
     outlets.shared.copies.shown.store(Arc::new(shown.clone()));
     outlets.shown = shown;
     outlets.routes.retain(|&address, _| map.servers.iter().any(|it| it.address == address));
@@ -168,7 +150,8 @@ fn report(holder: &Holder, outlets: &Outlets, age: Duration) {
 }
 
 pub(in crate::server) fn run(shared: &Arc<Shared>, client: &Client, reclaimer: Reclaimer) {
-    workers::give_way();
+    // This only saves time, so a failure does not matter.
+    let _ = rustix::process::nice(NICENESS);
     let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
     let (sender, call_ends) = mpsc::channel();
     let mut outlets = Outlets {
@@ -181,13 +164,12 @@ pub(in crate::server) fn run(shared: &Arc<Shared>, client: &Client, reclaimer: R
         shown: FxHashMap::default(),
     };
     let mut holder = Holder::new(unique(), (client.link_gbit() * 1e9 / 8.0 * FILL_SHARE) as u64);
-    let (started_at, mut look_at, mut followed) = (crate::now(), Time::ZERO, None);
+    let (started_at, mut look_at) = (crate::now(), Time::ZERO);
     while !shared.is_stopping() {
         if crate::now() >= look_at {
             look_at = crate::now() + LOOK_INTERVAL;
-            let map = shared.map.load_full();
-            if followed.replace(Arc::clone(&map)).is_none_or(|last| !Arc::ptr_eq(&last, &map)) {
-                follow(&map, &mut holder, &mut outlets);
+            if let Some(share) = shared.copies.share.swap(None) {
+                follow(&share, &mut holder, &mut outlets);
             }
             holder.set_memory_limit(memory_left_bytes(shared));
             report(&holder, &outlets, crate::now() - started_at);
