@@ -2,14 +2,18 @@
 
 use std::time::{Duration, Instant};
 
-use oncue::Method;
-use oncue_cache::{Change, Class, CopyState, MoveEntry, ServerConfig, Value, Write};
+use futures_lite::future::block_on;
+use oncue::{Binding, Config, Cores, ErrorKind, Host, Method, Outcome, Secret};
+use oncue_cache::{
+    Change, Class, CopyState, MoveEntry, Server, ServerConfig, ServerEntry, ShardMap, Value, Write,
+};
+use oncue_operate::Policy;
 use oncue_store::Seen;
 use oncue_store::wire::{ELSEWHERE, FOUND, GetRequest, GetResponse, HOT, Known, MISSING};
 use oncue_testing::wait_until;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
-use crate::harness::{Cluster, insist, write};
+use crate::harness::{Cluster, PATIENCE, insist, write};
 
 /// The holders of the first cache's only shard that do not vote.
 const COPIES: [usize; 2] = [3, 4];
@@ -200,4 +204,54 @@ fn a_copy_of_a_volatile_shard_begins_again_with_it() {
     write(&cluster.session(), Write::set("other", "second"));
     await_value(&cluster, "other", b"second");
     await_said(&cluster, 3, "key", &Said::Missing);
+}
+
+#[test]
+fn only_a_caches_readers_can_read_its_copies_and_only_servers_can_be_fed() {
+    let policy = r#"
+        store."*".admin = ["store"]
+        store.test.read = ["reader"]
+        store.other.read = ["neighbour"]
+        store.store.read = ["reader", "neighbour"]
+    "#;
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    policy.parse::<Policy>().unwrap().issue(&Secret::generate(), folder.path()).unwrap();
+    let bind = |workload: &str| {
+        let secret = Secret::follow(folder.path().join(format!("{workload}.credential"))).unwrap();
+        let config = Config::new(([127, 0, 0, 1], 0).into());
+        Host::bind(Config { secret, cores: Cores::Floating(1), core_wait_max: PATIENCE, ..config })
+    };
+    let bindings = [(); 4].map(|()| bind("store").unwrap());
+    let entry = |number: usize| ServerEntry::new(format!("s{number}"), bindings[number].address());
+    let mut map = ShardMap::spread((0..4).map(entry).collect(), &["test", "other"], 1);
+    map.caches[0].copies = Some(4);
+    let folders = Vec::from_iter(map.servers.iter().map(|it| folder.path().join(&it.name)));
+    oncue_cache::import(&map, &folders, |_, _, table| table.insert(b"key", b"secret")).unwrap();
+    let start = |(number, binding): (usize, Binding)| {
+        let config = ServerConfig::new(map.clone(), &map.servers[number].name, &folders[number]);
+        let config = ServerConfig { memory_dir: folder.path().into(), ..config };
+        let server = Server::start(config, binding.client()).unwrap();
+        (server.services().into_iter().fold(binding, Binding::service).start().unwrap(), server)
+    };
+    let _nodes = Vec::from_iter(bindings.into_iter().enumerate().map(start));
+    let call = |workload, server: usize, (service, method), request: &[u8]| {
+        let host = bind(workload).unwrap().start().unwrap();
+        let client = host.client().with_timeout(PATIENCE);
+        let route = client.shard(&[map.servers[server].address]).unwrap();
+        match block_on(client.call(&route, Method::raw_read(service, method), request.into())) {
+            Outcome::Response(response) => response.map(|it| it.to_vec()).map_err(|it| it.kind),
+            _ => Ok(Vec::new()),
+        }
+    };
+
+    let shard_id = map.shard_id(&map.caches[0], 0).into();
+    let get = [GetRequest { shard_id, ..GetRequest::new_zeroed() }.as_bytes(), b"key"].concat();
+    wait_until("the copy serves", || {
+        call("reader", 3, ("test", "get"), &get).unwrap().ends_with(b"secret")
+    });
+    assert_eq!(call("neighbour", 3, ("other", "get"), &get), Err(ErrorKind::Denied));
+    for method in ["pull", "fill"] {
+        assert_eq!(call("reader", 0, ("store", method), &[0]), Err(ErrorKind::Denied));
+        assert_eq!(call("store", 0, ("store", method), &[0xff; 3]), Err(ErrorKind::Service));
+    }
 }

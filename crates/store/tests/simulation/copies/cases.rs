@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use oncue_store::{Time, Write, WriteRequest};
+use oncue_store::{Latest, Time, Write, WriteRequest};
 
 use super::Copies;
 use crate::network::Packet;
@@ -104,4 +104,36 @@ fn keys_that_are_read_only_at_a_copy_are_kept_by_a_shard_that_evicts() {
     let view = world.copies.readable_views(world.now).next().unwrap();
     let kept = (0..20u32).filter(|key| view.get(&key.to_le_bytes()).is_some());
     assert_eq!(Vec::from_iter(kept), Vec::from_iter(0..10));
+}
+
+/// The search never makes two logs in one epoch, since that takes two bad disks.
+#[test]
+fn a_copy_whose_voters_come_to_have_another_log_shows_no_mixture_and_is_filled_again() {
+    for (seed, is_other_longer) in (0..10).zip([true, false].into_iter().cycle()) {
+        let [mut world, mut twin] = [(); 2].map(|()| with_copies(World::new(seed, 3), seed));
+        twin.fork(seed);
+        for (world, is_longer) in [(&mut world, !is_other_longer), (&mut twin, is_other_longer)] {
+            world.run_ms(30);
+            world.clients.writing = is_longer;
+            world.run_ms(60);
+            (world.clients.writing, world.clients.reading) = (false, false);
+            world.run_ms(50);
+        }
+        (world.servers, world.rules) = (twin.servers, None);
+        world.network.lose_all_in_flight();
+        world.run_ms(3_000);
+        let seen = world.replica(0).view().unwrap().seen();
+        let views = world.copies.readable_views(world.now);
+        assert!(views.map(|view| view.seen()).eq([seen; 2]), "seed {seed}");
+        assert_eq!(fills(&world), 4, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_stops_as_soon_as_it_hears_that_its_voters_have_been_stopped() {
+    let mut world = with_copies(World::new(1, 3), 1);
+    let epoch = world.servers[0].epoch.next(1).unwrap();
+    (0..3).for_each(|rank| world.replica(rank).hear_of(Latest { epoch, ..Latest::default() }));
+    world.run_ms(90);
+    assert_eq!(world.copies.readable_views(world.now).count(), 0);
 }
