@@ -1,7 +1,7 @@
 //! A holder that keeps nothing, so that a rig can play many on one machine.
 
 use super::messages::{Pulled, Want};
-use super::sources::{Source, Yield};
+use super::sources::{Source, Yield, interval_among};
 use crate::{Time, decode, encode};
 
 /// Pulls one server's entries when and as a [`Holder`](super::Holder) does, and drops them.
@@ -40,6 +40,6 @@ impl Tap {
                 _ => {}
             }
         }
-        self.source.note_end(outcome, now);
+        self.source.note_end(outcome, interval_among(1), now);
     }
 }
