@@ -18,7 +18,7 @@ use super::ledger::Ledger;
 use crate::node::{NodeSpec, shard_map};
 use crate::plan::{Key, REPLICAS};
 
-/// How often copies pull while a shard is being written to.
+/// No copy pulls more often.
 const TICK_NS: u64 = 2_000_000;
 /// A session gathers the writes that it is given while one is under way, which a fleet's seldom do.
 const WRITERS: usize = 64;
@@ -42,13 +42,13 @@ pub(super) fn play(
     writer: Client,
     holders: impl Iterator<Item = Client>,
 ) -> Result<()> {
-    let map = shard_map(node);
+    let (map, sources) = (shard_map(node), node.size.shards - REPLICAS);
     let holder = |client: Client| {
         let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
         Ok(Arc::new(PlayedHolder {
             server: client.shard(&node.servers[..1])?,
             client: client.with_top_rank(),
-            tap: Tap::new(map.caches.iter().map(|cache| map.shard_id(cache, 0))).into(),
+            tap: Tap::new(map.caches.iter().map(|cache| map.shard_id(cache, 0)), sources).into(),
         }))
     };
     let writers = (0..WRITERS).map(|_| Caller::new(writer.clone(), reach, ledger));

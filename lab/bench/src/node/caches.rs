@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::Client;
-use oncue_cache::{CopyStats, Server, ServerConfig, ServerEntry, ShardMap, Table};
+use oncue_cache::{CopyState, CopyStats, Server, ServerConfig, ServerEntry, ShardMap, Table};
 
 use super::compute::Worker;
 use super::{NodeSpec, ServerSpec};
@@ -40,6 +40,12 @@ pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
         }
     }
     ShardMap { cluster, servers, ..map }
+}
+
+/// A server is ready without the copies whose voters it has not reached, but a run pays for all.
+pub(super) fn is_ready(server: &Server) -> bool {
+    let is_settled = |state| matches!(state, CopyState::Serving | CopyState::NoMemory);
+    server.is_ready() && server.copy_stats().copies.iter().all(|copy| is_settled(copy.state))
 }
 
 pub(super) fn copy_writes(server: &Server) -> CopyWrites {

@@ -69,7 +69,7 @@ pub fn main() -> Result<()> {
         stats: &|| node.stats(),
         handler_waits: &|| Ok([waits::recorded(), node.attached.handler_waits()?].iter().sum()),
         copy_writes: &|| node.store.iter().map(caches::copy_writes).sum(),
-        is_ready: &|| node.store.as_ref().is_none_or(Server::is_ready),
+        is_ready: &|| node.store.as_ref().is_none_or(caches::is_ready),
         generator: node.generator.as_deref(),
     };
     let last = reporter.report_until_finished(OUTCOME_LIMIT_NS)?;
