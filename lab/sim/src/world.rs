@@ -113,9 +113,6 @@ impl World {
 
     /// Builders draw these, as the product's do unless they are given one.
     pub(crate) fn builder_number(&self, host: usize) -> u64 {
-        if std::env::var("EVEN").is_ok() {
-            return host as u64;
-        }
         xxhash_rust::xxh3::xxh3_64_with_seed(&host.to_le_bytes(), self.plan.workload.seed)
     }
 

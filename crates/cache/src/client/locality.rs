@@ -75,9 +75,6 @@ impl ReadOrder {
                 (near_cells, servers) = (near_cells + 1, servers + sizes[cell]);
             }
         }
-        // A trial: with as many near cells as there are, a caller covers its pages on the whole ring.
-        let trial = std::env::var("ONCUE_TRIAL_NEAR").map(|it| it.parse().expect("a number"));
-        let near_cells = trial.map_or(near_cells, |it: usize| it.min(cells.len()));
         cells.truncate(near_cells);
         Self { cells, domain: domain.clone() }
     }
@@ -96,7 +93,7 @@ impl ReadOrder {
         let mut servers = SmallVec::from_iter(in_cells.chain(in_domain));
         let near = servers.len();
         for voter in voters {
-            servers.extend((!servers.contains(&voter) && servers.len() < 8).then_some(voter));
+            servers.extend((!servers.contains(&voter)).then_some(voter));
         }
         Readers { servers, near }
     }

@@ -54,9 +54,6 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     let (mut servers, candidates) = find_candidates(now, calls, random);
     let reach = servers.all.len();
     let calls_max = if calls.len() < reach { reach.ilog2() / 2 } else { 0 };
-    static TRIAL: std::sync::LazyLock<Option<u32>> =
-        std::sync::LazyLock::new(|| std::env::var("ONCUE_TRIAL_CALLS_MAX").ok()?.parse().ok());
-    let calls_max = TRIAL.unwrap_or(calls_max);
     let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
     let (mut rest, mut services) = (&candidates[..], Vec::new());
     let mut places = Vec::with_capacity(calls.len());
