@@ -64,6 +64,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
 - [flood-timeouts](flood-timeouts.md): where a flood's writes waited before they timed out, and what a gate does to a stall.
 - [one-cpu-idles-in-a-flood](one-cpu-idles-in-a-flood.md): why writes time out or are refused on servers that share two CPUs, and what did not mend it.
+- [read-copies](read-copies.md): feeding copies that do not vote, and how they know that they may answer.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
 - [memory](memory.md): why a server takes more than its quota, and what bounds that.
 - [beside-memcached](beside-memcached.md): volatile caches, the binary protocol, TLS and backups, timed.

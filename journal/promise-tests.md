@@ -167,6 +167,7 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
 **4. A read sees its client's saved writes and never goes backwards**
 - `a_hot_key_that_is_being_written_keeps_every_promise_on_reads`, `a_client_that_saw_lost_writes_is_refused_*`, `a_token_of_another_log_*`, `a_token_hides_no_position_*`, `a_write_is_held_against_every_token_*`, `restored_images_answer_no_position_of_the_span_*`‡, `a_sound_position_is_held_*`‡, `an_idle_gateway_keeps_reading_*`, `a_follower_behind_a_queue_*`‡, `a_leader_behind_a_queue_*`‡, `each_leader_is_parted_from_its_followers`†, `each_leader_is_cut_off`†,
   `servers_die_while_every_link_loses_repeats_and_reorders`†, `a_replica_that_wakes_cut_off_*`‡.
+- At read copies: `any_mix_*`, and the modules `copies::cases` of the store's simulation and `read_copies` of the cache's tests. No test has a copy's clock run at another rate.
 
 **5. `Busy` on a write means that it never runs.**
 - `noreply_writes_outlast_an_outage_*`, `patient_writes_run_once_and_in_order_*`, `leaders_die_under_a_flood`†, `disks_fill_up_one_by_one`†.

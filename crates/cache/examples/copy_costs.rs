@@ -11,6 +11,10 @@ use std::time::{Duration, Instant};
 use oncue::{Binding, Config, Cores, Host};
 use oncue_cache::{Cache, CopyState, Server, ServerConfig, ServerEntry, Session, ShardMap, Write};
 
+/// As in the `oncue` command.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const KEY_BYTES: usize = 26;
 const VALUE_BYTES: usize = 1_000;
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@
 //! and gives back [`Output`]s: messages to send, things to flush, and answers. Reads do not go
 //! through it: they use an immutable [`View`], which any thread may hold. A [`Writer`] is a
 //! client's half of the write protocol, and a [`Reading`] of a read. An [`Engine`] runs a group
-//! of one server's replicas.
+//! of one server's replicas, and a [`copy::Holder`] its read copies.
 //!
 //! `docs/store.md` states the promises and the restart rule.
 

@@ -21,8 +21,8 @@ use crate::wire::{FILL, PULL};
 
 /// How often it looks at the map and at its voters' memory, and says how its copies are doing.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
-/// The log's thread passes it, but it keeps a quarter of a contended CPU. With a tenth, busy copies
-/// fell so far behind that they were filled again, which costs far more.
+/// The log's thread passes it, but it keeps a quarter of a contended CPU. With less, busy copies
+/// fall so far behind that they are filled again, which costs far more; see journal/read-copies.md.
 const NICENESS: i32 = 5;
 /// Fills take this part of the link, which leaves room for a peak's reads.
 const FILL_SHARE: f64 = 0.25;
