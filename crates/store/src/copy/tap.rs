@@ -24,6 +24,11 @@ impl Tap {
         }
     }
 
+    /// Between two pulls from a busy server, for a holder that has so many `sources`.
+    pub fn interval(sources: usize) -> Duration {
+        interval_among(sources)
+    }
+
     /// The request of an [`Ask::Pull`](super::Ask), if one is due.
     pub fn pull(&mut self, now: Time) -> Option<Vec<u8>> {
         (self.source.pull_at() <= now).then(|| {

@@ -111,6 +111,10 @@ impl Reach {
         })
     }
 
+    pub(super) fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self }
+    }
+
     pub(super) fn caches(&self) -> impl Iterator<Item = Cache> {
         self.services.iter().filter_map(|route| match route {
             Route::Cache(cache) => Some(cache.clone()),

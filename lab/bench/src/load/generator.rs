@@ -111,7 +111,7 @@ impl Generator {
         let builders = callers(&clients, &reach, spawner.as_ref())?;
         if plan.size.shards > plan.size.servers && plan.workload.caches().next().is_some() {
             let holders = spec.holders.iter().map(|&ip| binding.client_from(ip));
-            neighbours::play(&ledger, (node, &reach), clients[0].clone(), holders)?;
+            neighbours::play(&ledger, node, clients[0].clone(), holders)?;
         }
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let generator =

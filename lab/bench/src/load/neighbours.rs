@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Buffer, Client, Outcome, Shard, Sink};
@@ -20,6 +21,8 @@ use crate::plan::{Key, REPLICAS};
 
 /// No copy pulls more often.
 const TICK_NS: u64 = 2_000_000;
+/// For the writes. Nobody waits for them, and one that is refused would spare the server.
+const TIMEOUT: Duration = Duration::from_millis(500);
 /// A session gathers the writes that it is given while one is under way, which a fleet's seldom do.
 const WRITERS: usize = 64;
 
@@ -38,7 +41,7 @@ struct PlayedHolder {
 /// Plays them on a thread of its own. `holders` has a client for each read copy of a shard.
 pub(super) fn play(
     ledger: &Arc<Ledger>,
-    (node, reach): (&NodeSpec, &Reach),
+    node: &NodeSpec,
     writer: Client,
     holders: impl Iterator<Item = Client>,
 ) -> Result<()> {
@@ -51,7 +54,8 @@ pub(super) fn play(
             tap: Tap::new(map.caches.iter().map(|cache| map.shard_id(cache, 0)), sources).into(),
         }))
     };
-    let writers = (0..WRITERS).map(|_| Caller::new(writer.clone(), reach, ledger));
+    let reach = Reach::new(&ledger.plan, node, Some(0))?.with_timeout(TIMEOUT);
+    let writers = (0..WRITERS).map(|_| Caller::new(writer.clone(), &reach, ledger));
     let neighbours = Neighbours {
         ledger: ledger.clone(),
         writers: writers.collect::<Result<_>>()?,
@@ -67,11 +71,12 @@ impl Neighbours {
     fn run(&self) {
         let (plan, clock) = (&self.ledger.plan, &self.ledger.clock);
         let (mut writes, mut far) = (plan.writes_elsewhere().peekable(), Vec::new());
+        let ticks_a_pull = (Tap::interval(self.holders.len()).as_nanos() as u64 / TICK_NS).max(1);
         clock.wait_for_start();
         for tick_ns in (0..plan.end_ns()).step_by(TICK_NS as usize) {
             while let Some((due_ns, key)) = writes.next_if(|&(due_ns, _)| due_ns < tick_ns) {
-                // The server sees its read copies' writes only as it pulls. So those can be made
-                // together, which spares the cores that their voters share with everything else.
+                // The server sees its read copies' writes only as it pulls. So those of one pull can
+                // be made together, which spares the cores that their voters share with all else.
                 if key.shard() >= REPLICAS {
                     far.push(key);
                 } else {
@@ -80,7 +85,10 @@ impl Neighbours {
                 }
             }
             clock.sleep_until(tick_ns);
-            far.drain(..).for_each(|key| self.write(key));
+            let is_due = |key: &mut Key| {
+                (tick_ns / TICK_NS + key.shard() as u64).is_multiple_of(ticks_a_pull)
+            };
+            far.extract_if(.., is_due).for_each(|key| self.write(key));
             self.holders.iter().for_each(PlayedHolder::pull);
         }
     }

@@ -51,6 +51,9 @@ pub fn main() -> Result<()> {
     if spec.server.as_ref().is_some_and(|server| server.plays_all) {
         return played::serve(&spec);
     }
+    if spec.server.as_ref().is_some_and(|server| server.is_far) {
+        oncue_rig::run_only_when_idle()?;
+    }
     let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;
     oncue_rig::stop_taking_huge_pages()?;

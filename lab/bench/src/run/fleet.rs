@@ -85,6 +85,7 @@ impl Fleet {
                 server: seat.holds_replicas.then_some(ServerSpec {
                     index,
                     is_measured: index < plan.size.servers,
+                    is_far: seat.is_far,
                     plays_all: seat.played_servers > 0,
                     only_service: None,
                 }),
