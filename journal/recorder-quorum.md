@@ -42,7 +42,7 @@ The rules were first argued, and then built while another model put them in `lab
 - **No record has been unsaved for 10 s.** That clock began again at each restart. The rule now asks for something that is on the disk, and is from this life of the process.
 - **An answer from a replica that is not ready is as good as a record.** It reported no entry. One that lacks only its warrant now does.
 - **Four servers are four that take shards.** An operator who adds a fourth because one of three has died would have stopped every shard. So a server counts only once it is filled, it stays `filling` while another is silent, and a recorder is refused then.
-- **A recorder without data is just a fourth server.** Repair gave up one of the other three after five minutes, although its shards had nowhere to go. That left three active servers, and a model that tested this on real processes then lost writes to an overruled pair. Such a recorder is now enough by itself.
+- **A recorder without data is just a fourth server.** Repair gave up one of the other three after five minutes, although its shards had nowhere to go. That left three active servers, and a model that tested this on real processes then lost writes to an overruled pair. Such a recorder is now enough by itself, and [a repair lowers no count](bugs/repair-takes-four-servers-down-to-three.md).
 - **An heir can take over as a recorder.** Beside a dead server it cannot catch up, so replacing a live server stopped 2 of 8 shards among four, and all 8 for a recorder without data. The command now refuses. To learn from the replaced server would be unsafe, since `trust` does not wait for that one.
 - **200 ms are enough for a recorder's call.** One that was 110 ms away gave no warrant for 30 shards, and nothing said so until a server died. These calls now have 750 ms, and a round of questions no longer waits for the last.
 

@@ -11,6 +11,8 @@ They also do so for a round trip after a partition ends. A pair that woke beside
 
 **Fix, from four servers.** In format 13 only the third replica and [the recorders](../recorder-quorum.md) give warrants, wherever the map lives. `trust` has every active server save the epoch, and then waits 4.2 s. [The model](../warrant-model.md) checks that with one bad disk and one restore of the map.
 
+[Repair once turned that rule off.](repair-takes-four-servers-down-to-three.md)
+
 ## What no rule can mend
 
 Each argument takes two histories in which s0 and s1 have the same disks, memories and clocks, and get the same messages at the same times. So they act alike in both, whatever their rule.
@@ -40,13 +42,9 @@ A rule exists for each of these, so they stay a known issue.
 |---|---|---|
 | there are three servers and etcd, and it is cut off without a pause | A warrant from etcd at all times. | One dead server and an outage of etcd stop the shard. |
 | it was replaced from copies of its disks, for up to 4 s, or for as long as a recorder with the old addresses reaches it | Fence a change of address as `trust` does. | A command and a wait where an edit is enough now. |
-| its own map has under four active servers or format 12, because it was cut off before that changed, or reads such a map later | Have the change wait for every replica, and never lower the need. | No cluster could grow, upgrade or shrink beside a dead server. |
+| its own map has under four servers or format 12, because it was cut off before that changed, or reads such a map later | Have the change wait for every replica, and never lower the need. | No cluster could grow, upgrade or shrink beside a dead server. |
 | its monotonic clock stood still while it was frozen, for the rest of its warrant | Ask a recorder for each read and write. | A round trip more for each. |
 | both the trusted replica and a recorder lose their disks, or `trust` ran on a restored map that lacks a server | A rebooted recorder gives no warrant until an operator says so. | An operator after each reboot. |
-
-**Repair can take four servers down to three.** A steward marks a dead server `gone` after five minutes, even if its replicas fit nowhere else. The map then has three active servers, so its pairs need no warrant. On real processes, such a pair was cut off and overruled, and acknowledged writes that were lost, although a recorder was up and had the epoch.
-A recorder that holds no data now keeps the rule on by itself. For four data servers no fix is built. To count a gone server while it holds replicas is the thing to try, but one that returns is `filling`, which must not count when it is new, and the model has neither case.
-`four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas` is expected to fail.
 
 **What an operator can do.** Run four servers, of which one may hold no data. Make sure that servers are off before you replace them from copies, or drain them as dead.
 

@@ -96,10 +96,12 @@ pub fn set_quota(map: &mut ShardMap, name: &str, mib: Option<NonZeroU32>) -> Res
 pub(crate) fn take_out(map: &mut ShardMap, index: usize) -> Option<ServerEntry> {
     let removed = map.remove_server(index)?;
     if let ServerState::ReplacedBy(heir) = &removed.state {
-        let is_heir = |it: &&mut ServerEntry| {
+        let is_heir = |it: &ServerEntry| {
             it.name == *heir && it.state == ServerState::Active && !it.recorder_only
         };
-        map.servers.iter_mut().filter(is_heir).for_each(|it| it.state = ServerState::Filling);
+        if let Some(heir) = map.servers.iter().position(is_heir) {
+            map.set_state(heir, ServerState::Filling);
+        }
     }
     Some(removed)
 }
@@ -126,13 +128,15 @@ fn put(map: &mut ShardMap, server: ServerEntry) -> Result<(), Error> {
     }
     let host = server.host.or(known.host.take().filter(|_| known.address == server.address));
     let (domain, relocations) = (server.domain.or(known.domain.take()), known.relocations);
-    *known = ServerEntry { domain, relocations, host, ..server };
+    let (state, stays_counted) = (known.state.clone(), known.stays_counted);
+    *known = ServerEntry { domain, relocations, host, state, stays_counted, ..server };
+    map.set_state(index, server.state);
     Ok(())
 }
 
 fn vacate(map: &mut ShardMap, name: &str, state: ServerState) -> Result<(), Error> {
     let index = map.server_index(name)?;
-    map.servers[index].state = state;
+    map.set_state(index, state);
     let takers = map.servers.iter().filter(|server| server.takes_replicas()).count();
     let mut held =
         map.caches.iter().flat_map(|cache| &cache.shards).filter(|it| it.contains(&index));

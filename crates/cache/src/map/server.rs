@@ -25,6 +25,10 @@ pub struct ServerEntry {
     /// the safety of a larger one, for a small machine. It needs format 13.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub recorder_only: bool,
+    /// It is gone, or is being filled again, and the cluster goes on
+    /// [counting](super::ShardMap::counts) it. Leave it as it is.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stays_counted: bool,
     /// How often its address or domain has changed in etcd, by which an old copy is told from an
     /// edit. Leave it as it is.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -74,6 +78,7 @@ impl ServerEntry {
             domain: None,
             state: ServerState::Active,
             recorder_only: false,
+            stays_counted: false,
             relocations: 0,
         }
     }

@@ -12,26 +12,48 @@ impl ShardMap {
     /// Whether a pair takes its warrants only from [a quorum](Self::warrantors) of recorders, and
     /// never from etcd.
     ///
-    /// A server that is being filled does not count. It may have been added because another has
-    /// died, and it could then not catch up, so every shard of the first three would stop.
-    ///
-    /// One that only records is outside every shard, so it is enough by itself. Otherwise a repair
-    /// would end its protection, by giving up one of three servers whose shards cannot move.
+    /// That takes four servers that [count](Self::counts). One that only records is outside every
+    /// shard, so it is enough by itself.
     pub fn has_recorder_quorum(&self) -> bool {
         let only_records = |it: &ServerEntry| it.recorder_only && it.state == ServerState::Active;
         self.has_format_13()
-            && (self.settled_servers() > REPLICAS_MAX || self.servers.iter().any(only_records))
+            && (self.counted().nth(REPLICAS_MAX).is_some() || self.servers.iter().any(only_records))
     }
 
     /// Whether one more active server would give it [that](Self::has_recorder_quorum).
     pub fn is_one_short_of_quorum(&self) -> bool {
         self.has_format_13()
-            && self.settled_servers() == REPLICAS_MAX
+            && self.counted().count() == REPLICAS_MAX
             && !self.has_recorder_quorum()
     }
 
-    fn settled_servers(&self) -> usize {
-        self.servers.iter().filter(|it| it.state == ServerState::Active).count()
+    /// Whether a server is part of the cluster's size, on which the rules for warrants depend. Only
+    /// an operator lowers that, by draining or removing one. A repair does not, since the server
+    /// that it gives up may only be cut off, and be trusted later.
+    ///
+    /// A new server counts once it is filled. It may have been added because another has died, and
+    /// it could then not catch up as a recorder, so every shard of the first three would stop.
+    pub fn counts(&self, index: usize) -> bool {
+        let server = &self.servers[index];
+        match server.state {
+            ServerState::Active => true,
+            ServerState::Filling => server.stays_counted,
+            ServerState::Gone => server.stays_counted || self.has_replicas(index),
+            ServerState::Draining | ServerState::ReplacedBy(_) => false,
+        }
+    }
+
+    /// The servers that [count](Self::counts).
+    pub fn counted(&self) -> impl Iterator<Item = &ServerEntry> {
+        (0..self.servers.len()).filter(|&it| self.counts(it)).map(|it| &self.servers[it])
+    }
+
+    /// Changes a server's state. To be given up or filled again leaves it [counted](Self::counts).
+    pub fn set_state(&mut self, index: usize, state: ServerState) {
+        let stays_counted = matches!(state, ServerState::Gone | ServerState::Filling)
+            && self.counts(index)
+            && self.has_recorder_quorum();
+        (self.servers[index].state, self.servers[index].stays_counted) = (state, stays_counted);
     }
 
     /// What its durable shards need. Before format 13, `trust` can tell the recorders only through
@@ -50,7 +72,7 @@ impl ShardMap {
     pub fn warrantors<'a>(&'a self) -> impl Fn(&Roster) -> (Vec<&'a ServerEntry>, usize) {
         let recorders = self.recorders().into_iter().map(|index| &self.servers[index]);
         let recorders = Vec::from_iter(recorders.filter(|it| it.state.takes_shards()));
-        let counted = if self.has_recorder_quorum() { self.settled_servers() } else { 0 };
+        let counted = if self.has_recorder_quorum() { self.counted().count() } else { 0 };
         move |roster| {
             let mut outside = recorders.clone();
             outside.retain(|server| roster.members.iter().all(|it| it.server != server.id()));
@@ -167,7 +189,6 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: a-pair-that-reaches-nobody-serves-on"]
     fn four_servers_need_their_recorders_while_one_that_is_gone_still_holds_replicas() {
         let mut map = racks(4, 1);
         map.servers[2].state = ServerState::Gone;

@@ -387,7 +387,7 @@ impl<'a> Placer<'a> {
                     && !(self.map.is_one_short_of_quorum()
                         && super::awaited_by_a_recorder(self.map, self.survey).is_some()) =>
                 {
-                    return self.map.servers[server].state = ServerState::Active;
+                    return self.map.set_state(server, ServerState::Active);
                 }
                 _ => return,
             }

@@ -101,9 +101,10 @@ pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
 fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
     let (is_braked, leaders) = (is_braked(map, survey), survey.leaders());
     let patience = map.repair_after_seconds.map(|seconds| Duration::from_secs(seconds.into()));
-    let are_too_old = Vec::from_iter(map.servers.iter().map(|it| survey.is_too_old(&it.name, map)));
-    for (server, is_too_old) in map.servers.iter_mut().zip(are_too_old) {
+    for index in 0..map.servers.len() {
+        let server = &map.servers[index];
         let (name, id) = (&server.name, server.id());
+        let is_too_old = survey.is_too_old(name, map);
         // The leaders of its shards hear it in their ordinary traffic, and all must agree.
         let is_missed = || {
             let lists_it = |leader: &&&oncue_cache::ReplicaStatus| {
@@ -114,7 +115,7 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
         };
         if server.state == ServerState::Gone && health::is_well(survey, name) && !is_too_old {
             deeds.push(Deed::Routine(format!("{name} is back")));
-            server.state = ServerState::Filling;
+            map.set_state(index, ServerState::Filling);
         } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)
             && server.state.takes_shards()
             && !is_braked
@@ -122,7 +123,7 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
         {
             let what = if survey.hears(name) { "stays unready" } else { "is gone" };
             deeds.push(Deed::Alarming(format!("{name} {what}; its shards are copied again")));
-            server.state = ServerState::Gone;
+            map.set_state(index, ServerState::Gone);
         }
     }
 }

@@ -35,21 +35,23 @@ pub(super) fn has_every_epoch(map: &ShardMap, survey: &Survey) -> bool {
         && shards.all(|own| own.iter().all(hears) || recorders.iter().any(|it| !own.contains(it)))
 }
 
-/// An active server that is silent. A new recorder could not catch up without it, so its shards
+/// A server that counts, and is silent. A new recorder could not catch up without it, so its shards
 /// would stop if they came to depend on that one.
 pub fn awaited_by_a_recorder<'a>(map: &'a ShardMap, survey: &Survey) -> Option<&'a ServerEntry> {
-    map.servers.iter().find(|it| it.state == ServerState::Active && !survey.hears(&it.name))
+    map.counted().find(|it| !survey.hears(&it.name))
 }
 
 /// For each durable shard that has too few recorders which answer, its servers, and the names of
-/// the recorders that do not.
+/// the recorders that do not. If it has none at all, they are those that repair has given up.
 fn exposed_shards<'a>(map: &'a ShardMap, survey: &Survey) -> Vec<(&'a [usize], Vec<&'a str>)> {
     let (warrantors, mut exposed) = (map.warrantors(), Vec::new());
+    let gone = Vec::from_iter(map.counted().filter(|it| it.state == ServerState::Gone));
     for cache in map.caches.iter().filter(|it| map.has_recorder_quorum() && !it.is_volatile()) {
         for (shard, servers) in cache.shards.iter().enumerate() {
             let (recorders, quorum) = warrantors(&map.roster(cache, shard));
             let names = recorders.iter().map(|it| it.name.as_str());
-            let (heard, silent): (Vec<_>, Vec<_>) = names.partition(|it| survey.hears(it));
+            let (heard, mut silent): (Vec<_>, Vec<_>) = names.partition(|it| survey.hears(it));
+            silent.extend(gone.iter().filter(|_| recorders.is_empty()).map(|it| it.name.as_str()));
             exposed.extend((heard.len() < quorum).then_some((&servers[..], silent)));
         }
     }

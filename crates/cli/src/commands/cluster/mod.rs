@@ -134,7 +134,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Drain { servers, change } => {
             let drain =
                 |map: &mut ShardMap| servers.iter().try_for_each(|it| edits::drain(map, it));
-            change.make(&servers, Goal::Drained, |source| source.edit(drain))?
+            change.make(&servers, Goal::Drained, |source| shrink(source, drain))?
         }
         Command::Replace { old, new, change } => {
             check_is_no_last_recorder(&change.map, &old, &new)?;
@@ -147,7 +147,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             let entry = before.servers.iter().find(|it| it.name == server);
             entry.into_iter().try_for_each(|it| check_vacated(&before, &survey, it))?;
             let was_there = entry.is_some();
-            source.edit(|map| edits::remove(map, &server))?;
+            shrink(&source, |map| edits::remove(map, &server))?;
             format!(
                 "{server} {}",
                 if was_there { "is out of the map" } else { "was not in the map" }
@@ -181,6 +181,22 @@ fn add(servers: &[ServerEntry], change: &Change) -> Result<String> {
     }
     let names = Vec::from_iter(servers.iter().map(|it| it.name.clone()));
     change.make(&names, Goal::Added, |source| source.edit(add_all))
+}
+
+/// Makes an edit that takes servers away, and says so if that leaves the weaker rules for three.
+fn shrink(
+    source: &MapSource,
+    edit: impl Fn(&mut ShardMap) -> Result<(), oncue_fleet::Error>,
+) -> Result<Arc<ShardMap>, oncue_fleet::Error> {
+    let had_quorum = source.latest().has_recorder_quorum();
+    let map = source.edit(edit)?;
+    if had_quorum && !map.has_recorder_quorum() {
+        oncue_log::say!(
+            "three servers are left, so `shard trust` may not stop two replicas that are cut off, \
+             and two old disks can go unnoticed; add a server, or a small `--recorder`"
+        );
+    }
+    Ok(map)
 }
 
 /// A server stops being a recorder at once, and its heir cannot catch up beside a dead server.

@@ -8,13 +8,14 @@ use std::path::Path;
 use std::time::Instant;
 
 use nix::sys::signal::Signal::SIGKILL;
-use oncue_cache::{ShardMap, WARRANT_WAIT};
+use oncue_cache::{ServerState, ShardMap, WARRANT_WAIT};
 use oncue_rig::DiskState::{Empty, Kept, Old};
 use oncue_rig::{Process, Scratch};
 use oncue_testing::{Need, require, wait_until};
 
 use super::recorded::{BEHIND, ONE_SHARD, cut_power, leave_a_pair_with_a_full_etcd};
 use super::{STANDSTILL, Story, read};
+use crate::backup::fill_mib;
 use crate::support::{Cluster, SmallDisk, oncue, printed};
 
 impl Story {
@@ -194,6 +195,42 @@ fn with_a_map_file_an_overruled_pair_has_stopped_when_trust_ends() {
     let _stand_in = story.overrule_pair();
     story.assert_pair_has_stopped();
     story.assert_all_are_read();
+}
+
+/// The recorder's disk is too small for the shard, so s2 still holds that when it is trusted.
+#[test]
+fn an_overruled_pair_stops_although_repair_has_given_up_its_third() {
+    if !require(Need::Shaping) {
+        return;
+    }
+    let mut story = Story::begin_with(&ONE_SHARD, "first");
+    fill_mib(&story.cluster, 10);
+    let folder = story.cluster.nodes.servers[3].data_dir.clone();
+    story.stop(3, SIGKILL);
+    let disk = SmallDisk(&folder);
+    disk.mount("size=112m,mode=700");
+    story.restart(3, Kept);
+    wait_until("it has heard the others", || folder.join("complete").exists());
+    printed(story.run("cluster repair --after-seconds 2"));
+    story.stop(2, SIGKILL);
+    let knows = |server| {
+        let map = ShardMap::load(&story.disk(server).path().join("last.toml"));
+        map.is_ok_and(|it| it.servers[2].state == ServerState::Gone)
+    };
+    wait_until("the pair knows that s2 is gone", || (0..2).all(knows));
+    story.copy_file();
+    let _stand_in = story.overrule_pair();
+    story.assert_pair_has_stopped();
+    story.assert_all_are_read();
+    story.stop(3, SIGKILL);
+}
+
+#[test]
+fn a_drain_that_leaves_three_servers_says_what_they_lack() {
+    let story = Story::begin_with(&ONE_SHARD, "first");
+    let output = story.run("cluster drain s3");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("three servers are left"));
+    assert!(printed(story.run("cluster status")).contains("warrants: not from recorders alone"));
 }
 
 /// The recorder's machine comes back as it was before the `trust`, with its file of that time.

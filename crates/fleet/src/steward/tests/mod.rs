@@ -1,6 +1,7 @@
 //! The plan, against a make-believe fleet whose shards do at once whatever they can.
 
 mod disks;
+mod quorum;
 mod scale;
 
 use std::collections::{BTreeMap, BTreeSet};

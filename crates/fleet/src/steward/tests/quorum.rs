@@ -1,0 +1,68 @@
+//! Only an operator takes a cluster from the rules for four servers to those for three.
+
+use oncue_cache::ServerState;
+
+use super::{Fleet, REPAIR_SECONDS, server};
+use crate::edits;
+use crate::steward::shards_without_recorders;
+
+impl Fleet {
+    #[track_caller]
+    fn run_with_quorum(&mut self, seconds: u32, has_quorum: bool) {
+        for _ in 0..seconds {
+            assert_eq!(self.map.has_recorder_quorum(), has_quorum, "{:?}", self.map.servers);
+            self.run(1);
+        }
+    }
+}
+
+#[test]
+fn four_servers_keep_their_recorders_through_a_repair_and_a_return() {
+    for do_replicas_fit in [false, true] {
+        let mut fleet = Fleet::new(4, 4);
+        // Each holds 12 of the 16 shards, and would need room for all.
+        fleet.shard_bytes = if do_replicas_fit { 1 } else { 80 };
+        fleet.down.insert("s2".into());
+        fleet.run_with_quorum(REPAIR_SECONDS + 60, true);
+        assert_eq!(*fleet.state("s2"), ServerState::Gone);
+        assert_eq!(fleet.held_by("s2") == 0, do_replicas_fit);
+        let advice = shards_without_recorders(&fleet.map, &fleet.survey()).unwrap();
+        assert!(advice.ends_with("start or drain s2"), "{advice}");
+        fleet.down.clear();
+        fleet.run_with_quorum(60, true);
+        assert!(fleet.map.servers.iter().all(|it| it.state == ServerState::Active));
+        assert!(fleet.held_by("s2") > 0 && !fleet.map.servers[2].stays_counted);
+    }
+}
+
+#[test]
+fn four_servers_keep_their_recorders_while_one_is_replaced_or_added_again() {
+    let mut fleet = Fleet::new(4, 4);
+    edits::replace(&mut fleet.map, "s1", &server(5, 4)).unwrap();
+    fleet.run_with_quorum(60, true);
+    assert!(fleet.map.server_index("s1").is_err());
+    edits::add(&mut fleet.map, &server(0, 4)).unwrap();
+    fleet.run_with_quorum(60, true);
+}
+
+#[test]
+fn a_drain_or_a_removal_ends_the_count_of_a_server_that_is_gone() {
+    for edit in [edits::drain, edits::remove] {
+        let mut fleet = Fleet::new(4, 4);
+        fleet.down.insert("s2".into());
+        fleet.run_with_quorum(REPAIR_SECONDS + 60, true);
+        edit(&mut fleet.map, "s2").unwrap();
+        fleet.run_with_quorum(10, false);
+    }
+}
+
+/// The new server could not catch up as a recorder, so their shards would stop.
+#[test]
+fn three_servers_of_which_one_is_gone_do_not_come_to_need_the_one_that_is_added() {
+    let mut fleet = Fleet::new(3, 3);
+    fleet.down.insert("s2".into());
+    fleet.run_with_quorum(REPAIR_SECONDS + 10, false);
+    edits::add(&mut fleet.map, &server(5, 3)).unwrap();
+    fleet.run_with_quorum(60, false);
+    assert_eq!((fleet.held_by("s2"), fleet.state("s5")), (0, &ServerState::Active));
+}
