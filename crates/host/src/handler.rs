@@ -7,7 +7,7 @@ use std::sync::Arc;
 use oncue_proto::{Answer, Buffer, FindDenial, Status, Time};
 use oncue_sched::ServiceSpec;
 
-use crate::{Access, Cancellation, Guest, Need, Principal, Secret};
+use crate::{Access, Cancellation, Guest, Need, Principal, Secret, Slots};
 
 const PANIC_TEXT_BYTES_MAX: usize = 4096;
 
@@ -51,6 +51,10 @@ pub struct Hosted {
     pub needs: Vec<Option<Need>>,
     /// What runs its requests, if it has no methods of its own.
     pub guest: Option<Arc<dyn Guest>>,
+    /// What runs the writes whose methods it has not declared.
+    pub fallback: Option<Handler>,
+    /// How many of its calls may be in progress, if it works away from the cores.
+    pub slots: Option<Slots>,
 }
 
 /// What a host can tell of access to `services` before it has queued a request. A policy may change

@@ -40,6 +40,7 @@ mod secret;
 mod service_stats;
 mod silence;
 mod sleep;
+mod slots;
 #[cfg(all(test, not(shuttle)))]
 mod stalls;
 mod stats;
@@ -68,4 +69,5 @@ pub use sealed_socket::{SealedSocket, Sealer};
 pub use secret::{Rotation, Secret};
 pub use service_stats::{MethodStats, ServiceStats, Times};
 pub use silence::Silence;
+pub use slots::Slots;
 pub use stats::Stats;

@@ -7,7 +7,7 @@ use std::thread::{JoinHandle, sleep};
 use std::time::Duration;
 
 use oncue_proto::{Downlink, Drain, Machine, MethodId, Server, Transmit};
-use oncue_sched::{Scheduler, ServiceSpec};
+use oncue_sched::{Scheduler, ServiceSpec, list_methods};
 use rand::TryRngCore;
 use socket2::Socket;
 
@@ -91,11 +91,17 @@ impl Runtime {
                 let owner = Arc::clone(&guest);
                 scheduler.take_buffers_from(service, Box::new(move |it| owner.buffer_for(it)));
                 scheduler.open(service, Box::new(move || guest.describe()));
+            } else if hosted.fallback.is_some() {
+                let declared = hosted.spec.methods.iter().map(|it| (it.name, it.is_write));
+                let methods = list_methods(declared.chain([("any method", true)]));
+                scheduler.open(service, Box::new(move || format!("{methods} [linked]")));
             }
+            hosted.slots.as_ref().inspect(|slots| scheduler.give_slots(service, slots.ledger()));
         }
         let scheduler = Arc::new(scheduler);
-        let has_handlers = services.iter().any(|hosted| !hosted.handlers.is_empty());
-        let reactor = has_handlers.then(Reactor::find_or_start).transpose()?;
+        let uses_tokio =
+            |it: &Hosted| !it.handlers.is_empty() || it.fallback.is_some() || it.slots.is_some();
+        let reactor = services.iter().any(uses_tokio).then(Reactor::find_or_start).transpose()?;
         let denials = crate::handler::find_denial(&config.secret, &services);
         let lanes = self.sockets.drain(..).enumerate().map(|(lane, socket)| {
             let (workers, link) = (Arc::clone(&scheduler), Arc::clone(link));

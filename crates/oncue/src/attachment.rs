@@ -47,7 +47,16 @@ impl Attachment {
     pub fn serve(&self, service: Service) -> Result<(), Error> {
         let (host, names) = (self.uplink.host_addresses(), [service.name()]);
         crate::part::note_attached(self.uplink.socket(), service.name(), &host);
-        self.uplink.serve(service.into_hosted(&self.client, host, &names)?)
+        let hosted = service.into_hosted(&self.client, host, &names)?;
+        if hosted.fallback.is_some() {
+            let advice = "link it into its host, or declare each of its methods";
+            return Err(Error::Invalid(format!("{} takes any write; {advice}", names[0])));
+        }
+        if hosted.slots.is_some() {
+            let name = names[0];
+            tracing::warn!("an attached service has only its host's slots; give that `--attach {name}:slots=N`");
+        }
+        self.uplink.serve(hosted)
     }
 
     /// Whether the host is sending it new requests.

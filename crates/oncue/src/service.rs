@@ -15,7 +15,7 @@ use oncue_sched::{MethodSpec, ServiceSpec};
 
 use crate::method::Codec;
 use crate::part::Addressee;
-use crate::{Client, Error, ErrorCode, Method, Time, Trace, Unanswered, trailer};
+use crate::{Client, Error, ErrorCode, Method, RawMethod, Slots, Time, Trace, Unanswered, trailer};
 
 /// Why a handler gives no value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,6 +146,8 @@ thread_local! {
     static CORE_CLIENT: OnceCell<Arc<Client>> = const { OnceCell::new() };
 }
 
+const ANY_WRITE: MethodSpec = MethodSpec { name: "*", is_write: true };
+
 type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
 
 /// Handlers that share a name, a queue and a share of a host's cores.
@@ -153,6 +155,8 @@ type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
 pub struct Service {
     spec: ServiceSpec,
     handlers: Vec<Unbound>,
+    fallback: Option<Unbound>,
+    slots: Option<Slots>,
     /// By the method's name, where that is not what its kind needs.
     required: HashMap<&'static str, Access>,
     checks_own_access: bool,
@@ -169,6 +173,8 @@ impl Service {
         Self {
             spec,
             handlers: Vec::new(),
+            fallback: None,
+            slots: None,
             required: HashMap::new(),
             checks_own_access: false,
             least_checked: HashMap::new(),
@@ -185,6 +191,17 @@ impl Service {
     pub fn guaranteed_cores(mut self, cores: f64) -> Self {
         self.spec.guaranteed_cores = cores;
         self
+    }
+
+    // None by default. Slots turn an overload of other threads from timeouts into `Busy`. They are
+    // off because only the service knows how many calls those threads can work on. Set them whenever
+    // handlers pass their work on. See journal/forwarding.md.
+    /// How many calls it can have in progress, if its handlers pass their work to other threads or
+    /// processes. Further calls then wait at their senders, go to another replica, or are `Busy`.
+    ///
+    /// Give a number, or [`Slots`] whose number you can change later.
+    pub fn slots(self, slots: impl Into<Slots>) -> Self {
+        Self { slots: Some(slots.into()), ..self }
     }
 
     /// Runs its handlers for every workload that may call this host. Each handler must then use
@@ -272,6 +289,21 @@ impl Service {
                 }
             }))
         })
+    }
+
+    /// The same, for every write whose method has no handler of its own. The host has only a hash
+    /// of that method's name, so the request must say what it is for.
+    #[doc(hidden)]
+    pub fn handle_any_write<Answering>(
+        self,
+        handler: impl Fn(Context, crate::Buffer) -> Answering + Send + Sync + 'static,
+    ) -> Self
+    where
+        Answering: Future<Output = Result<(crate::Buffer, Option<ErrorCode>), Failure>> + Send + 'static,
+    {
+        let any = RawMethod::raw_write(self.spec.name, ANY_WRITE.name);
+        let fallback = Self::new(self.spec.name).handle_with_code(any, handler).handlers.pop();
+        Self { fallback, ..self }
     }
 
     fn add<Request: 'static, Response: 'static>(
@@ -370,12 +402,13 @@ impl Service {
             })
         };
         let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
+        let fallback = self.fallback.map(|handler| bind((handler, &ANY_WRITE)));
         let need_to_queue = |method: &MethodSpec| {
             let least = self.least_checked.get(method.name).copied();
             need_of(method).map(Need::Service).or(least.map(Need::AnyGuarded))
         };
         let needs = self.spec.methods.iter().map(need_to_queue).collect();
-        Ok(Hosted { spec: self.spec, handlers, needs, guest: None })
+        Ok(Hosted { spec: self.spec, handlers, needs, guest: None, fallback, slots: self.slots })
     }
 }
 

@@ -14,6 +14,7 @@ use crate::directory::{Describe, Directory};
 use crate::ledger::{COMMITMENTS, Ledger};
 use crate::long_turns::LongTurns;
 use crate::shares::{fixed_pools, shares};
+use crate::slots::SlotLedger;
 use crate::tuning::MERGE_WINDOW;
 
 /// A prediction divides by the cores, so they never reach zero.
@@ -100,6 +101,7 @@ pub struct Scheduler {
     /// For each service, how many processes have taken it over.
     versions: Vec<Option<Arc<AtomicU64>>>,
     buffer_sources: Vec<Option<BufferSource>>,
+    pub(crate) slots: Vec<Option<Arc<SlotLedger>>>,
 }
 
 impl Scheduler {
@@ -143,6 +145,7 @@ impl Scheduler {
             costs,
             versions: vec![None; services.len()],
             buffer_sources: services.iter().map(|_| None).collect(),
+            slots: vec![None; services.len()],
         }
     }
 
@@ -242,6 +245,9 @@ impl Scheduler {
         if commitment == Commitment::Deferred {
             self.deferred[target.method].fetch_add(after.wrapping_sub(before), Relaxed);
         }
+        if let Some(slots) = &self.slots[target.service] {
+            slots.claim(commitment, after.wrapping_sub(before));
+        }
     }
 
     /// When a request would start, if those before it take `cost_ns` each.
@@ -280,30 +286,33 @@ impl Workers for Scheduler {
     }
 
     fn start_in(&self, target: Target, behind: Commitment) -> Duration {
-        self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
+        let wait = self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind);
+        self.or_slots(target, wait, |slots| slots.start_in(behind))
     }
 
     fn soonest_start_in(&self, target: Target) -> Duration {
         let backlog_ns = COMMITMENTS.iter().map(|&it| self.ledger.backlog_ns(target.service, it));
         let cost_ns = self.costs[target.method].mean_ns() as f32;
-        Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
+        let wait = Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64);
+        self.or_slots(target, wait, |slots| slots.start_in(Commitment::Deferred))
     }
 
     fn least_wait(&self, target: Target) -> Duration {
         let rounds = self.deferred[target.method].load(Relaxed) / self.pools.len() as u32;
-        Duration::from_nanos(self.costs[target.method].least_ns()) * rounds
+        let wait = Duration::from_nanos(self.costs[target.method].least_ns()) * rounds;
+        self.or_slots(target, wait, SlotLedger::least_wait)
     }
 
     fn cost(&self, target: Target) -> Duration {
-        Scheduler::cost(self, target)
+        self.or_slots(target, Scheduler::cost(self, target), |slots| slots.hold(target))
     }
 
     fn is_brief(&self, target: Target) -> bool {
-        self.cost(target) <= MERGE_WINDOW
+        self.cost(target) <= MERGE_WINDOW && self.slots[target.service].is_none()
     }
 
     fn is_plain(&self, target: Target) -> bool {
-        self.costs[target.method].is_plain()
+        self.costs[target.method].is_plain() && self.slots[target.service].is_none()
     }
 
     /// A fixed pool has cores of its own.
@@ -312,7 +321,8 @@ impl Workers for Scheduler {
     }
 
     fn interval(&self, target: Target) -> Duration {
-        self.cost(target).div_f32(self.cores[target.service].get())
+        let interval = self.cost(target).div_f32(self.cores[target.service].get());
+        self.or_slots(target, interval, SlotLedger::interval)
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
@@ -321,7 +331,7 @@ impl Workers for Scheduler {
             self.lending == Lending::Fixed || !self.long_turns.has_room(target.service);
         let is_full = is_confined && !self.start_in(target, Commitment::Deferred).is_zero();
         let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
-        (!self.is_stalling.load(Relaxed)).then_some(fullness)
+        (!self.is_stalling.load(Relaxed)).then(|| self.or_slots(target, fullness, SlotLedger::fullness))
     }
 
     fn version(&self, target: Target) -> u64 {

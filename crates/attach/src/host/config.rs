@@ -1,5 +1,6 @@
 //! Who may attach to a host, and as what.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -29,7 +30,7 @@ impl AttachConfig {
 
 /// A name under which a process may attach.
 ///
-/// As text it is `NAME[:user=USER]..[:cores=N]`, such as `rank:user=ranker:cores=2`.
+/// As text it is `NAME[:user=USER]..[:cores=N][:slots=N]`, such as `rank:user=ranker:cores=2`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Attachable {
     /// The service's name.
@@ -39,12 +40,15 @@ pub struct Attachable {
     /// The cores that it gets however busy its neighbours are. This is the host's to say, so what
     /// the service itself asks for is ignored.
     pub guaranteed_cores: f64,
+    /// How many calls it can have in progress, if it passes them to other threads. This too is the
+    /// host's to say.
+    pub slots: Option<NonZero<u32>>,
 }
 
 impl Attachable {
     /// For the host's own user, with no guarantee.
     pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), users: Vec::new(), guaranteed_cores: 0.0 }
+        Self { name: name.into(), users: Vec::new(), guaranteed_cores: 0.0, slots: None }
     }
 
     pub(super) fn user_ids(&self) -> Result<Vec<u32>, Error> {
@@ -66,7 +70,7 @@ impl FromStr for Attachable {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let mistake = || Error::Invalid("write NAME, or such as rank:user=ranker:cores=2".into());
+        let mistake = || Error::Invalid("write NAME, or such as rank:user=ranker:cores=2:slots=8".into());
         let mut parts = text.split(':');
         let mut service = Self::new(parts.next().filter(|it| !it.is_empty()).ok_or_else(mistake)?);
         for part in parts {
@@ -75,6 +79,7 @@ impl FromStr for Attachable {
                 Some(("cores", cores)) => {
                     service.guaranteed_cores = cores.parse().map_err(|_| mistake())?;
                 }
+                Some(("slots", slots)) => service.slots = Some(slots.parse().map_err(|_| mistake())?),
                 _ => return Err(mistake()),
             }
         }

@@ -1,5 +1,6 @@
 //! A name that processes attach under, as the host's cores see it.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +21,7 @@ use crate::messages::{Content, Incoming, ToService, append};
 pub(super) struct Lodging {
     pub(super) name: &'static str,
     pub(super) guaranteed_cores: f64,
+    pub(super) slots: Option<NonZero<u32>>,
     pub(super) users: Vec<u32>,
     pub(super) house: Arc<House>,
     /// Of all the processes that have had the name.
@@ -45,6 +47,7 @@ impl Lodging {
         Ok(Arc::new(Self {
             name: service.name.clone().leak(),
             guaranteed_cores: service.guaranteed_cores,
+            slots: service.slots,
             users: service.user_ids()?,
             house: Arc::clone(house),
             calls_turned_away: Arc::default(),

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::socket::{Shutdown, shutdown};
-use oncue_host::{Cores, Dialer, Error, Hosted};
+use oncue_host::{Cores, Dialer, Error, Hosted, Slots};
 use oncue_proto::Replicas;
 use oncue_sched::ServiceSpec;
 
@@ -122,6 +122,8 @@ impl Door {
                 handlers: Vec::new(),
                 needs: Vec::new(),
                 guest: Some(Arc::clone(lodging) as _),
+                fallback: None,
+                slots: lodging.slots.map(|count| Slots::new(count.get())),
             }
         })
     }

@@ -12,7 +12,8 @@ pub(crate) struct AttachFlags {
     // neighbours. It is off because a call then costs its core 12 to 19 µs more, and the host has
     // to be told who may attach. Turn it on for services that are deployed apart, or trusted less.
     // See journal/isolation.md.
-    /// A service that may attach: NAME[:user=USER]..[:cores=N]. With no user, only the host's may.
+    /// A service that may attach: NAME[:user=USER]..[:cores=N][:slots=N]. With no user, only the
+    /// host's may.
     #[arg(long, value_name = "SERVICE", requires = "attach_socket")]
     attach: Vec<Attachable>,
     /// The Unix socket at which services attach.

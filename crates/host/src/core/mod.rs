@@ -11,6 +11,7 @@ mod overdue;
 mod port;
 mod review;
 mod shared;
+mod slotted;
 mod spawned;
 mod task;
 mod work;

@@ -21,7 +21,7 @@ use crate::service_stats::CoreWaits;
 use crate::sleep::Sources;
 use crate::stats::CoreFigures;
 use crate::{
-    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Reactor, ServiceStats, Stats,
+    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Reactor, ServiceStats, Slots, Stats,
 };
 
 pub(crate) struct Shared {
@@ -37,8 +37,10 @@ pub(crate) struct Shared {
     pub(super) cancellations: Cancellations,
     /// One for each method, numbered as the scheduler numbers them.
     pub(super) handlers: Box<[Handler]>,
-    /// One for each service.
+    /// These three have one for each service.
     pub(super) guests: Box<[Option<Arc<dyn Guest>>]>,
+    pub(super) fallbacks: Box<[Option<Handler>]>,
+    pub(super) slots: Box<[Option<Slots>]>,
     pub(super) pollers: Box<[Arc<dyn Poller>]>,
     pub(crate) reactor: Option<Reactor>,
     pub(super) review: Review,
@@ -59,7 +61,7 @@ impl Shared {
         dialer: Arc<Dialer>,
         lanes: Box<[Lane]>,
         scheduler: Arc<Scheduler>,
-        services: Vec<Hosted>,
+        mut services: Vec<Hosted>,
         pollers: Vec<Arc<dyn Poller>>,
         reactor: Option<Reactor>,
     ) -> Self {
@@ -74,6 +76,8 @@ impl Shared {
             tasks: services.iter().map(|_| CachePadded::default()).collect(),
             cancellations: Cancellations::new(lanes.len()),
             guests: services.iter().map(|hosted| hosted.guest.clone()).collect(),
+            fallbacks: services.iter_mut().map(|hosted| hosted.fallback.take()).collect(),
+            slots: services.iter().map(|hosted| hosted.slots.clone()).collect(),
             handlers: services.into_iter().flat_map(|hosted| hosted.handlers).collect(),
             pollers: pollers.into(),
             review: Review::new(&scheduler),

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use async_task::Runnable;
-use oncue_proto::{Answer, Commitment, RequestHandle, Target, Time, Workers};
+use oncue_proto::{Answer, RequestHandle, Target, Time};
 use oncue_sched::Course;
 
 use super::Shared;
@@ -162,7 +162,7 @@ fn with_course<T>(
 /// A woken task queues behind its service's other work, and counts toward its predicted start.
 fn resume(shared: &Weak<Shared>, lane: usize, target: Target, task: Runnable) {
     let Some(shared) = shared.upgrade() else { return };
-    let claim = shared.scheduler.claim(lane, target, Commitment::Committed);
+    let claim = shared.scheduler.claim_turn(lane, target);
     let mut work = Work::Resume { task, claim };
     while let Some(back) = shared.enqueue(crate::now(), lane, work) {
         // Every queue's lock is taken. This work may not be lost, so for once we wait.

@@ -21,8 +21,24 @@ impl Shared {
         self.lanes[lane].server.insist(crate::dialer::thread_stripe(), end);
     }
 
+    /// Gives a request its first turn, on `core`. A guest also says when its handler began.
+    #[inline]
+    pub(super) fn start(&self, core: usize, target: Target, order: Order) -> (Started, Option<Time>) {
+        match &self.guests[target.service] {
+            Some(guest) => guest.start(core, order),
+            None => (self.call_handler(target, order.request), None),
+        }
+    }
+
     pub(super) fn call_handler(&self, target: Target, request: Request) -> Started {
-        catch_unwind(AssertUnwindSafe(|| self.handlers[target.method](request)))
+        // Only its caller says that an undeclared method may run twice.
+        let fallback = || self.fallbacks[target.service].as_ref().filter(|_| target.is_write);
+        let Some(handler) = self.handlers.get(target.method).or_else(fallback) else {
+            let text = "the caller takes the method for a read, and its host knows of no such \
+                        read; make them agree";
+            return Started::Done(Answer::Response(Status::UnknownMethod, text.as_bytes().to_vec().into()));
+        };
+        catch_unwind(AssertUnwindSafe(|| handler(request)))
             .unwrap_or_else(|panic| Started::Done(panicked(&*panic)))
     }
 }
@@ -142,22 +158,19 @@ impl Core<'_> {
             ..
         } = ready;
         let (shared, now) = (self.shared, self.meter.now());
-        let (Target { service, is_write, .. }, mut waited) = (target, now - arrived_at);
+        let (Target { service, is_write, .. }, waited) = (target, now - arrived_at);
         let cancellation = shared.cancellations.of(lane, handle);
         let caller = self.cipher.principal(ready.caller, service);
         let request =
             Request { payload, is_traced, arrived_at, deadline, priority, cancellation, caller };
-        let started = if let Some(guest) = &shared.guests[service] {
-            let (started, at) =
-                guest.start(self.index, Order { method, is_write, start_by, request });
-            waited = at.map_or(waited, |at| at - arrived_at);
-            if !is_write && matches!(started, Started::Later(_)) {
-                self.network.ends.push(JobEnd::Waits(handle));
-            }
-            started
-        } else {
-            shared.call_handler(target, request)
+        let order = Order { method, is_write, start_by, request };
+        let (started, at) = match &shared.slots[service] {
+            Some(slots) => shared.start_in_slot(slots, self.index, target, order),
+            None => shared.start(self.index, target, order),
         };
+        if !is_write && matches!(started, Started::Later(_)) && shared.guests[service].is_some() {
+            self.network.ends.push(JobEnd::Waits(handle));
+        }
         let run = match started {
             Started::Done(answer) => (Some(Finished { handle, answer }), Course::default()),
             Started::Later(future) if shared.scheduler.ends_in_one_turn(target) => {
@@ -173,7 +186,7 @@ impl Core<'_> {
             )),
         };
         self.note_run(target, run);
-        self.count_start(service, waited);
+        self.count_start(service, at.map_or(waited, |at| at - arrived_at));
     }
 
     fn note_run(&mut self, target: Target, (finished, course): (Option<Finished>, Course)) {
