@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::{Started, now};
+use crate::{Cancellation, Started, now};
 
 /// How many calls a service can have in progress. Clones are the same slots.
 #[derive(Clone)]
@@ -112,22 +112,32 @@ pub(crate) struct Slot {
 
 impl Slot {
     /// Keeps it until a handler that has just been called has its answer.
-    pub(crate) fn hold_through(mut self, started: Started) -> Started {
-        match started {
-            Started::Done(answer) => Started::Done(self.end(answer)),
-            Started::Later(answering) => {
-                self.is_abandoned = true;
-                Started::Later(Box::pin(async move { self.end(answering.await) }))
+    pub(crate) fn hold_through(
+        mut self,
+        started: Started,
+        (cancellation, deadline): (Cancellation, Time),
+    ) -> Started {
+        let answering = match started {
+            Started::Later(answering) => answering,
+            Started::Done(ref answer) => {
+                self.end(answer, false);
+                return started;
             }
-        }
+        };
+        self.is_abandoned = true;
+        Started::Later(Box::pin(async move {
+            let answer = answering.await;
+            // An attached service declines the reads that it drops.
+            self.end(&answer, cancellation.is_set() || now() > deadline);
+            answer
+        }))
     }
 
-    fn end(&mut self, answer: Answer) -> Answer {
-        self.is_abandoned = false;
+    fn end(&mut self, answer: &Answer, is_given_up: bool) {
+        self.is_abandoned = is_given_up && matches!(answer, Answer::Declined);
         if let Answer::Response(..) | Answer::Failed(..) = answer {
             self.slots.0.ledger.learn(self.target, now() - self.taken_at);
         }
-        answer
     }
 }
 

@@ -54,7 +54,9 @@ impl Attachment {
         }
         if hosted.slots.is_some() {
             let name = names[0];
-            tracing::warn!("an attached service has only its host's slots; give that `--attach {name}:slots=N`");
+            tracing::warn!(
+                "an attached service has only its host's slots; give that `--attach {name}:slots=N`"
+            );
         }
         self.uplink.serve(hosted)
     }

@@ -49,8 +49,8 @@ pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
     Access, CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, Executor, MethodStats,
-    Outcome, Poller, Rotation, STORE_SERVICE, Secret, ServiceStats, Silence, Sink, Slots, Stats, Task,
-    Times, Unanswered, machine_generation, now,
+    Outcome, Poller, Rotation, STORE_SERVICE, Secret, ServiceStats, Silence, Sink, Slots, Stats,
+    Task, Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,

@@ -299,7 +299,8 @@ impl Service {
         handler: impl Fn(Context, crate::Buffer) -> Answering + Send + Sync + 'static,
     ) -> Self
     where
-        Answering: Future<Output = Result<(crate::Buffer, Option<ErrorCode>), Failure>> + Send + 'static,
+        Answering:
+            Future<Output = Result<(crate::Buffer, Option<ErrorCode>), Failure>> + Send + 'static,
     {
         let any = RawMethod::raw_write(self.spec.name, ANY_WRITE.name);
         let fallback = Self::new(self.spec.name).handle_with_code(any, handler).handlers.pop();

@@ -293,7 +293,9 @@ impl Workers for Scheduler {
     fn soonest_start_in(&self, target: Target) -> Duration {
         let backlog_ns = COMMITMENTS.iter().map(|&it| self.ledger.backlog_ns(target.service, it));
         let cost_ns = self.costs[target.method].mean_ns() as f32;
-        let wait = Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64);
+        let wait = Duration::from_nanos(
+            start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64,
+        );
         self.or_slots(target, wait, |slots| slots.start_in(Commitment::Deferred))
     }
 
@@ -331,7 +333,8 @@ impl Workers for Scheduler {
             self.lending == Lending::Fixed || !self.long_turns.has_room(target.service);
         let is_full = is_confined && !self.start_in(target, Commitment::Deferred).is_zero();
         let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
-        (!self.is_stalling.load(Relaxed)).then(|| self.or_slots(target, fullness, SlotLedger::fullness))
+        (!self.is_stalling.load(Relaxed))
+            .then(|| self.or_slots(target, fullness, SlotLedger::fullness))
     }
 
     fn version(&self, target: Target) -> u64 {

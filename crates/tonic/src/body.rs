@@ -89,6 +89,11 @@ impl WholeBody {
         Ok(whole)
     }
 
+    /// Whether its data is exactly one message.
+    pub fn is_one_message(&self) -> bool {
+        first_message_bytes(&self.data) == Some(self.data.len())
+    }
+
     /// tonic gives a message in one piece, which is then not copied.
     fn append(&mut self, data: Bytes) {
         if self.data.is_empty() {
@@ -97,6 +102,17 @@ impl WholeBody {
         let mut all = BytesMut::from(std::mem::take(&mut self.data));
         all.extend_from_slice(&data);
         self.data = all.freeze();
+    }
+}
+
+/// Whether a body that has been read in part ends with no more data.
+pub(crate) async fn ends_here(mut source: Pin<&mut impl Body<Data = Bytes>>) -> bool {
+    loop {
+        match poll_fn(|context| source.as_mut().poll_frame(context)).await {
+            None => return true,
+            Some(Ok(frame)) if frame.data_ref().is_none_or(Bytes::is_empty) => {}
+            Some(_) => return false,
+        }
     }
 }
 

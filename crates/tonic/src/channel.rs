@@ -14,7 +14,7 @@ use oncue::{Client, RawMethod, TIMEOUT_MAX};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
-use crate::body::{BoxError, Until};
+use crate::body::{BoxError, Until, ends_here};
 use crate::envelope::Envelope;
 use crate::page::Started;
 use crate::schema::{Kind, split_path};
@@ -22,6 +22,9 @@ use crate::{Locate, Schema, WholeBody, locate, server, status, timeout, trace};
 
 /// Leaves room under the promised 50 ms for the way to the caller, and for a core that stalls.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
+
+/// How long a call of a method that may stream is given to end after its first message.
+const END_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// Takes the place of `tonic::transport::Channel`. Clones are cheap.
 ///
@@ -64,8 +67,7 @@ impl Channel {
     /// Whether it calls `/package.Service/Method` as a read, whose handler stops if its call is
     /// dropped.
     pub fn is_read(&self, path: &str) -> bool {
-        split_path(path).and_then(|(service, method)| self.inner.schema.kind(service, method))
-            == Some(Kind::Read)
+        self.inner.schema.is_read(path)
     }
 }
 
@@ -83,7 +85,7 @@ impl Inner {
         let (mut head, body) = request.into_parts();
         let client =
             trace::take_from(&mut head.headers).map(|it| client.with_trace(it)).unwrap_or(client);
-        let (service, method) = self.method(head.uri.path())?;
+        let (service, method, is_unary) = self.method(head.uri.path())?;
         let metadata = MetadataMap::from_headers(head.headers);
         let shard = self.hosts.locate(service, locate::key_of(&metadata)?.as_deref())?;
         // The wait for the message is part of the call's time.
@@ -95,13 +97,23 @@ impl Inner {
                 "the request's message was not whole by its deadline, at most {timeout:?} away"
             )))
         };
-        let body = WholeBody::read(pin!(body), Until::FirstMessage).or(expiry).await?.data;
-        let request = Envelope { headers: metadata.into_headers(), body, ..Envelope::default() };
-        let request = request.encode_request(head.uri.path());
+        let mut source = pin!(body);
+        let body = WholeBody::read(source.as_mut(), Until::FirstMessage).or(expiry).await?;
+        // A server that has no descriptors either would take the start of a stream for all of it.
+        let stays_open = async {
+            let now = oncue::now();
+            timeout::wait_until(now + END_WAIT_MAX.min((deadline - now) / 2)).await;
+            false
+        };
+        let is_whole = is_unary || body.is_one_message() && ends_here(source).or(stays_open).await;
+        let (headers, body) = (metadata.into_headers(), body.data);
+        let request = Envelope { headers, body, ..Envelope::default() };
+        let request = request.encode_request(head.uri.path(), is_whole);
         Ok((Started::new(&client.with_deadline(deadline), (&shard, method), request), method))
     }
 
-    fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod), Status> {
+    /// A path's service and method, and whether that is known to be unary.
+    fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, bool), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;
@@ -113,7 +125,7 @@ impl Inner {
                 method if method.is_for_the_store() => Err(Status::permission_denied(
                     "that service is for the store's servers; give /package.Service/Method",
                 )),
-                method => Ok((service, method)),
+                method => Ok((service, method, kind.is_some())),
             },
         }
     }

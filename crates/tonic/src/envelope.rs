@@ -6,7 +6,8 @@
 //! each after its length as a protobuf varint.
 //!
 //! A request begins with its path, after its length too. The transport finds a method by a short
-//! hash, and other names with that hash are easily made.
+//! hash, and other names with that hash are easily made. In place of trailers it has [`WHOLE`], if its
+//! caller is known to send no further message.
 
 use bytes::{Buf, Bytes};
 use http::header::{CONTENT_TYPE, TE};
@@ -20,6 +21,8 @@ const FOREIGN: &str =
 const END: u8 = 0;
 const LITERAL: u8 = 1;
 const FIRST_COMMON: u8 = 2;
+/// It is the field `grpc-status: 0`, so a server that does not look for it reads past it.
+const WHOLE: u8 = FIRST_COMMON + 2;
 
 /// Nearly every call has these, so they are worth neither the bytes nor the parsing.
 static COMMON: [(HeaderName, HeaderValue); 3] = [
@@ -38,45 +41,59 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     pub(crate) fn encode(&self) -> Buffer {
-        self.encode_after(Buffer::new())
+        self.encode_after(Buffer::new(), &[END])
     }
 
-    pub(crate) fn encode_request(&self, path: &str) -> Buffer {
+    pub(crate) fn encode_request(&self, path: &str, is_whole: bool) -> Buffer {
         let mut buffer = Buffer::new();
         put_text(&mut buffer, path.as_bytes());
-        self.encode_after(buffer)
+        self.encode_after(buffer, if is_whole { &[END, WHOLE] } else { &[END] })
     }
 
-    fn encode_after(&self, mut buffer: Buffer) -> Buffer {
-        for fields in [&self.headers, &self.trailers] {
-            fields.iter().for_each(|field| put_field(&mut buffer, field));
-            buffer.extend_from_slice(&[END]);
-        }
+    fn encode_after(&self, mut buffer: Buffer, after_headers: &[u8]) -> Buffer {
+        self.headers.iter().for_each(|field| put_field(&mut buffer, field));
+        buffer.extend_from_slice(after_headers);
+        self.trailers.iter().for_each(|field| put_field(&mut buffer, field));
+        buffer.extend_from_slice(&[END]);
         buffer.extend_from_slice(&self.body);
         buffer
     }
 
     pub(crate) fn decode(buffer: Buffer) -> Result<Self, Status> {
-        Self::decode_rest(Bytes::from_owner(buffer)).ok_or_else(|| Status::internal(FOREIGN))
+        let mut body = Bytes::from_owner(buffer);
+        let mut fields = || take_fields(&mut body).ok_or_else(|| Status::internal(FOREIGN));
+        Ok(Self { headers: fields()?, trailers: fields()?, body })
     }
+}
 
-    /// It fails unless the request names `path`. Its sender may not speak gRPC at all, and would
-    /// take a response that holds a status for a success. So these errors are the transport's.
-    pub(crate) fn decode_request(buffer: Buffer, path: &str) -> Result<Self, Failure> {
-        let mut rest = Bytes::from_owner(buffer);
+/// A request, as its handler finds it.
+pub(crate) struct Received {
+    pub(crate) path: Bytes,
+    pub(crate) headers: HeaderMap,
+    pub(crate) body: Bytes,
+    /// If not, it may be only the first message of a stream.
+    pub(crate) is_whole: bool,
+}
+
+impl Received {
+    /// It fails unless the request's path `is_served`. Its sender may not speak gRPC at all, and
+    /// would take a response that holds a status for a success. So these errors are the transport's.
+    pub(crate) fn decode(
+        buffer: Buffer,
+        is_served: impl FnOnce(&[u8]) -> bool,
+    ) -> Result<Self, Failure> {
+        let mut body = Bytes::from_owner(buffer);
         let foreign = || Failure::Error(FOREIGN.into());
-        match take_text(&mut rest) {
-            Some(named) if named == path => Self::decode_rest(rest).ok_or_else(foreign),
-            Some(named) if named.starts_with(b"/") => Err(Failure::NotHere(
-                "the service's host has no such method; check its name".into(),
-            )),
-            _ => Err(foreign()),
+        let path = take_text(&mut body).filter(|it| it.starts_with(b"/")).ok_or_else(foreign)?;
+        if !is_served(&path) {
+            let text = "the service's host has no such method; check its name";
+            return Err(Failure::NotHere(text.into()));
         }
-    }
-
-    fn decode_rest(mut rest: Bytes) -> Option<Self> {
-        let (headers, trailers) = (take_fields(&mut rest)?, take_fields(&mut rest)?);
-        Some(Self { headers, trailers, body: rest })
+        let headers = take_fields(&mut body).ok_or_else(foreign)?;
+        let is_whole = body.first() == Some(&WHOLE);
+        body.advance(is_whole.into());
+        take_fields(&mut body).ok_or_else(foreign)?;
+        Ok(Self { path, headers, body, is_whole })
     }
 }
 
@@ -141,7 +158,7 @@ mod tests {
 
         #[test]
         fn no_bytes_make_it_panic(bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..40)) {
-            let _ = Envelope::decode_request(bytes.clone().into(), "");
+            let _ = Received::decode(bytes.clone().into(), |_| true);
             let _ = Envelope::decode(bytes.into());
         }
     }

@@ -40,5 +40,5 @@ pub use channel::{Channel, DEFAULT_TIMEOUT};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use schema::Schema;
-pub use server::Server;
+pub use server::{Server, service_without_schema};
 pub use status::{busy, unchanged};

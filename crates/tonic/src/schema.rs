@@ -80,6 +80,12 @@ impl Schema {
         Ok(self)
     }
 
+    /// Whether `/package.Service/Method` is a read.
+    pub fn is_read(&self, path: &str) -> bool {
+        split_path(path).and_then(|(service, method)| self.kind(service, method))
+            == Some(Kind::Read)
+    }
+
     pub(crate) fn kind(&self, service: &str, method: &str) -> Option<Kind> {
         self.services.get(service)?.get(method).copied()
     }

@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::server::NamedService;
 
 use crate::body::{BoxError, Until};
-use crate::envelope::Envelope;
+use crate::envelope::{Envelope, Received};
 use crate::schema::Kind;
 use crate::{Schema, WholeBody, status, trace};
 
@@ -75,13 +75,15 @@ impl Schema {
             };
             service = if kind == Kind::Streaming {
                 service.handle_with_code(declared, move |_, request| async move {
-                    Envelope::decode_request(request, path)?;
+                    Received::decode(request, |named| named == path.as_bytes())?;
                     Ok(encode(&failed(status::streaming(name, method))))
                 })
             } else {
                 let (server, uri) = (server.clone(), Uri::from_static(path));
                 service.handle_with_code(declared, move |context, request| {
-                    handle(server.clone(), (uri.clone(), kind), context, request)
+                    let request = Received::decode(request, |named| named == path.as_bytes());
+                    let (server, uri) = (server.clone(), uri.clone());
+                    async move { handle(server, (uri, kind), context, request?).await }
                 })
             };
         }
@@ -89,13 +91,33 @@ impl Schema {
     }
 }
 
+/// Makes a service of a server whose descriptors are not at hand. Every method is then a write, and
+/// a call runs only if its caller has ended it after one message.
+pub fn service_without_schema(name: &'static str, server: impl Server) -> Service {
+    let prefix = format!("/{name}/");
+    let is_name = |it: &[u8]| it.iter().all(|&it| it.is_ascii_alphanumeric() || it == b'_');
+    Service::new(name).handle_any_write(move |context, request| {
+        // The server may have other services, which the policy does not let this caller reach.
+        let is_served = |path: &[u8]| path.strip_prefix(prefix.as_bytes()).is_some_and(is_name);
+        let (request, server) = (Received::decode(request, is_served), server.clone());
+        async move {
+            let request = request?;
+            let uri =
+                Uri::try_from(&*request.path).map_err(|it| Failure::NotHere(it.to_string()))?;
+            if !request.is_whole {
+                return Ok(encode(&failed(status::unended(uri.path()))));
+            }
+            handle(server, (uri, Kind::Write), context, request).await
+        }
+    })
+}
+
 async fn handle(
     server: impl Server,
     (uri, kind): (Uri, Kind),
     context: Context,
-    request: Buffer,
+    request: Received,
 ) -> Result<(Buffer, Option<ErrorCode>), Failure> {
-    let request = Envelope::decode_request(request, uri.path())?;
     let answering = HANDLING.scope(context.clone(), answer(server, uri, context, request));
     let mut response = match answering.await {
         Ok(response) => response,
@@ -118,7 +140,7 @@ async fn answer(
     server: impl Server,
     uri: Uri,
     context: Context,
-    Envelope { mut headers, body: data, .. }: Envelope,
+    Received { mut headers, body: data, .. }: Received,
 ) -> Result<Envelope, Status> {
     context.trace().inspect(|it| trace::put_in(&mut headers, it));
     let mut request =

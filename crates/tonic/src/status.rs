@@ -58,8 +58,8 @@ pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
     fields.remove(Status::GRPC_STATUS_DETAILS);
     let original = Status::from_header_map(fields).expect("the fields have a code");
     let message = format!(
-        "the write has run at least in part, and ended with UNAVAILABLE: {}. If its handler had \
-         changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`",
+        "the write has run at least in part, and ended with UNAVAILABLE: {}. If a tonic handler \
+         had changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`",
         original.message()
     );
     Status::internal(message).add_header(fields).expect("a message is escaped for its field");
@@ -86,6 +86,13 @@ pub(crate) fn streaming(service: &str, method: &str) -> Status {
     Status::unimplemented(format!(
         "{service}/{method} is a streaming method, and oncue carries only unary ones; serve it \
          over HTTP/2, or send its messages as unary calls"
+    ))
+}
+
+pub(crate) fn unended(path: &str) -> Status {
+    Status::unimplemented(format!(
+        "{path} has not run, since its request did not end after one message, and oncue carries only \
+         unary calls. If it is one, upgrade its caller or gateway, or give its host the descriptors"
     ))
 }
 

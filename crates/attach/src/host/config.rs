@@ -70,7 +70,8 @@ impl FromStr for Attachable {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let mistake = || Error::Invalid("write NAME, or such as rank:user=ranker:cores=2:slots=8".into());
+        let mistake =
+            || Error::Invalid("write NAME, or such as rank:user=ranker:cores=2:slots=8".into());
         let mut parts = text.split(':');
         let mut service = Self::new(parts.next().filter(|it| !it.is_empty()).ok_or_else(mistake)?);
         for part in parts {
@@ -79,7 +80,9 @@ impl FromStr for Attachable {
                 Some(("cores", cores)) => {
                     service.guaranteed_cores = cores.parse().map_err(|_| mistake())?;
                 }
-                Some(("slots", slots)) => service.slots = Some(slots.parse().map_err(|_| mistake())?),
+                Some(("slots", slots)) => {
+                    service.slots = Some(slots.parse().map_err(|_| mistake())?)
+                }
                 _ => return Err(mistake()),
             }
         }

@@ -176,7 +176,14 @@ mod tests {
         let attachments = AttachConfig::new(&socket, [Attachable::new("test")]);
         let host = binding.attachments(attachments).start().unwrap();
         let spec = ServiceSpec { name: "test", guaranteed_cores: 0.0, methods: Vec::new() };
-        let service = Hosted { spec, handlers: Vec::new(), needs: Vec::new(), guest: None, fallback: None, slots: None };
+        let service = Hosted {
+            spec,
+            handlers: Vec::new(),
+            needs: Vec::new(),
+            guest: None,
+            fallback: None,
+            slots: None,
+        };
         let (uplink, ended) = (Arc::new(Uplink::new(socket)), Arc::new(Count(0.into())));
         let serving = Arc::clone(&uplink);
         let thread = std::thread::spawn(move || serving.serve(service));

@@ -14,7 +14,7 @@ use oncue_tonic::{Channel, Locate, Schema};
 use tonic::Status;
 
 use super::gateway::room_for_connections;
-use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, SecretFlag};
+use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, SecretFlag, read_schema};
 use crate::node;
 use crate::signals::{Endpoints, Signals};
 
@@ -110,10 +110,8 @@ fn listening_anywhere(flags: &HostFlags) -> Config {
 
 impl Arguments {
     fn schema(&self) -> Result<Schema> {
-        let Some(path) = &self.descriptors else { return Ok(Schema::default()) };
-        let bytes = std::fs::read(path)
-            .with_context(|| format!("cannot read {}; change --descriptors", path.display()))?;
-        Schema::new(&bytes)?.with_reads(&self.reads).context("change --read")
+        let schema = self.descriptors.as_ref().map(|path| read_schema(path, &self.reads));
+        Ok(schema.transpose()?.unwrap_or_default())
     }
 
     fn routes(&self, client: &Client) -> Result<impl Locate + use<>> {

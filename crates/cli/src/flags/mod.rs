@@ -1,13 +1,20 @@
 //! The groups of flags that several commands take, and what each group turns into.
 
 mod attach;
+mod forward;
 mod gateway;
 mod host;
 mod log;
 mod map;
 mod secret;
 
+use std::path::Path;
+
+use anyhow::Context;
+use oncue_tonic::Schema;
+
 pub(crate) use self::attach::AttachFlags;
+pub(crate) use self::forward::{ForwardFlags, Listing};
 pub(crate) use self::gateway::GatewayFlags;
 pub(crate) use self::host::HostFlags;
 use self::log::LogFlags;
@@ -29,4 +36,11 @@ pub(crate) struct DaemonFlags {
 /// The range that a flag in milliseconds may have.
 pub(crate) fn milliseconds() -> clap::builder::RangedU64ValueParser {
     clap::value_parser!(u64).range(1..=5000)
+}
+
+/// The schema that `--descriptors` and `--read` give.
+pub(crate) fn read_schema(descriptors: &Path, reads: &[String]) -> anyhow::Result<Schema> {
+    let bytes = std::fs::read(descriptors)
+        .with_context(|| format!("cannot read {}; change --descriptors", descriptors.display()))?;
+    Schema::new(&bytes)?.with_reads(reads).context("change --read")
 }

@@ -12,6 +12,7 @@ mod errors;
 mod etcd;
 mod export;
 mod fleet;
+mod forward;
 mod gateway;
 mod grpc_gateway;
 mod homes;

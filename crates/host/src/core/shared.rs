@@ -21,7 +21,8 @@ use crate::service_stats::CoreWaits;
 use crate::sleep::Sources;
 use crate::stats::CoreFigures;
 use crate::{
-    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Reactor, ServiceStats, Slots, Stats,
+    Config, Dialer, Guest, Handler, Hosted, MethodStats, Poller, Reactor, ServiceStats, Slots,
+    Stats,
 };
 
 pub(crate) struct Shared {

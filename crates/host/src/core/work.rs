@@ -23,20 +23,28 @@ impl Shared {
 
     /// Gives a request its first turn, on `core`. A guest also says when its handler began.
     #[inline]
-    pub(super) fn start(&self, core: usize, target: Target, order: Order) -> (Started, Option<Time>) {
+    pub(super) fn start(
+        &self,
+        core: usize,
+        target: Target,
+        order: Order,
+    ) -> (Started, Option<Time>) {
         match &self.guests[target.service] {
             Some(guest) => guest.start(core, order),
             None => (self.call_handler(target, order.request), None),
         }
     }
 
-    pub(super) fn call_handler(&self, target: Target, request: Request) -> Started {
+    fn call_handler(&self, target: Target, request: Request) -> Started {
         // Only its caller says that an undeclared method may run twice.
         let fallback = || self.fallbacks[target.service].as_ref().filter(|_| target.is_write);
         let Some(handler) = self.handlers.get(target.method).or_else(fallback) else {
             let text = "the caller takes the method for a read, and its host knows of no such \
                         read; make them agree";
-            return Started::Done(Answer::Response(Status::UnknownMethod, text.as_bytes().to_vec().into()));
+            return Started::Done(Answer::Response(
+                Status::UnknownMethod,
+                text.as_bytes().to_vec().into(),
+            ));
         };
         catch_unwind(AssertUnwindSafe(|| handler(request)))
             .unwrap_or_else(|panic| Started::Done(panicked(&*panic)))

@@ -1,7 +1,8 @@
 //! Every feature at once, on the shipped programs, with all that the clients saw checked.
 //!
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
-//! round a fault strikes while an operator's command runs. For more rounds, and other pairs:
+//! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
+//! host forwards to. For more rounds, and other pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture
@@ -10,6 +11,7 @@
 mod clients;
 mod faults;
 mod flood;
+mod forwarded;
 mod journal;
 mod load;
 mod operator;
@@ -24,6 +26,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use self::faults::{FAULTS, Machines};
+use self::forwarded::Forwarded;
 use self::load::Load;
 use self::operator::CHORES;
 use self::rivals::Rivals;
@@ -48,6 +51,7 @@ fn mix(flags: &[&str]) {
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
+    let mut forwarded = require(Need::Grpcio).then(Forwarded::start);
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(FAULTS.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (FAULTS, CHORES);
@@ -59,6 +63,7 @@ fn mix(flags: &[&str]) {
             std::thread::scope(|scope| {
                 let (operator, mut own) = (&operator, SmallRng::from_rng(&mut random));
                 scope.spawn(move || operator.carry_out(chore, &mut own));
+                forwarded.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
                 std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
                 machines.inflict(fault, &mut random);
             })
@@ -67,6 +72,7 @@ fn mix(flags: &[&str]) {
     }
     load.assert_no_error_passes_for_a_miss();
     load.check();
+    forwarded.into_iter().for_each(Forwarded::check);
 }
 
 /// Gives each once, in a new order, before it gives any again.

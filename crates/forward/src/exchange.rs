@@ -1,0 +1,198 @@
+//! One call on one connection, and what is known of it if it fails.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
+
+use bytes::{Bytes, BytesMut};
+use h2::client::SendRequest;
+use h2::{Reason, RecvStream};
+use http::header::{CONTENT_TYPE, TE};
+use http::uri::{Authority, PathAndQuery, Scheme};
+use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
+use http_body::Body;
+use oncue::{MESSAGE_BYTES_MAX, Time};
+use oncue_tonic::WholeBody;
+use tokio::net::TcpStream;
+use tonic::{Code, Status};
+
+/// These describe one hop. HTTP/2 forbids most, and a server may close its connection for them.
+const HOP_FIELDS: [&str; 7] = [
+    "connection",
+    "content-length",
+    "host",
+    "keep-alive",
+    "proxy-connection",
+    "transfer-encoding",
+    "upgrade",
+];
+/// A whole response fits a stream's window, and many fit the connection's.
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+const METADATA_BYTES_MAX: u32 = 1 << 20;
+
+/// Why a call has no response.
+#[derive(Debug)]
+pub(crate) enum Fault {
+    /// The connection takes no more calls, and this one has certainly not run.
+    NotTaken,
+    /// The connection broke, in the way that this says.
+    Lost(String),
+    /// The server did what this says, which is not an answer in gRPC.
+    Garbled(String),
+    Late,
+    TooLarge,
+}
+
+impl From<h2::Error> for Fault {
+    fn from(error: h2::Error) -> Self {
+        // h2 gives a server's GOAWAY only to the streams beyond the last that it has taken.
+        if error.is_go_away() && error.is_remote() && error.reason() == Some(Reason::NO_ERROR) {
+            Self::NotTaken
+        } else if error.is_reset() {
+            // Even REFUSED_STREAM proves nothing: gRPC's C core has it stand for UNAVAILABLE.
+            Self::Garbled(format!("ended the call with no status ({error})"))
+        } else {
+            Self::Lost(format!("lost its connection ({error})"))
+        }
+    }
+}
+
+/// A request that can be sent again.
+pub(crate) struct Call {
+    path: PathAndQuery,
+    headers: HeaderMap,
+    body: Bytes,
+    deadline: Time,
+}
+
+impl Call {
+    pub(crate) fn new(
+        path: PathAndQuery,
+        mut headers: HeaderMap,
+        body: Bytes,
+        deadline: Time,
+    ) -> Self {
+        HOP_FIELDS.into_iter().for_each(|name| _ = headers.remove(name));
+        // A caller may have filled the map. The server then says what it misses.
+        let _ = headers.try_insert(TE, HeaderValue::from_static("trailers"));
+        if !headers.contains_key(CONTENT_TYPE) {
+            let _ = headers.try_insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+        }
+        Self { path, headers, body, deadline }
+    }
+
+    /// `request` is from oncue, so its body has come, and in one piece.
+    pub(crate) async fn of(
+        request: Request<tonic::body::Body>,
+        deadline: Time,
+    ) -> Result<Self, Status> {
+        let (head, body) = request.into_parts();
+        let mut body = pin!(body);
+        let frame = poll_fn(|context| body.as_mut().poll_frame(context)).await.transpose()?;
+        let body = frame.and_then(|it| it.into_data().ok()).unwrap_or_default();
+        let path = head.uri.into_parts().path_and_query.expect("a handler's request has a path");
+        Ok(Self::new(path, head.headers, body, deadline))
+    }
+
+    pub(crate) fn path(&self) -> &str {
+        self.path.path()
+    }
+
+    fn head(&self, authority: &Authority) -> Request<()> {
+        let uri = Uri::builder().scheme(Scheme::HTTP).authority(authority.clone());
+        let mut head = Request::new(());
+        *head.uri_mut() =
+            uri.path_and_query(self.path.clone()).build().expect("its parts are valid");
+        (*head.method_mut(), *head.headers_mut()) = (Method::POST, self.headers.clone());
+        // gRPC allows eight digits, and no call has more than a minute.
+        let time_left = format!("{}u", (self.deadline - oncue::now()).as_micros().max(1));
+        let time_left = HeaderValue::try_from(time_left).expect("it is plain text");
+        let _ = head.headers_mut().try_insert("grpc-timeout", time_left);
+        head
+    }
+}
+
+/// A connection to one process. It closes once its clones and its calls are gone.
+#[derive(Clone)]
+pub(crate) struct Connection {
+    sender: SendRequest<Bytes>,
+    authority: Authority,
+}
+
+impl Connection {
+    /// Also gives the work that carries its bytes, which ends when it closes.
+    pub(crate) async fn open(
+        address: SocketAddr,
+    ) -> Result<(Self, h2::client::Connection<TcpStream>), Box<dyn std::error::Error + Send + Sync>>
+    {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let mut builder = h2::client::Builder::new();
+        builder
+            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_header_list_size(METADATA_BYTES_MAX)
+            .enable_push(false)
+            // An answer that crosses its cancellation is such an error, and must not end the rest.
+            .max_local_error_reset_streams(None);
+        let (sender, driver) = builder.handshake(stream).await?;
+        Ok((Self { sender, authority: address.to_string().parse()? }, driver))
+    }
+
+    /// Dropping this cancels the call at the server.
+    pub(crate) async fn exchange(&self, call: &Call) -> Result<Response<WholeBody>, Fault> {
+        let exchange = async {
+            let sent = self.sender.clone().send_request(call.head(&self.authority), false);
+            let (response, mut stream) = sent.map_err(|_| Fault::NotTaken)?;
+            // If this fails, the response says why. A server may well answer before it has read.
+            let _ = stream.send_data(call.body.clone(), true);
+            let (head, body) = response.await?.into_parts();
+            check(Response::from_parts(head, read(body).await?))
+        };
+        let outcome = tokio::time::timeout(call.deadline - oncue::now(), exchange).await;
+        match outcome {
+            // Servers differ in how they end a call at its deadline.
+            Ok(Err(Fault::Garbled(_))) if oncue::now() >= call.deadline => Err(Fault::Late),
+            outcome => outcome.unwrap_or(Err(Fault::Late)),
+        }
+    }
+}
+
+async fn read(mut stream: RecvStream) -> Result<WholeBody, Fault> {
+    // It has begun to answer, so it has taken the call, whatever it says later.
+    let fault = |error: h2::Error| match error.into() {
+        Fault::NotTaken => Fault::Lost("closed its connection in the middle of its answer".into()),
+        fault => fault,
+    };
+    let mut data = BytesMut::new();
+    while let Some(piece) = stream.data().await.transpose().map_err(fault)? {
+        if data.len() + piece.len() > MESSAGE_BYTES_MAX {
+            return Err(Fault::TooLarge);
+        }
+        data.extend_from_slice(&piece);
+        let _ = stream.flow_control().release_capacity(piece.len());
+    }
+    let trailers = stream.trailers().await.map_err(fault)?.unwrap_or_default();
+    Ok(WholeBody { data: data.freeze(), trailers })
+}
+
+/// A response's status, which is among its headers if it has nothing else.
+pub(crate) fn status_of(response: &Response<WholeBody>) -> Option<Code> {
+    let fields = [response.headers(), &response.body().trailers];
+    let status = fields.into_iter().find_map(|it| it.get(Status::GRPC_STATUS))?;
+    Some(Code::from_bytes(status.as_bytes()))
+}
+
+/// Some clients take a response with no status, or with a part of a message, for a success.
+fn check(response: Response<WholeBody>) -> Result<Response<WholeBody>, Fault> {
+    let what = match (status_of(&response), response.status()) {
+        (None, StatusCode::OK) => "answered with no gRPC status".into(),
+        (None, http) => format!("answered with HTTP status {http}, and no gRPC status"),
+        (Some(Code::Ok), _) if !response.body().is_one_message() => {
+            "did not answer with one whole message, as a unary method does".into()
+        }
+        _ => return Ok(response),
+    };
+    Err(Fault::Garbled(what))
+}
