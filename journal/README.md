@@ -49,6 +49,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [tracing](tracing.md): a caller's own figures, and spans that only sampled pages pay for.
 - [monitoring](monitoring.md): a dashboard and alerts that a real Prometheus tests.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
+- [forwarding](forwarding.md): slots, and an unchanged gRPC server behind a host.
 
 ## The store and the fleet
 
