@@ -1,7 +1,7 @@
 //! Taking a service's slots, waiting for one, and giving it back.
 //!
-//! A request that finds none free joins a short line. If that does not move, it goes back to wait at
-//! its sender.
+//! A grant goes by a forecast, so its request may land just before a slot is free. It then waits as
+//! it would for a core: briefly, and after that at its sender.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -78,13 +78,8 @@ impl From<u32> for Slots {
 pub(crate) struct Place(Slots);
 
 impl Place {
-    pub(crate) async fn wait(
-        self,
-        target: Target,
-        (start_by, deadline): (Time, Time),
-    ) -> Option<Slot> {
+    pub(crate) async fn wait(self, target: Target, until: Time) -> Option<Slot> {
         let Inner { ledger, freed, .. } = &*self.0.0;
-        let until = ledger.wait_until(now(), target, deadline).max(start_by);
         let turn = async {
             loop {
                 let mut freed = pin!(freed.notified());

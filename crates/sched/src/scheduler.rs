@@ -306,7 +306,7 @@ impl Workers for Scheduler {
     }
 
     fn cost(&self, target: Target) -> Duration {
-        self.or_slots(target, Scheduler::cost(self, target), |slots| slots.time_to_answer(target))
+        self.or_slots(target, Scheduler::cost(self, target), |slots| slots.hold(target))
     }
 
     fn is_brief(&self, target: Target) -> bool {

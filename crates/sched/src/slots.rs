@@ -3,9 +3,6 @@
 //! Such a service passes its calls to other threads or processes, so the cores' ledger sees none of
 //! its queue. It declares how many calls it can have in progress, and each holds a *slot* from its
 //! start to its answer. A start is then predicted from both, and the later one counts.
-//!
-//! Times vary too much to tell when one slot will be free, and a slot that was granted only then
-//! would be idle for a round trip. So a short *line* of calls waits in the host.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -18,8 +15,6 @@ use crate::Scheduler;
 use crate::cost::Cost;
 use crate::ledger::COMMITMENTS;
 
-/// A call in the line then waits for half a call's time, or a whole one if there is only one slot.
-const SLOTS_A_PLACE_IN_LINE: u32 = 2;
 /// Methods whose numbers are this far apart share an estimate of their time.
 const METHODS_TOLD_APART: usize = 251;
 
@@ -98,36 +93,16 @@ impl SlotLedger {
 
     /// The time from one start to the next, while all slots are in use.
     pub(crate) fn interval(&self) -> Duration {
-        self.mean_hold() / self.count.load(Relaxed).max(1)
+        Duration::from_nanos(self.hold.mean_ns()) / self.count.load(Relaxed).max(1)
     }
 
-    /// When the line would have room for one more call, behind all that are at least as sure as
-    /// `behind`.
+    /// When one more call would get a slot, behind all that are at least as sure as `behind`.
     pub(crate) fn start_in(&self, behind: Commitment) -> Duration {
-        let still_for = Duration::from_nanos(self.still_for_ns.load(Relaxed));
-        let count = self.count.load(Relaxed);
-        let line = if still_for.is_zero() { count.div_ceil(SLOTS_A_PLACE_IN_LINE) } else { 0 };
-        let Some(queued) = self.wanted(behind).checked_sub(count.saturating_add(line)) else {
+        let Some(queued) = self.wanted(behind).checked_sub(self.count.load(Relaxed)) else {
             return Duration::ZERO;
         };
-        self.interval().max(still_for) + self.interval() * queued
-    }
-
-    /// How long a call of `target` is expected to take from when it joins the line.
-    pub(crate) fn time_to_answer(&self, target: Target) -> Duration {
-        let is_full = self.taken.load(Relaxed) >= self.count.load(Relaxed);
-        self.hold(target) + self.mean_hold() * is_full.into() / SLOTS_A_PLACE_IN_LINE
-    }
-
-    /// When a call that joins the line `now` gives up. The slots have stood still by then, or its
-    /// refusal needs the time that is left.
-    pub fn wait_until(&self, now: Time, target: Target, deadline: Time) -> Time {
-        let latest = deadline - self.hold(target) - (deadline - now) / 4;
-        latest.min(now + 2 * self.mean_hold())
-    }
-
-    fn mean_hold(&self) -> Duration {
-        Duration::from_nanos(self.hold.mean_ns())
+        let first = self.interval().max(Duration::from_nanos(self.still_for_ns.load(Relaxed)));
+        first + self.interval() * queued
     }
 
     /// How long the deferred calls would take, if each were as quick as any has been.
@@ -213,8 +188,6 @@ mod tests {
         assert!(slots.try_take(Time::ZERO));
         assert_eq!(start_in(&scheduler, Commitment::Deferred), 0);
         assert!(slots.try_take(Time::ZERO) && !slots.try_take(Time::ZERO));
-        assert_eq!(start_in(&scheduler, Commitment::Deferred), 0);
-        let _in_line = scheduler.claim(0, TARGET, Commitment::Committed);
         let mut deferred = scheduler.claim(0, TARGET, Commitment::Deferred);
         scheduler.resize(&mut deferred, 3);
         let turn = scheduler.claim_turn(0, TARGET);
@@ -235,6 +208,6 @@ mod tests {
         assert_eq!(start_in(&scheduler, Commitment::Granted), 100);
         slots.free(later);
         assert!(slots.try_take(later));
-        assert_eq!(start_in(&scheduler, Commitment::Granted), 0);
+        assert_eq!(start_in(&scheduler, Commitment::Granted), 1);
     }
 }

@@ -28,9 +28,7 @@ impl Shared {
 }
 
 async fn wait_and_run(shared: Weak<Shared>, place: Place, target: Target, order: Order) -> Answer {
-    let Some(slot) = place.wait(target, (order.start_by, order.request.deadline)).await else {
-        return Answer::Busy;
-    };
+    let Some(slot) = place.wait(target, order.start_by).await else { return Answer::Busy };
     let (cancellation, deadline, now) = (order.request.cancellation, order.request.deadline, now());
     let is_wanted = now < deadline && !cancellation.is_set();
     // A write whose host has stopped is polled on tokio, and must not begin there.
