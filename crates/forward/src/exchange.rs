@@ -134,6 +134,9 @@ impl Connection {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_header_list_size(METADATA_BYTES_MAX)
             .enable_push(false)
+            // h2 closes the connection for a late frame on a stream that it remembers, if both sides
+            // have reset that. On one that it has forgotten, the frame is only that stream's error.
+            .max_concurrent_reset_streams(0)
             // An answer that crosses its cancellation is such an error, and must not end the rest.
             .max_local_error_reset_streams(None);
         let (sender, driver) = builder.handshake(stream).await?;
@@ -195,4 +198,62 @@ fn check(response: Response<WholeBody>) -> Result<Response<WholeBody>, Fault> {
         _ => return Ok(response),
     };
     Err(Fault::Garbled(what))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
+        [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
+    }
+
+    async fn read_until(server: &mut TcpStream, words: &[u8]) {
+        let mut read = Vec::new();
+        while !read.ends_with(words) {
+            read.push(server.read_u8().await.unwrap());
+        }
+    }
+
+    /// grpcio ends a call at its deadline, and ends it again when its program gets to it.
+    #[tokio::test]
+    async fn a_second_end_of_a_call_whose_resets_have_crossed_fails_no_other() {
+        let status = |stream| frame(1, 5, stream, b"\x88\x00\x0bgrpc-status\x014");
+        let call = |body: &'static str| {
+            let deadline = oncue::now() + Duration::from_secs(30);
+            Call::new(PathAndQuery::from_static("/a/b"), HeaderMap::new(), body.into(), deadline)
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (connection, driver) = Connection::open(listener.local_addr().unwrap()).await.unwrap();
+        let (mut server, mut driver) = (listener.accept().await.unwrap().0, pin!(driver));
+        let (first, second) = (call("first"), call("second"));
+        let mut late = Box::pin(connection.exchange(&first));
+        tokio::select! {
+            _ = &mut late => unreachable!(),
+            _ = &mut driver => unreachable!(),
+            () = read_until(&mut server, b"first") => {}
+        }
+        server.write_all(&[frame(4, 0, 0, b""), frame(3, 0, 1, &[0; 4])].concat()).await.unwrap();
+        // The connection reads the server's reset before it has sent its own.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        drop(late);
+        assert!(driver.as_mut().now_or_never().is_none());
+
+        let answer = async {
+            read_until(&mut server, b"second").await;
+            server.write_all(&[status(1), status(3)].concat()).await.unwrap();
+        };
+        tokio::select! {
+            ended = &mut driver => panic!("the connection ended: {ended:?}"),
+            (outcome, ()) = async { tokio::join!(connection.exchange(&second), answer) } => {
+                assert_eq!(status_of(&outcome.unwrap()), Some(Code::DeadlineExceeded));
+            }
+        }
+    }
 }

@@ -230,7 +230,10 @@ impl Scheduler {
             backlog: Duration::from_nanos(
                 self.ledger.backlog_ns(service, Commitment::Committed) as u64
             ),
-            start_in: self.predict(service, 0.0, Commitment::Deferred),
+            start_in: self.slots[service]
+                .iter()
+                .map(|slots| slots.start_in(Commitment::Deferred))
+                .fold(self.predict(service, 0.0, Commitment::Deferred), Duration::max),
             used: Duration::from_nanos(self.ledger.used_ns(service)),
         })
     }
