@@ -4,16 +4,18 @@ use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::pin;
 
+use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
 use bytes::{Bytes, BytesMut};
 use h2::client::SendRequest;
 use h2::{Reason, RecvStream};
 use http::header::{CONTENT_TYPE, TE};
 use http::uri::{Authority, PathAndQuery, Scheme};
-use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::Body;
-use oncue::{MESSAGE_BYTES_MAX, Time};
+use oncue::{MESSAGE_BYTES_MAX, TIMEOUT_MAX, Time};
 use oncue_tonic::WholeBody;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tonic::{Code, Status};
 
 /// These describe one hop. HTTP/2 forbids most, and a server may close its connection for them.
@@ -30,6 +32,9 @@ const HOP_FIELDS: [&str; 7] = [
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 const METADATA_BYTES_MAX: u32 = 1 << 20;
+/// gRPC's usual limit, less the fields that are added later. HTTP/2 counts each field as longer.
+const ORDINARY_METADATA_BYTES: usize = (8 << 10) - 512;
+const FIELD_BYTES: usize = 32;
 
 /// Why a call has no response.
 #[derive(Debug)]
@@ -99,6 +104,26 @@ impl Call {
         self.path.path()
     }
 
+    /// Whether every stock server can read its metadata. One that cannot may end the connection,
+    /// and with it other callers' calls.
+    pub(crate) fn is_ordinary(&self) -> bool {
+        let is_readable = |(name, value): (&HeaderName, &HeaderValue)| {
+            let (name, value) = (name.as_str(), value.as_bytes());
+            name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
+                && value.iter().all(|it| (b' '..=b'~').contains(it))
+                && (!name.ends_with("-bin")
+                    || [BASE64_STANDARD_NO_PAD, BASE64_STANDARD]
+                        .iter()
+                        .any(|it| it.decode(value).is_ok()))
+        };
+        let bytes = self
+            .headers
+            .iter()
+            .map(|(name, value)| name.as_str().len() + value.len() + FIELD_BYTES);
+        self.path().len() + bytes.sum::<usize>() <= ORDINARY_METADATA_BYTES
+            && self.headers.iter().all(is_readable)
+    }
+
     fn head(&self, authority: &Authority) -> Request<()> {
         let uri = Uri::builder().scheme(Scheme::HTTP).authority(authority.clone());
         let mut head = Request::new(());
@@ -153,13 +178,25 @@ impl Connection {
             let (head, body) = response.await?.into_parts();
             check(Response::from_parts(head, read(body).await?))
         };
-        let outcome = tokio::time::timeout(call.deadline - oncue::now(), exchange).await;
+        let outcome = timeout(call.deadline - oncue::now(), exchange).await;
         match outcome {
-            // Servers differ in how they end a call at its deadline.
-            Ok(Err(Fault::Garbled(_))) if oncue::now() >= call.deadline => Err(Fault::Late),
+            // A server's library ends a call at its deadline even while its program stands still,
+            // so this is no sign of life.
+            Ok(Ok(_) | Err(Fault::Garbled(_))) if oncue::now() >= call.deadline => Err(Fault::Late),
             outcome => outcome.unwrap_or(Err(Fault::Late)),
         }
     }
+}
+
+/// Makes a call on a connection of its own.
+pub(crate) async fn exchange_alone(
+    address: SocketAddr,
+    call: &Call,
+) -> Result<Response<WholeBody>, Fault> {
+    let opened = timeout(call.deadline - oncue::now(), Connection::open(address)).await;
+    let Ok(Ok((connection, driver))) = opened else { return Err(Fault::NotTaken) };
+    tokio::spawn(timeout(TIMEOUT_MAX, driver));
+    connection.exchange(call).await
 }
 
 async fn read(mut stream: RecvStream) -> Result<WholeBody, Fault> {

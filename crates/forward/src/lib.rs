@@ -21,9 +21,9 @@ use http::{Request, Response};
 use oncue::{Context, Error, Service};
 use oncue_tonic::{Schema, Server, WholeBody};
 use tokio::sync::watch;
-use tonic::Status;
+use tonic::{Code, Status};
 
-use self::exchange::{Call, Fault};
+use self::exchange::{Call, Fault, status_of};
 use self::pool::Pool;
 
 /// A gRPC service, and the processes that serve it. Clones share their connections.
@@ -89,6 +89,14 @@ impl Server for Forwarder {
             let (name, address) = (self.name(), lease.address());
             let doubt = if is_read { "" } else { "; the call may have run" };
             match lease.exchange(&call).await {
+                // Clients retry that code, and the server does not say whether it had begun.
+                Ok(response) if !is_read && status_of(&response) == Some(Code::Unavailable) => {
+                    let fields = [response.headers(), &response.body().trailers];
+                    let status = fields.into_iter().find_map(Status::from_header_map);
+                    let words = status.as_ref().map_or("", Status::message);
+                    let text = format!("{name} at {address} answered UNAVAILABLE ({words}){doubt}");
+                    return Err(Status::internal(text));
+                }
                 Ok(response) => return Ok(response),
                 Err(Fault::NotTaken) => {}
                 Err(Fault::Lost(_)) if is_read => {}

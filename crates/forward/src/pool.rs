@@ -10,7 +10,7 @@ use oncue_tonic::WholeBody;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::exchange::{Call, Connection, Fault};
+use crate::exchange::{Call, Connection, Fault, exchange_alone};
 
 /// How a process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,14 +172,18 @@ impl Lease {
 
     /// Makes the call, and learns from its end how the process is doing.
     pub(crate) async fn exchange(&self, call: &Call) -> Result<Response<WholeBody>, Fault> {
-        let outcome = self.connection.exchange(call).await;
+        let is_shared = call.is_ordinary();
+        let outcome = match is_shared {
+            true => self.connection.exchange(call).await,
+            false => exchange_alone(self.address(), call).await,
+        };
         let is_in_doubt = self.pool.change(self.index, |process| match &outcome {
             _ if process.generation != self.generation => false,
-            Err(Fault::NotTaken | Fault::Lost(_)) => {
+            Err(Fault::NotTaken | Fault::Lost(_)) if is_shared => {
                 process.disconnect();
                 true
             }
-            Err(Fault::Late) => false,
+            Err(Fault::NotTaken | Fault::Lost(_) | Fault::Late) => false,
             _ => {
                 process.heard_at = oncue::now();
                 if process.health != Health::Down && process.connection.is_some() {

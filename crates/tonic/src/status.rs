@@ -58,8 +58,8 @@ pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
     fields.remove(Status::GRPC_STATUS_DETAILS);
     let original = Status::from_header_map(fields).expect("the fields have a code");
     let message = format!(
-        "the write has run at least in part, and ended with UNAVAILABLE: {}. If a tonic handler \
-         had changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`",
+        "the write has run at least in part, and ended with UNAVAILABLE: {}. If its handler had \
+         changed nothing, have it use `oncue_tonic::busy` or `oncue_tonic::unchanged`",
         original.message()
     );
     Status::internal(message).add_header(fields).expect("a message is escaped for its field");

@@ -2,18 +2,21 @@
 
 pub(crate) mod site;
 
+use std::process::Command;
 use std::time::Duration;
 
 use futures_lite::{StreamExt, stream};
 use oncue_names::Names;
-use oncue_testing::{Need, require, wait_until};
+use oncue_rig::Launch;
+use oncue_testing::{Need, PYTHON, free_address, require, wait_until};
 use oncue_tonic::{Channel, Schema};
 use oncue_tonic_fixture::Note;
 use oncue_tonic_fixture::notes_client::NotesClient;
 use tonic::Code;
+use tonic::metadata::MetadataMap;
 
 use self::site::{Notes, PATIENCE, PLAIN, Plan, Site, request, schema};
-use crate::support::{Cluster, http, is_frozen, oncue};
+use crate::support::{Cluster, ONCUE, http, is_frozen, oncue, printed};
 
 fn start(plan: Plan) -> Option<Site> {
     require(Need::Grpcio).then(|| Site::start(plan))
@@ -42,12 +45,63 @@ fn statuses_pass_through_but_a_write_that_ran_is_never_unavailable() {
     let Some(site) = start(PLAIN) else { return };
     let status = site.insist("fail 5").unwrap_err();
     assert_eq!((status.code(), status.message()), (Code::NotFound, "as told"));
-    assert_eq!(site.insist("fail 14").unwrap_err().code(), Code::Internal);
+    let status = site.insist("fail 14").unwrap_err();
+    assert!(
+        status.code() == Code::Internal && status.message().contains("may have run"),
+        "{status}"
+    );
     assert_eq!(site.runs()["fail 14"], 1);
     assert_eq!(site.insist("grow 4000000").unwrap().len(), 4_000_000);
     assert_eq!(site.insist("grow 5000000").unwrap_err().code(), Code::ResourceExhausted);
     let large = format!("sleep 0 {}", "x".repeat(3 << 20));
     assert!(site.insist(&large).unwrap() == large);
+}
+
+#[test]
+fn a_call_that_the_server_cannot_read_fails_no_other() {
+    let Some(site) = start(PLAIN) else { return };
+    let open = site.runtime.spawn(site.notes.put("sleep 3000", PATIENCE));
+    site.await_run("sleep 3000");
+    let (long, huge) = ("x".repeat(30_000), "x".repeat(1 << 20));
+    for (key, value) in
+        [("a", &*long), ("a", &huge), ("a-bin", "!"), ("a*b", "c"), ("grpc-encoding", "?")]
+    {
+        let mut request = request("sleep 0", PATIENCE);
+        let field = (key.parse().unwrap(), value.parse().unwrap());
+        *request.metadata_mut() = MetadataMap::from_headers([field].into_iter().collect());
+        request.set_timeout(Duration::from_secs(5));
+        // What becomes of this one is up to the server.
+        let _ = site.runtime.block_on(site.notes.0.clone().put(request));
+    }
+    let too_large = format!("sleep 0 {}", "x".repeat(4 << 20));
+    assert_eq!(site.insist(&too_large).unwrap_err().code(), Code::ResourceExhausted);
+    site.runtime.block_on(open).unwrap().unwrap();
+}
+
+#[test]
+fn grpcio_calls_grpcio_through_the_gateway_with_no_descriptors_anywhere() {
+    let Some(site) = start(PLAIN) else { return };
+    let (address, service) = (free_address(), format!("notes.Notes={}", site.address));
+    let launch = Launch::new(ONCUE).args([
+        "grpc-gateway",
+        "--service",
+        &service,
+        "--listen",
+        &address.to_string(),
+    ]);
+    let _gateway = launch.args(["--secret-file".into(), site.file("secret")]).spawn().unwrap();
+    let client = format!(
+        r"
+import grpc
+channel, note = grpc.insecure_channel('{address}'), b'\n\x07sleep 1'
+for _ in range(20):
+    assert channel.unary_unary('/notes.Notes/Put')(note, 30, wait_for_ready=True) == note
+stream = channel.stream_stream('/notes.Notes/Chat')(iter([note, note]), 30)
+unknown = channel.unary_unary('/notes.Notes/Unknown').future(note, 30)
+assert stream.code() == unknown.code() == grpc.StatusCode.UNIMPLEMENTED"
+    );
+    printed(Command::new(PYTHON).args(["-c", &client]).output().unwrap());
+    assert_eq!(site.runs()["sleep 1"], 20);
 }
 
 #[test]
