@@ -35,7 +35,7 @@ The last row's columns are from different minutes.
 
 - **Slots are the whole gain.** The same host without them collapses as plain gRPC does.
 - **Below capacity, forwarding costs.** It added about 0.7 ms to a call here, and the host took about 0.5 ms of CPU for each, at every load. It was not profiled. A lane that has a deferred request looks at it every 20 µs, which is one suspect.
-- **A slot is held for the hops as well as the work**, about 6.8 ms for 5.4. So with as many slots as threads the server reaches 80% of its capacity, and with one more 92%. At 25 pages a second, which is 54% of that capacity, two slots left 1 to 8% of the calls `Busy`, and three under 1%.
+- **A slot is held for the hops as well as the work**, about 6.8 ms for 5.4. So with as many slots as threads the server reaches 80% of its capacity, and with one more 92%. At 25 pages a second, which is 54% of that capacity, two slots left 1 to 9% of the calls `Busy`, and three under 1%.
 - At a load average of 150, two slots answered only 361 to 366 of 450 calls a second, where plain gRPC answered all. Three answered 398 to 442.
 
 ### The wrong guess: a line in the host

@@ -111,10 +111,7 @@ impl Call {
             let (name, value) = (name.as_str(), value.as_bytes());
             name.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it))
                 && value.iter().all(|it| (b' '..=b'~').contains(it))
-                && (!name.ends_with("-bin")
-                    || [BASE64_STANDARD_NO_PAD, BASE64_STANDARD]
-                        .iter()
-                        .any(|it| it.decode(value).is_ok()))
+                && (!name.ends_with("-bin") || is_base64(value))
         };
         let bytes = self
             .headers
@@ -224,9 +221,19 @@ pub(crate) fn status_of(response: &Response<WholeBody>) -> Option<Code> {
     Some(Code::from_bytes(status.as_bytes()))
 }
 
+fn is_base64(text: &[u8]) -> bool {
+    [BASE64_STANDARD_NO_PAD, BASE64_STANDARD].iter().any(|it| it.decode(text).is_ok())
+}
+
 /// Some clients take a response with no status, or with a part of a message, for a success.
 fn check(response: Response<WholeBody>) -> Result<Response<WholeBody>, Fault> {
+    let fields = [response.headers(), &response.body().trailers];
+    let mut details = fields.iter().filter_map(|it| it.get(Status::GRPC_STATUS_DETAILS));
     let what = match (status_of(&response), response.status()) {
+        // tonic's clients panic at those.
+        _ if !details.all(|it| is_base64(it.as_bytes())) => {
+            "answered with status details that are not base64".into()
+        }
         (None, StatusCode::OK) => "answered with no gRPC status".into(),
         (None, http) => format!("answered with HTTP status {http}, and no gRPC status"),
         (Some(Code::Ok), _) if !response.body().is_one_message() => {

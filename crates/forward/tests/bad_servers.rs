@@ -31,6 +31,7 @@ async fn serve(stream: TcpStream, calls: Arc<AtomicU32>) {
             "Fine" => (200, MESSAGE, Some(0)),
             "NoStatus" => (200, MESSAGE, None),
             "Torn" => (200, &MESSAGE[..6], Some(0)),
+            "Details" => (200, b"", Some(14)),
             "Proxy" => (503, b"<html>", None),
             "Refuse" => {
                 respond.send_reset(Reason::REFUSED_STREAM);
@@ -55,7 +56,9 @@ async fn serve(stream: TcpStream, calls: Arc<AtomicU32>) {
         body.send_data(Bytes::from_static(data), status.is_none()).unwrap();
         if let Some(status) = status {
             let field = (Status::GRPC_STATUS, status.into());
-            body.send_trailers(HeaderMap::from_iter([field])).unwrap();
+            let details =
+                (status == 14).then(|| (Status::GRPC_STATUS_DETAILS, "!".parse().unwrap()));
+            body.send_trailers(HeaderMap::from_iter([field].into_iter().chain(details))).unwrap();
         }
     }
 }
@@ -124,6 +127,7 @@ async fn a_write_that_is_answered_badly_is_in_doubt_runs_once_and_harms_no_other
     for (method, words) in [
         ("NoStatus", "no gRPC status"),
         ("Torn", "one whole message"),
+        ("Details", "not base64"),
         ("Proxy", "HTTP status 503"),
         ("Refuse", "no status"),
         ("Abort", "lost its connection"),

@@ -331,15 +331,8 @@ impl Service {
         self.spec.name
     }
 
-    /// `host` is the addresses at which it is called, and `services` all that this process runs
-    /// there.
-    pub(crate) fn into_hosted(
-        self,
-        client: &Client,
-        host: Arc<ArcSwap<Vec<SocketAddr>>>,
-        services: &[&str],
-    ) -> Result<Hosted, Error> {
-        if let Some(method) = self.stray {
+    fn check_names(&self) -> Result<(), Error> {
+        if let Some(method) = &self.stray {
             let name = self.spec.name;
             return Err(Error::Invalid(format!(
                 "{method} was added to {name}; make the names agree"
@@ -352,6 +345,18 @@ impl Service {
                 "{service} restricts {name}, and has no such method; make the names agree"
             )));
         }
+        Ok(())
+    }
+
+    /// `host` is the addresses at which it is called, and `services` all that this process runs
+    /// there.
+    pub(crate) fn into_hosted(
+        self,
+        client: &Client,
+        host: Arc<ArcSwap<Vec<SocketAddr>>>,
+        services: &[&str],
+    ) -> Result<Hosted, Error> {
+        self.check_names()?;
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
         let need_of = |method: &MethodSpec| {
             let needed = match self.required.get(method.name) {
