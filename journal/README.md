@@ -29,6 +29,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [cheap-pages](cheap-pages.md): one page's timeline, and overlapping its cache misses.
 - [whole-pages](whole-pages.md): all of a builder's cores for a burst of pages, and what still makes calls late.
 - [crowded-pages](crowded-pages.md): a trace of the late calls, the builder's profile, and fewer sends when pages coincide.
+- [cells](cells.md): which copy a caller reads, and why a wider ring lost.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
 ## A host
@@ -49,6 +50,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [tracing](tracing.md): a caller's own figures, and spans that only sampled pages pay for.
 - [monitoring](monitoring.md): a dashboard and alerts that a real Prometheus tests.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
+- [forwarding](forwarding.md): slots, and an unchanged gRPC server behind a host.
 
 ## The store and the fleet
 
