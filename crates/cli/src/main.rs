@@ -47,7 +47,8 @@ enum Command {
     Up(up::Arguments),
     /// Runs one server of the store.
     Serve(serve::Arguments),
-    /// Runs a host for services that attach, and for gRPC servers that it forwards to, with no store.
+    /// Runs a host for services that attach, and for gRPC servers that it forwards to, with no
+    /// store.
     Host(host::Arguments),
     /// Sends one request to a service, and prints the response.
     Call(call::Arguments),

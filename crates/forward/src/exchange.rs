@@ -156,8 +156,9 @@ impl Connection {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_header_list_size(METADATA_BYTES_MAX)
             .enable_push(false)
-            // h2 closes the connection for a late frame on a stream that it remembers, if both sides
-            // have reset that. On one that it has forgotten, the frame is only that stream's error.
+            // h2 closes the connection for a late frame on a stream that it remembers, if both
+            // sides have reset that. On one that it has forgotten, the frame is only that stream's
+            // error.
             .max_concurrent_reset_streams(0)
             // An answer that crosses its cancellation is such an error, and must not end the rest.
             .max_local_error_reset_streams(None);

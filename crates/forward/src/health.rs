@@ -70,7 +70,8 @@ impl Keeper {
         let opened = opened.await.unwrap_or_else(|late| Err(late.into()));
         let (connection, driver) =
             opened.map_err(|error| format!("takes no connection ({error})"))?;
-        // It outlives this, for the calls that a server finishes after it has said that it is leaving.
+        // It outlives this, for the calls that a server finishes after it has said that it is
+        // leaving.
         let (_in_use, retired) = oneshot::channel::<()>();
         let mut driver = tokio::spawn(async {
             tokio::select! {

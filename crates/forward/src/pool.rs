@@ -200,8 +200,8 @@ impl Lease {
 }
 
 impl Drop for Lease {
-    /// A call that was late, or was given up, frees a slot. If the process has paused, every further
-    /// call in that slot would be lost too, so none is sent until it has said something.
+    /// A call that was late, or was given up, frees a slot. If the process has paused, every
+    /// further call in that slot would be lost too, so none is sent until it has said something.
     fn drop(&mut self) {
         let is_in_doubt = self.pool.change(self.index, |process| {
             process.calls -= 1;

@@ -194,8 +194,8 @@ impl Service {
     }
 
     // None by default. Slots turn an overload of other threads from timeouts into `Busy`. They are
-    // off because only the service knows how many calls those threads can work on. Set them whenever
-    // handlers pass their work on. See journal/forwarding.md.
+    // off because only the service knows how many calls those threads can work on. Set them
+    // whenever handlers pass their work on. See journal/forwarding.md.
     /// How many calls it can have in progress, if its handlers pass their work to other threads or
     /// processes. Further calls then wait at their senders, go to another replica, or are `Busy`.
     ///

@@ -81,7 +81,8 @@ impl SlotLedger {
         self.still_for_ns.store(still_for.as_nanos() as u64, Relaxed);
     }
 
-    /// Changes the number of calls that are at this stage. The sum wraps, so `calls` may be negated.
+    /// Changes the number of calls that are at this stage. The sum wraps, so `calls` may be
+    /// negated.
     pub fn claim(&self, commitment: Commitment, calls: u32) {
         self.claimed[commitment as usize].fetch_add(calls, Relaxed);
     }

@@ -6,8 +6,8 @@
 //! each after its length as a protobuf varint.
 //!
 //! A request begins with its path, after its length too. The transport finds a method by a short
-//! hash, and other names with that hash are easily made. In place of trailers it has [`WHOLE`], if its
-//! caller is known to send no further message.
+//! hash, and other names with that hash are easily made. In place of trailers it has [`WHOLE`], if
+//! its caller is known to send no further message.
 
 use bytes::{Buf, Bytes};
 use http::header::{CONTENT_TYPE, TE};
@@ -77,7 +77,8 @@ pub(crate) struct Received {
 
 impl Received {
     /// It fails unless the request's path `is_served`. Its sender may not speak gRPC at all, and
-    /// would take a response that holds a status for a success. So these errors are the transport's.
+    /// would take a response that holds a status for a success. So these errors are the
+    /// transport's.
     pub(crate) fn decode(
         buffer: Buffer,
         is_served: impl FnOnce(&[u8]) -> bool,
