@@ -8,7 +8,7 @@ use crate::compactor::Compactor;
 use crate::link::{Arrival, Departure, Parcel, Rebuffs};
 use crate::{
     Answer, Envelope, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time, Usage,
-    decode, encode,
+    decode_record, encode,
 };
 
 /// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
@@ -271,7 +271,7 @@ impl<Waiter> Engine<Waiter> {
         mut put_off: impl FnMut(Arrival, &[u8]),
     ) {
         for (label, bytes) in parcel.iter() {
-            match decode::<Envelope>(bytes) {
+            match decode_record::<Envelope>(bytes) {
                 Ok(envelope) if envelope.asks_for_chunks() => put_off(label, bytes),
                 Ok(envelope) => self.handle_envelope(label, envelope, now),
                 Err(_) => {}

@@ -100,6 +100,7 @@ fn apply(write: &Write, number: u8, shard: &mut Shard) -> Save {
     Save {
         number: number.into(),
         sets_aside: false,
+        stamping: oncue_store::Stamping::Now,
         estate: None,
         clear: write.clear,
         entries,

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use oncue::Messenger;
-use oncue_store::{Estate, Replica, Save, Snapshot, Table, View};
+use oncue_store::{Estate, Replica, Save, Snapshot, Stamping, Table, View};
 
 use super::disk::Disk;
 use super::fatal::{exit_if_disk_failed, naming};
@@ -84,19 +84,43 @@ impl Worker {
                     drop(snapshots.send(SnapshotWork::Mend(copy, estate, counted)));
                 }
             }
-            let by_id = saves.iter().map(|(slot, save)| (self.shared.slot(*slot).id, save));
-            let started = Instant::now();
-            if self.insist(|| self.disk.log.write(by_id.clone())).is_none()
-                || self.insist(|| self.disk.secure_end()).is_none()
-            {
+            if self.flush_and_report(&saves).is_none() {
                 return;
             }
-            let saved = |&(slot, Save { number, .. }): &_| Order::Saved { slot, number };
-            let took = started.elapsed();
-            self.shared.order_all(saves.iter().map(saved));
-            self.disk.flush_times.lock().record(took);
             self.disk.fill_ahead();
         }
+    }
+
+    /// Returns `None` if the server stops first.
+    fn flush_and_report(&self, saves: &[(usize, Save)]) -> Option<()> {
+        let for_log = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only);
+        let by_id = for_log.map(|(slot, save)| (self.shared.slot(*slot).id, save));
+        let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
+        let mut timed = |write: &dyn Fn() -> std::io::Result<()>| {
+            let started = Instant::now();
+            self.insist(write).map(|()| took += started.elapsed())
+        };
+        let report = |saved: Vec<(usize, u64)>| {
+            self.shared.order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
+        };
+        if has_batch {
+            timed(&|| self.disk.log.write(by_id.clone()))?;
+        }
+        let [mut before, mut after] = Stamping::sort_reports(saves);
+        if !self.disk.shows_own_end() {
+            after.splice(..0, before.drain(..));
+        }
+        if !before.is_empty() {
+            report(before);
+        }
+        if !after.is_empty() {
+            timed(&|| self.disk.secure_end())?;
+            report(after);
+        }
+        if has_batch {
+            self.disk.flush_times.lock().record(took);
+        }
+        Some(())
     }
 
     /// A save cannot be skipped, so a full disk is waited out. The replicas notice the wait, and

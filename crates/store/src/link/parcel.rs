@@ -4,7 +4,7 @@
 
 use super::frames::Sender;
 use crate::codec::encode_onto;
-use crate::{Envelope, Time, Urgency, decode};
+use crate::{Envelope, Time, Urgency, decode_record};
 
 /// Most parcels fit in this without growing.
 const BYTES_FIRST: usize = 2 << 10;
@@ -100,6 +100,6 @@ impl Parcel<Arrival> {
 
     /// Those that are not malformed.
     pub fn decode(&self) -> impl Iterator<Item = (Arrival, Envelope)> {
-        self.iter().filter_map(|(label, bytes)| Some((label, decode(bytes).ok()?)))
+        self.iter().filter_map(|(label, bytes)| Some((label, decode_record(bytes).ok()?)))
     }
 }

@@ -25,7 +25,7 @@ impl Replica {
     pub fn handle_envelope(
         &mut self,
         from: usize,
-        Envelope { sender, addressee, body, time }: Envelope,
+        Envelope { sender, addressee, body, time, stamps }: Envelope,
         arrived_at: Time,
         now: Time,
     ) {
@@ -51,6 +51,8 @@ impl Replica {
         let echo = addressee.map(|it| it.echo);
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         if is_noted {
+            let is_latest = self.peers[from].standing.is_some_and(|it| it.number == sender.number);
+            self.hear_of_stamps(from, stamps, is_latest);
             self.note_contact(from, &sender, echo.unwrap_or(0));
             addressee
                 .into_iter()
@@ -98,6 +100,7 @@ impl Replica {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
+        self.tend_stamps();
         self.hear_clock(from, &sender, time);
         self.offer_log_to(rank, &sender, verdict);
     }
@@ -304,8 +307,8 @@ impl Replica {
         if self.unsaved_identities == 0 {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
-            let time = self.clock_reading_for(&body);
-            let envelope = Envelope { sender: self.standing(), addressee, body, time };
+            let (time, stamps) = (self.clock_reading_for(&body), self.stamp_news());
+            let envelope = Envelope { sender: self.standing(), addressee, body, time, stamps };
             self.outputs.push_back(Output::Send(to, envelope));
         }
     }

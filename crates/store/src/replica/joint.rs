@@ -88,10 +88,10 @@ impl Replica {
 
     /// Cuts an append to what two disks of the old roster have. If the newcomer had more, one bad
     /// disk could leave it the longest log, and it would vote in no recovery election.
-    pub(super) fn hold_back_from_newcomer(&mut self, append: &mut Message) {
-        let mut matched = [0, 1, 2].map(|rank| self.progress_of(rank).matched);
-        matched.sort_unstable();
-        let last = matched[1].max(self.node.raft.raft_log.committed);
+    pub(super) fn hold_back_from_newcomer(&self, append: &mut Message) {
+        let mut stamped = [0, 1, 2].map(|rank| self.stamped_by(rank));
+        stamped.sort_unstable();
+        let last = stamped[1].max(self.node.raft.raft_log.committed);
         append.entries.truncate(last.saturating_sub(append.index) as usize);
     }
 

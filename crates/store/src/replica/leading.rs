@@ -10,6 +10,7 @@ use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
     LOYALTY, PRESENCE, next_multiple,
 };
+use super::stamps::Laggard;
 use super::{Replica, raft_id};
 use crate::Time;
 use crate::state::Action;
@@ -48,6 +49,7 @@ pub(super) struct Leading {
     /// A commit index of the leader's, and when it was heard, or earlier if its echo was old.
     /// Applying it shows that we were up to date then.
     target: Option<(u64, Time)>,
+    pub(super) laggard: Laggard,
 }
 
 impl Leading {

@@ -10,6 +10,7 @@ use super::eviction::UsageReport;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
+use super::stamps::StampNews;
 use super::starts::{LastStarts, Starts};
 use super::succession::Handing;
 use super::successors::Formers;
@@ -25,6 +26,9 @@ pub struct Envelope {
     pub(super) addressee: Option<Addressee>,
     pub(super) body: Body,
     pub(super) time: Option<ClockReading>,
+    /// Earlier releases neither send nor read this, so an envelope is decoded as a record.
+    #[serde(default)]
+    pub(super) stamps: StampNews,
 }
 
 /// The receiver, as the sender last heard of it.
@@ -138,7 +142,7 @@ pub(super) struct Standing {
 }
 
 /// The last entry of a log. The greater of two is the more advanced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct LogEnd {
     pub(super) term: u64,
     pub(super) index: u64,

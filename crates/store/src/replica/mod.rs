@@ -31,6 +31,7 @@
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
 //! | `saving` | flushes, what waits for them, and compaction |
+//! | `stamps` | committing on three logs, or on two with their stamps |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `headroom` | the memory that it holds besides its keys |
 //! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
@@ -81,6 +82,7 @@ mod serving;
 mod settings;
 mod space;
 mod spans;
+mod stamps;
 mod starts;
 mod status;
 mod succession;
@@ -104,6 +106,7 @@ pub use recovery::{Disk, Promises, Recovery, Save};
 pub use settings::{Limits, Room, Settings};
 pub use space::{Intake, RESTORE_EXCESS_BYTES};
 pub(crate) use spans::ENTRIES_APART;
+pub use stamps::Stamping;
 pub use status::{Problem, Status};
 pub use warrant::{WARRANT_WAIT, WarrantNeed};
 pub use window::WRITE_WEIGHT_BYTES;
@@ -279,7 +282,7 @@ impl Replica {
     /// that acts on those outputs first lets them work while this one applies what is committed.
     pub fn replicate(&mut self, now: Time) {
         self.now = now;
-        self.notice_role();
+        self.tend_stamps();
         self.evict_if_due();
         self.tend_rounds();
         self.pass_on_decisions();
@@ -289,6 +292,7 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.install_if_volatile();
+        self.tend_stamps();
         self.drain_library();
         self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
@@ -351,7 +355,7 @@ impl Replica {
 
     /// When to call [`Replica::advance`] if there is no input before.
     pub fn wake_at(&self) -> Time {
-        let timers = [self.election_due_at(), self.rounds.review_at()];
+        let timers = [self.election_due_at(), self.rounds.review_at(), self.stamps_due_at()];
         timers.into_iter().flatten().fold(self.next_beat, Time::min)
     }
 
@@ -447,6 +451,9 @@ fn start_library(settings: &Settings, log: Log) -> RawNode<Log> {
         max_inflight_msgs: 16,
         ..raft::Config::default()
     };
-    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the configuration is valid")
+    let mut node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the configuration is valid");
+    // With no groups assigned, it then commits only what every voter has. See `stamps` for the rest.
+    node.raft.enable_group_commit(true);
+    node
 }

@@ -32,7 +32,7 @@ pub(super) struct Moving {
     dropped: Option<Roster>,
     /// The last that was invited, likewise.
     pub(super) invited: Roster,
-    /// An entry that must be flushed before this roster is proposed.
+    /// An entry that must be flushed and stamped before this roster is proposed.
     probe: Option<(LogEnd, Roster)>,
 }
 
@@ -263,7 +263,7 @@ impl Replica {
         // After any invitation, a stayer's former disk may have a proposal that names the newcomer.
         // The two would go on together, unless the newcomer has a later entry.
         let is_invited = !wish.is_called_off && self.open_invitation().is_some();
-        let awaits_newcomer = is_invited && self.progress_of(LEARNER).matched < probe.index;
+        let awaits_newcomer = is_invited && self.stamped_by(LEARNER) < probe.index;
         let seated = self.peers[LEARNER].standing.filter(|_| is_invited).map(|it| Seated {
             rank: wish.rank,
             member: it.member,
@@ -271,7 +271,7 @@ impl Replica {
         });
         let mut stayers =
             (0..REPLICAS_MAX).filter(|&rank| rank != wish.rank && !wish.is_called_off);
-        if awaits_newcomer || stayers.any(|rank| self.progress_of(rank).matched < probe.index) {
+        if awaits_newcomer || stayers.any(|rank| self.stamped_by(rank) < probe.index) {
             self.moving.probe = Some((probe, probed));
         } else if self.propose(Action::Seat(next, seated)) {
             self.look_for_move();

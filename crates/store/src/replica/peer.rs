@@ -8,6 +8,7 @@ use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
 use super::outgoing::Outgoing;
 use super::settings::{FRESHNESS, PRESENCE, STALENESS_MAX};
+use super::stamps::StampNews;
 use crate::Time;
 
 /// Everything here is about one incarnation of the peer, and is dropped when another appears.
@@ -38,6 +39,7 @@ pub(super) struct Peer {
     pub(super) answers_hold_until: Time,
     /// The last append of its that we accepted: its term, and how far our log then matched.
     pub(super) acknowledged: Option<LogEnd>,
+    pub(super) stamps: StampNews,
     /// Our last request for its vote, with the term.
     pub(super) vote_request: Option<(u64, Letter)>,
     /// The term in which we last proposed to admit it.

@@ -9,6 +9,7 @@ use super::catch_up::{ALLOWANCES_KEPT, allowance_bytes};
 use super::log::{Log, entry_bytes};
 use super::marks::{Marks, keep_hashes};
 use super::message::LogEnd;
+use super::stamps::Stamping;
 use super::starts::Starts;
 use super::successors::Formers;
 use crate::date::Date;
@@ -156,6 +157,8 @@ pub struct Save {
     pub compact_before: Option<u64>,
     /// Replaces the last.
     pub promises: Promises,
+    /// Whether its report waits for the host's stamp.
+    pub stamping: Stamping,
 }
 
 impl Save {
@@ -170,16 +173,12 @@ impl Save {
             disk: Disk::Whole,
             ..Promises::default()
         };
-        let entries = Vec::new();
-        Self {
-            number: 0,
-            sets_aside: false,
-            estate: None,
-            clear: false,
-            entries,
-            compact_before: None,
-            promises,
-        }
+        Self::of_promises(promises, Stamping::Now)
+    }
+
+    pub(super) fn of_promises(promises: Promises, stamping: Stamping) -> Self {
+        let (number, sets_aside, estate, clear, entries, compact_before) = Default::default();
+        Self { number, sets_aside, estate, clear, entries, compact_before, promises, stamping }
     }
 }
 
@@ -302,15 +301,7 @@ impl Recovery {
     /// Cuts a broken log back to its last good entry, by writing that entry again.
     pub(super) fn repair(&mut self) -> Option<Save> {
         let entries = vec![self.last.take().filter(|_| self.broken)?];
-        Some(Save {
-            number: 0,
-            sets_aside: true,
-            estate: None,
-            clear: false,
-            entries,
-            compact_before: None,
-            promises: self.promises,
-        })
+        Some(Save { sets_aside: true, entries, ..Save::of_promises(self.promises, Stamping::Now) })
     }
 }
 

@@ -12,8 +12,9 @@ use raft::eraftpb::{Entry, MessageType};
 
 use super::exchange::Letter;
 use super::log::entry_bytes;
-use super::message::{Body, Kind, RaftMessage};
+use super::message::{Body, Kind, LogEnd, RaftMessage};
 use super::settings::FLUSH_STALL;
+use super::stamps::{OwnStamp, Stamping};
 use super::{Estate, Output, Promises, Recovery, Replica, Room, Save};
 use crate::{Epoch, Snapshot, Time};
 
@@ -35,6 +36,7 @@ pub(super) enum AfterFlush {
     Persisted(u64),
     OwnVote(u64),
     IdentitySaved,
+    AnnounceStamp,
     BecomeTrusted,
     /// The data has been set aside, with so many entries applied.
     SetAside(u64),
@@ -44,6 +46,8 @@ struct Flush {
     number: u64,
     started_at: Time,
     promises: Promises,
+    log_end: LogEnd,
+    stamping: Stamping,
     then: Vec<AfterFlush>,
 }
 
@@ -59,6 +63,7 @@ pub(super) enum SnapshotJob {
 pub(super) struct Saving {
     last_number: u64,
     flushes: VecDeque<Flush>,
+    pub(super) stamp: OwnStamp,
     /// A save is needed even if the library has nothing to save.
     needed: bool,
     sets_aside: bool,
@@ -112,8 +117,11 @@ impl Replica {
         }
         while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
             self.saving.flushed = flush.promises;
+            let took = now.saturating_sub(flush.started_at);
+            self.saving.stamp.note_flush(flush.stamping, flush.log_end, took);
             flush.then.into_iter().for_each(|step| self.after_flush(step));
         }
+        self.tend_stamps();
     }
 
     /// Takes the end of an [`Output::SaveSnapshot`]. If it failed, the snapshot before must still
@@ -188,9 +196,12 @@ impl Replica {
         }
     }
 
+    fn last_saved(&self) -> &Promises {
+        self.saving.flushes.back().map_or(&self.saving.flushed, |it| &it.promises)
+    }
+
     fn needs_save(&self) -> bool {
-        let last = self.saving.flushes.back().map_or(&self.saving.flushed, |it| &it.promises);
-        self.saving.needed || last.binding() != self.promises.binding()
+        self.saving.needed || self.last_saved().binding() != self.promises.binding()
     }
 
     pub(super) fn are_promises_flushed(&self) -> bool {
@@ -263,9 +274,21 @@ impl Replica {
             self.report_applied();
             self.notice_role();
         }
+        if self.is_stamp_due() {
+            self.start_flush(Save::of_promises(*self.last_saved(), Stamping::Only));
+        }
+    }
+
+    /// Only new entries may go without a stamp. No third disk has a copy of a vote or a promise.
+    fn stamping_of_next_save(&self) -> Stamping {
+        let (last, raft) = (self.last_saved(), &self.node.raft);
+        let promises_more = self.needs_save() || (last.term, last.vote) != (raft.term, raft.vote);
+        let may_wait = self.may_stamp_wait() && !promises_more && !self.saving.clear;
+        if may_wait { Stamping::Later } else { Stamping::Now }
     }
 
     fn save(&mut self, mut entries: Vec<Entry>) {
+        let stamping = self.stamping_of_next_save();
         if std::mem::take(&mut self.saving.repeats_entries) {
             // The new ones are among them, since none is applied before it is handed over.
             entries = self.unapplied();
@@ -278,24 +301,31 @@ impl Replica {
             (hard_state.term, hard_state.vote, hard_state.commit);
         let saving = &mut self.saving;
         saving.needed = false;
-        let (number, started_at, promises) = (saving.last_number + 1, self.now, *promises);
+        let promises = *promises;
         let mut save = Save {
-            number,
             sets_aside: std::mem::take(&mut saving.sets_aside),
             estate: saving.estate.take(),
             clear: std::mem::take(&mut saving.clear),
             entries,
             compact_before: saving.compact_before.take(),
-            promises,
+            ..Save::of_promises(promises, stamping)
         };
         if self.volatile.as_mut().is_some_and(|volatile| !volatile.pare_down(&mut save)) {
             *saving.flushes.back_mut().map_or(&mut saving.flushed, |it| &mut it.promises) =
                 promises;
             return;
         }
-        saving.last_number = number;
-        saving.flushes.push_back(Flush { number, started_at, promises, then: Vec::new() });
-        self.outputs.push_back(Output::Save(save));
+        self.start_flush(save);
+    }
+
+    fn start_flush(&mut self, save: Save) {
+        let (started_at, log_end, saving) = (self.now, self.log_end(), &mut self.saving);
+        saving.last_number += 1;
+        let (number, promises, stamping) = (saving.last_number, save.promises, save.stamping);
+        let is_unannounced = saving.stamp.note_save(stamping, started_at) && save.entries.is_empty();
+        let then = Vec::from_iter(is_unannounced.then_some(AfterFlush::AnnounceStamp));
+        saving.flushes.push_back(Flush { number, started_at, promises, log_end, stamping, then });
+        self.outputs.push_back(Output::Save(Save { number, ..save }));
     }
 
     fn after_flush(&mut self, step: AfterFlush) {
@@ -312,6 +342,7 @@ impl Replica {
                     self.greet_peers();
                 }
             }
+            AfterFlush::AnnounceStamp => self.announce_stamp(),
             AfterFlush::BecomeTrusted => self.become_trusted(),
             AfterFlush::SetAside(index) => self.note_set_aside(index),
         }

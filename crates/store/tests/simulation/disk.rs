@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader};
+use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader, Stamping};
 use rand::prelude::*;
 
 use crate::rules::Ledger;
@@ -16,6 +16,15 @@ pub(crate) struct Disk {
     pub(crate) set_aside: usize,
     /// The host would notice the harm.
     visibly_damaged: bool,
+    /// What each save since the last stamp has replaced.
+    unstamped: Vec<Replaced>,
+}
+
+#[derive(Clone)]
+struct Replaced {
+    promises: Option<Promises>,
+    from_index: u64,
+    entries: BTreeMap<u64, Entry>,
 }
 
 impl Disk {
@@ -26,6 +35,18 @@ impl Disk {
 
     pub(crate) fn flush(&mut self, save: Save, ledger: &mut Ledger) {
         ledger.note_save(&save, self);
+        let is_plain = !save.sets_aside && !save.clear && save.compact_before.is_none();
+        assert!(is_plain || save.stamping == Stamping::Now);
+        if save.stamping == Stamping::Later {
+            let from_index = save.entries.first().expect("only entries go unstamped").index;
+            let entries = self.entries.split_off(&from_index);
+            self.unstamped.push(Replaced { promises: self.promises, from_index, entries });
+        } else {
+            self.unstamped.clear();
+        }
+        if save.stamping == Stamping::Only {
+            return assert!(save.entries.is_empty());
+        }
         self.set_aside += usize::from(save.sets_aside);
         if save.clear {
             self.entries.clear();
@@ -41,6 +62,25 @@ impl Disk {
         }
         self.promises = Some(save.promises);
         self.visibly_damaged = false;
+    }
+
+    /// Undoes every flush that the stamp does not have, which the host cannot notice after a reboot.
+    /// Returns how many those were.
+    pub(crate) fn undo_unstamped(&mut self) -> u64 {
+        let count = self.unstamped.len() as u64;
+        for Replaced { promises, from_index, mut entries } in self.unstamped.drain(..).rev() {
+            self.promises = promises;
+            self.entries.split_off(&from_index);
+            self.entries.append(&mut entries);
+        }
+        count
+    }
+
+    /// Undoes those, and the entries of some flushes before, which the stamp does show.
+    pub(crate) fn undo_stamped(&mut self, entries: usize) {
+        self.undo_unstamped();
+        (0..entries).for_each(|_| drop(self.entries.pop_last()));
+        self.visibly_damaged = true;
     }
 
     /// What a host does when it cannot prove that the disk is as its last process left it.

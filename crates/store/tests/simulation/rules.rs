@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use oncue_store::{Epoch, Glance, Replica, Save, Snapshot};
+use oncue_store::{Epoch, Glance, Replica, Save, Snapshot, Stamping};
 
 use crate::disk::Disk;
 use crate::server::Server;
@@ -15,6 +15,11 @@ use crate::server::Server;
 pub(crate) struct Ledger {
     /// By index and term.
     entries: BTreeSet<(u64, u64)>,
+    /// Those of them that the stamp does not have.
+    unstamped: BTreeSet<(u64, u64)>,
+    /// How many saves have had entries, and how many of those no stamp.
+    pub(crate) saves_of_entries: u64,
+    pub(crate) saves_unstamped: u64,
     snapshot: (Epoch, u64),
     heard_epoch: Epoch,
 }
@@ -29,7 +34,15 @@ impl Ledger {
         for (_, dropped) in dropped.filter(|_| !save.sets_aside) {
             self.entries.remove(&(dropped.index, dropped.term));
         }
-        self.entries.extend(save.entries.iter().map(|it| (it.index, it.term)));
+        let added = save.entries.iter().map(|it| (it.index, it.term));
+        if save.stamping == Stamping::Later {
+            self.unstamped.extend(added.clone());
+            self.saves_unstamped += 1;
+        } else {
+            self.unstamped.clear();
+        }
+        self.saves_of_entries += u64::from(!save.entries.is_empty());
+        self.entries.extend(added);
     }
 
     pub(crate) fn note_snapshot(&mut self, snapshot: &Snapshot) {
@@ -39,6 +52,10 @@ impl Ledger {
 
     fn has(&self, epoch: Epoch, entry: (u64, u64)) -> bool {
         (epoch, entry.0) <= self.snapshot || self.entries.contains(&entry)
+    }
+
+    fn has_stamped(&self, epoch: Epoch, entry: (u64, u64)) -> bool {
+        (epoch, entry.0) <= self.snapshot || self.has(epoch, entry) && !self.unstamped.contains(&entry)
     }
 }
 
@@ -127,9 +144,10 @@ impl Annals {
         let is_forced =
             self.committed.1 <= epoch.first_term() || servers.iter().any(|it| it.epoch > epoch);
         let disks = servers.iter().filter(|it| it.ledger.has(epoch, self.committed)).count();
+        let stamps = servers.iter().filter(|it| it.ledger.has_stamped(epoch, self.committed)).count();
         assert!(
-            is_forced || disks > servers[0].replicas / 2,
-            "entry {} is committed, and on {disks} disks",
+            is_forced || disks >= 3 || stamps > servers[0].replicas / 2,
+            "entry {} is committed, and on {disks} disks with {stamps} stamps",
             self.committed.0
         );
     }

@@ -150,8 +150,14 @@ impl Disk {
         self.log.begin_proof().map_err(Error::at(&self.folder))
     }
 
-    /// Comes between a flush of the log and any report of it, since the loss of that batch could
-    /// otherwise pass for a write that a power cut tore.
+    /// Whether rot in the last batch would be noticed without [`Disk::secure_end`]. A flush that the
+    /// disk undoes would not.
+    pub(in crate::server) fn shows_own_end(&self) -> bool {
+        self.log.tail.stamper.is_open()
+    }
+
+    /// Flushes the stamp. Until then the loss of the last batches could pass for a write that a
+    /// power cut tore.
     pub(in crate::server) fn secure_end(&self) -> io::Result<()> {
         self.log.secure_end()
     }

@@ -4,9 +4,9 @@
 //! writes were flushed, since a log that has lost its end can look just like one that a power cut
 //! tore. The count is written after the log's flush, so it is never too high.
 //!
-//! It is flushed before anything is acknowledged, since only its count shows a flush that the disk
-//! has undone. An *open* stamp adds that the log's [tail](super::tail) must show where it ends. An
-//! earlier release let the count of such a stamp lag, so a start goes by both.
+//! Only its count shows a flush that the disk has undone, so each save [says](oncue_store::Stamping)
+//! whether it waits for that. An *open* stamp adds that the log's [tail](super::tail) must show
+//! where it ends. Only the count of such a stamp may lag behind a report, and a start goes by both.
 
 use std::fs::File;
 use std::io;
@@ -76,9 +76,19 @@ struct Kept {
     may_be_open: bool,
 }
 
+impl Kept {
+    fn is_open(&self) -> bool {
+        self.saved.is_some_and(|it| it.is_open)
+    }
+}
+
 impl Stamper {
     pub(super) fn note_flush(&self, flushes: u64) {
         self.flushes.store(flushes, Ordering::Release);
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.kept.lock().as_ref().is_some_and(Kept::is_open)
     }
 
     /// Takes over a stamp that is not open.
@@ -91,7 +101,7 @@ impl Stamper {
         // It is read under the lock, since a read may see half of a write.
         let mut kept = self.kept.lock();
         let (stamp, found) = Stamp::open(folder).map_err(io::Error::other)?;
-        let is_open = kept.as_ref().and_then(|it| it.saved).is_some_and(|it| it.is_open);
+        let is_open = kept.as_ref().is_some_and(Kept::is_open);
         let kept = kept.insert(Kept { stamp, saved: None, may_be_open: true });
         self.save_in(kept, is_open).map(|()| found.is_some())
     }

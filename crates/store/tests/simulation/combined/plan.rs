@@ -41,6 +41,8 @@ pub(super) struct Plan {
     pub(super) gateway_timeout: Duration,
     /// When gateways begin to date their writes, as after an upgrade. Two more then share keys.
     pub(super) dates_from: Option<Duration>,
+    /// Beside disks that are alike, most stamps wait.
+    pub(super) flush_time: Option<Duration>,
 }
 
 impl Plan {
@@ -68,7 +70,7 @@ impl Plan {
         let keeps_time = !strikes.iter().any(is_jump);
         // A volatile shard takes seconds to begin again.
         let slowness = if is_volatile { 2 } else { 1 };
-        Self {
+        let mut plan = Self {
             seed,
             cache,
             replicas,
@@ -90,7 +92,13 @@ impl Plan {
                 .choose(random)
                 .unwrap()
                 .map(Duration::from_secs),
+            flush_time: random.random_bool(0.4).then_some(crate::stamps::STEADY_FLUSH),
+        };
+        // Drawn last, so that a seed that once failed still means the same otherwise.
+        if plan.flush_time.is_some() && replicas > 1 {
+            plan.strikes.push((Strike::UndoFlushes, 1));
         }
+        plan
     }
 
     pub(super) fn has(&self, strike: Strike) -> bool {

@@ -27,6 +27,8 @@ pub(super) enum Strike {
     Stop,
     /// Takes an image of a killed server, or puts one back, proof and all.
     RestoreImage,
+    /// A power cut, in which one disk undoes what it has not stamped.
+    UndoFlushes,
     CutClients,
     QueuePackets,
     JumpClock,
@@ -110,6 +112,7 @@ impl Striker {
             Strike::Stop => self.take_image(world, index, true),
             Strike::RestoreImage if random.random() => self.take_image(world, index, false),
             Strike::RestoreImage => self.restore_image(world, index),
+            Strike::UndoFlushes => self.undo_flushes(world, index),
             Strike::ReportSilence => {
                 running.iter().for_each(|&to| report_silence(world, to, index as u32))
             }
@@ -160,6 +163,14 @@ impl Striker {
             world.swap_disk(index, disk.clone());
             (world.servers[index].has_proof, world.servers[index].map) = (true, *map);
             world.start(index);
+        }
+    }
+
+    fn undo_flushes(&mut self, world: &mut World, index: usize) {
+        if *self.mover.bad_disk.get_or_insert(index) == index {
+            self.mover.running(world).into_iter().for_each(|it| world.crash(it));
+            world.servers[index].has_proof = false;
+            world.servers[index].disk.undo_unstamped();
         }
     }
 

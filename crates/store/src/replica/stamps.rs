@@ -1,0 +1,243 @@
+//! When an entry is committed: once three logs have flushed it, or two logs and their stamps.
+//!
+//! A *stamp* is a host's second flush, by which it later notices that its disk has undone the
+//! first. It saves no write. It makes a shard stop that has lost both copies of one. With three
+//! copies, one outlasts any two bad disks, so the usual write waits for no stamp.
+//!
+//! The library commits what every voter has flushed, and this module what a majority has stamped.
+//! A follower says on each envelope how far it has stamped, so safety rests on nothing else here.
+//! The rest decides whether stamps *may wait*, which is worth it only while the third log is prompt.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::learner::LEARNER;
+use super::message::{Body, LogEnd};
+use super::settings::next_multiple;
+use super::{Replica, Save, raft_id};
+use crate::{REPLICAS_MAX, Time};
+
+/// Stamps that nobody waits for are flushed on multiples of this, so that a host's shards share one.
+const STAMP_INTERVAL: Duration = Duration::from_millis(80);
+/// However slow the disks are, a write does not wait longer for a replica that may be dead.
+const GRACE_MAX: Duration = Duration::from_millis(4);
+/// Asking for stamps costs a round trip, so they do not wait while more of the rounds need that.
+const LATE_SHARE_MAX: f32 = 1.0 / 3.0;
+const ROUNDS_AVERAGED: f32 = 16.0;
+
+/// When the stamp of a [`Save`] is flushed. A host may always treat it as `Now`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stamping {
+    /// Before the save is reported. It covers the earlier saves too.
+    Now,
+    /// The save may be reported first. A later one will ask for the stamp.
+    Later,
+    /// As `Now`, and the save has nothing new for the log.
+    Only,
+}
+
+impl Stamping {
+    /// Sorts one batch of saves, each with its replica's slot, into the slots and numbers to report
+    /// before the stamp's flush and those to report after it. With none of those, it is not flushed.
+    pub fn sort_reports<'a>(
+        saves: impl IntoIterator<Item = &'a (usize, Save)>,
+    ) -> [Vec<(usize, u64)>; 2] {
+        let (mut before, mut after) = (Vec::new(), Vec::new());
+        for &(slot, Save { number, stamping, .. }) in saves {
+            // A report covers the earlier saves of its replica too.
+            let waits = stamping != Self::Later || after.iter().any(|&(it, _)| it == slot);
+            if waits { &mut after } else { &mut before }.push((slot, number));
+        }
+        [before, after]
+    }
+}
+
+/// What an envelope says of stamps.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct StampNews {
+    /// How far the sender has stamped its log. With `None`, it acknowledges nothing that still
+    /// needs a stamp: it is volatile, or of a release in which stamps never waited.
+    stamped: Option<LogEnd>,
+    /// About what a stamp takes on its disk.
+    flush_micros: u32,
+    /// It leads, and lets stamps wait.
+    may_wait: bool,
+}
+
+/// How far a replica's own stamp has come.
+#[derive(Default)]
+pub(super) struct OwnStamp {
+    flushed: LogEnd,
+    /// When to ask for it, if a save has gone without.
+    due_at: Option<Time>,
+    flush_time: Option<Duration>,
+}
+
+impl OwnStamp {
+    /// Notes the start of a save. Returns whether it stamps earlier ones that went without.
+    pub(super) fn note_save(&mut self, stamping: Stamping, now: Time) -> bool {
+        if stamping == Stamping::Later {
+            self.due_at.get_or_insert(next_multiple(now, STAMP_INTERVAL));
+        }
+        self.due_at.take_if(|_| stamping != Stamping::Later).is_some()
+    }
+
+    /// Notes the end of a save, as of which the log ended at `end`.
+    pub(super) fn note_flush(&mut self, stamping: Stamping, end: LogEnd, took: Duration) {
+        match stamping {
+            Stamping::Later => self.note_flush_time(took),
+            Stamping::Now => self.note_flush_time(took / 2),
+            // Another shard's may have covered it.
+            Stamping::Only => {}
+        }
+        if stamping != Stamping::Later {
+            self.flushed = end;
+        }
+    }
+
+    /// A save may also have waited for other things, so the estimate falls at once and rises slowly.
+    fn note_flush_time(&mut self, took: Duration) {
+        let last = self.flush_time.unwrap_or(took);
+        self.flush_time = Some(took.min(last + took.min(GRACE_MAX) / 8));
+    }
+}
+
+/// A leader's watch on the slowest of the three logs.
+#[derive(Default)]
+pub(super) struct Laggard {
+    /// An entry that it alone lacks, and until when that is in time, unless it is late already.
+    awaited: Option<(u64, Option<Time>)>,
+    /// Of the latest such entries.
+    late_share: f32,
+    may_stamps_wait: bool,
+}
+
+impl Laggard {
+    /// Takes how far all three logs have come, and two of them. Returns whether the third is prompt.
+    fn watch(&mut self, [on_three, on_two]: [u64; 2], grace: Duration, now: Time) -> bool {
+        if let Some((index, due_at)) = &mut self.awaited {
+            let is_late = due_at.take_if(|at| *at <= now).is_some();
+            let has_come = *index <= on_three;
+            if is_late || has_come && due_at.is_some() {
+                self.late_share += (f32::from(is_late) - self.late_share) / ROUNDS_AVERAGED;
+            }
+            self.awaited.take_if(|_| has_come);
+        }
+        if on_three < on_two {
+            self.awaited.get_or_insert((on_two, Some(now + grace)));
+        }
+        // A leader is often new because the third has died.
+        on_three > 0
+            && self.awaited.is_none_or(|(_, due_at)| due_at.is_some())
+            && self.late_share <= LATE_SHARE_MAX
+    }
+}
+
+impl Replica {
+    pub(super) fn stamp_news(&self) -> StampNews {
+        let OwnStamp { flushed, flush_time, .. } = self.saving.stamp;
+        StampNews {
+            stamped: (!self.is_volatile()).then_some(flushed),
+            flush_micros: flush_time.unwrap_or_default().min(GRACE_MAX).as_micros() as u32,
+            may_wait: self.leads() && self.leading.laggard.may_stamps_wait,
+        }
+    }
+
+    /// Takes the news on a peer's envelope, which a later one may have passed. Its stamp was true
+    /// when it left, and is taken regardless: nothing must count an acknowledgement without it.
+    pub(super) fn hear_of_stamps(&mut self, from: usize, news: StampNews, is_latest: bool) {
+        let known = &mut self.peers[from].stamps;
+        *known = if is_latest { news } else { StampNews { stamped: news.stamped, ..*known } };
+    }
+
+    fn stamp_news_of(&self, index: usize) -> StampNews {
+        if index == self.settings.rank { self.stamp_news() } else { self.peers[index].stamps }
+    }
+
+    fn logged_by(&self, index: usize) -> u64 {
+        self.node.raft.prs().get(raft_id(index)).map_or(0, |progress| progress.matched)
+    }
+
+    /// As leader, how much of its log the replica of this index has both flushed and stamped. A
+    /// stamp that ends before this term's entries counts for nothing.
+    pub(super) fn stamped_by(&self, index: usize) -> u64 {
+        let in_term = |end: LogEnd| if end.term == self.term() { end.index } else { 0 };
+        self.logged_by(index).min(self.stamp_news_of(index).stamped.map_or(u64::MAX, in_term))
+    }
+
+    /// Whether the leader, be it this replica or the one that it follows, lets stamps wait.
+    pub(super) fn may_stamp_wait(&self) -> bool {
+        let leader = self.peer_ranks().find(|&rank| self.follows(rank));
+        self.life.trusted && self.stamp_news_of(leader.unwrap_or(self.settings.rank)).may_wait
+    }
+
+    /// Whether a save has gone without its stamp, and that should now be flushed.
+    pub(super) fn is_stamp_due(&self) -> bool {
+        self.saving.stamp.due_at.is_some_and(|due_at| {
+            due_at <= self.now || self.has_uncommitted_entries() && !self.may_stamp_wait()
+        })
+    }
+
+    /// Comes after the flush of a stamp that no acknowledgement will tell of.
+    pub(super) fn announce_stamp(&mut self) {
+        let leader = self.peer_ranks().find(|&rank| self.follows(rank));
+        if let Some(leader) = leader.filter(|_| self.has_uncommitted_entries()) {
+            self.send(leader, Body::Hello);
+        }
+    }
+
+    fn has_uncommitted_entries(&self) -> bool {
+        self.node.raft.raft_log.committed < self.log_end().index
+    }
+
+    /// A leader's work whenever a log or a stamp may have come further.
+    pub(super) fn tend_stamps(&mut self) {
+        self.notice_role();
+        if self.leads() {
+            self.commit_what_is_stamped();
+            self.decide_whether_stamps_wait();
+        }
+    }
+
+    fn commit_what_is_stamped(&mut self) {
+        let stamped: [u64; LEARNER + 1] = std::array::from_fn(|index| self.stamped_by(index));
+        let raft = &mut self.node.raft;
+        let is_on_majority = |&entry: &u64| {
+            let holders = (0..=LEARNER).filter(|&index| stamped[index] >= entry);
+            raft.prs().has_quorum(&holders.map(raft_id).collect())
+        };
+        let new = stamped.into_iter().filter(|&entry| entry > raft.raft_log.committed);
+        let term = raft.term;
+        if new.filter(is_on_majority).max().is_some_and(|it| raft.raft_log.maybe_commit(it, term)) {
+            raft.bcast_append();
+        }
+    }
+
+    fn decide_whether_stamps_wait(&mut self) {
+        if !self.has_format_13() || self.is_volatile() || self.settings.replicas < REPLICAS_MAX {
+            return;
+        }
+        let mut logged = [0, 1, 2].map(|rank| self.logged_by(rank));
+        let mut flush_micros = [0, 1, 2].map(|rank| self.stamp_news_of(rank).flush_micros);
+        logged.sort_unstable();
+        flush_micros.sort_unstable();
+        // A third log that comes within this is no later than two stamps would have been.
+        let grace = Duration::from_micros(flush_micros[1].max(1).into()).min(GRACE_MAX);
+        // A move's last steps wait for stamps, and so would a new leader for what is under way.
+        let is_settled = self.open_invitation().is_none() && !self.is_joint() && !self.stopping;
+        let laggard = &mut self.leading.laggard;
+        let may_wait = laggard.watch([logged[0], logged[1]], grace, self.now) && is_settled;
+        let did_wait = std::mem::replace(&mut laggard.may_stamps_wait, may_wait);
+        if did_wait && !may_wait && self.has_uncommitted_entries() {
+            self.peer_ranks().for_each(|rank| self.send(rank, Body::Hello));
+        }
+    }
+
+    /// When a stamp may next have to be asked for.
+    pub(super) fn stamps_due_at(&self) -> Option<Time> {
+        let Laggard { awaited, may_stamps_wait, .. } = self.leading.laggard;
+        let grace_ends_at = awaited.filter(|_| may_stamps_wait).and_then(|(_, due_at)| due_at);
+        grace_ends_at.into_iter().chain(self.saving.stamp.due_at).min()
+    }
+}
