@@ -12,7 +12,12 @@ const REQUESTS_MAX: usize = 8;
 /// requests to a shard of one replica, which is then read.
 pub(crate) fn run(input: &[u8]) {
     let mut link = Link::new(0, 0);
-    receive(input, Time::ZERO, |_| Some(&mut link), |_, bytes, _| _ = decode_record::<Envelope>(bytes));
+    receive(
+        input,
+        Time::ZERO,
+        |_| Some(&mut link),
+        |_, bytes, _| _ = decode_record::<Envelope>(bytes),
+    );
     assert!(batch::parse_request(input).map_or(0, |(.., keys)| keys.len()) <= batch::KEYS_MAX);
     (0..4).for_each(|count| _ = batch::read_answers(input, count, |_| ()));
 

@@ -45,8 +45,8 @@ pub use raft::eraftpb::Entry;
 pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
 pub use replica::{
     Disk, Envelope, Estate, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
-    RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Stamping, Status, Urgency,
-    WARRANT_WAIT, WRITE_WEIGHT_BYTES, WarrantNeed,
+    RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Stamping,
+    Status, Urgency, WARRANT_WAIT, WRITE_WEIGHT_BYTES, WarrantNeed,
 };
 pub use request::{Answer, Delays, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};

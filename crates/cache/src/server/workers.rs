@@ -101,15 +101,13 @@ impl Worker {
             self.insist(write).map(|()| took += started.elapsed())
         };
         let report = |saved: Vec<(usize, u64)>| {
-            self.shared.order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
+            self.shared
+                .order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
         };
         if has_batch {
             timed(&|| self.disk.log.write(by_id.clone()))?;
         }
-        let [mut before, mut after] = Stamping::sort_reports(saves);
-        if !self.disk.shows_own_end() {
-            after.splice(..0, before.drain(..));
-        }
+        let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
         if !before.is_empty() {
             report(before);
         }

@@ -40,6 +40,8 @@ pub(super) struct Outgoing {
     window: usize,
     fastest_answer: Duration,
     patience: Duration,
+    /// Of heartbeats, since they were last found to have become much faster.
+    longest_round_trip: Duration,
     resend_at: Time,
     answered_at: Time,
 }
@@ -57,6 +59,7 @@ impl Outgoing {
             window: 1,
             fastest_answer: Duration::MAX,
             patience: RESEND_AFTER,
+            longest_round_trip: Duration::ZERO,
             resend_at: now + RESEND_AFTER,
             answered_at: now,
         }
@@ -64,6 +67,15 @@ impl Outgoing {
 
     pub(super) fn has_stalled(&self, now: Time) -> bool {
         self.answered_at + STALL_MAX < now
+    }
+
+    /// Takes the round trip of heartbeats. Patience that grew behind a queue ends with that queue.
+    pub(super) fn note_round_trip(&mut self, round_trip: Duration, now: Time) {
+        if self.longest_round_trip > RESEND_AFTER.max(4 * round_trip) {
+            (self.longest_round_trip, self.patience) = (round_trip, RESEND_AFTER);
+            self.resend_at = self.resend_at.min(now + RESEND_AFTER);
+        }
+        self.longest_round_trip = self.longest_round_trip.max(round_trip);
     }
 
     /// Takes the news that the follower has all the chunks before `next`.

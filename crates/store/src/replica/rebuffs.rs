@@ -36,7 +36,13 @@ impl Replica {
         (is_outdated && sender.trusted && self.unsaved_identities == 0).then(|| {
             // With a number to echo, it would pass for its rank's living incarnation.
             let sender = Standing { number: 0, ..self.standing() };
-            Envelope { sender, addressee: None, body: Body::Hello, time: None, stamps: self.stamp_news() }
+            Envelope {
+                sender,
+                addressee: None,
+                body: Body::Hello,
+                time: None,
+                stamps: self.stamp_news(),
+            }
         })
     }
 

@@ -322,7 +322,8 @@ impl Replica {
         let (started_at, log_end, saving) = (self.now, self.log_end(), &mut self.saving);
         saving.last_number += 1;
         let (number, promises, stamping) = (saving.last_number, save.promises, save.stamping);
-        let is_unannounced = saving.stamp.note_save(stamping, started_at) && save.entries.is_empty();
+        let is_unannounced =
+            saving.stamp.note_save(stamping, started_at) && save.entries.is_empty();
         let then = Vec::from_iter(is_unannounced.then_some(AfterFlush::AnnounceStamp));
         saving.flushes.push_back(Flush { number, started_at, promises, log_end, stamping, then });
         self.outputs.push_back(Output::Save(Save { number, ..save }));

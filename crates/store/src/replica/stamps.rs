@@ -40,13 +40,17 @@ pub enum Stamping {
 impl Stamping {
     /// Sorts one batch of saves, each with its replica's slot, into the slots and numbers to report
     /// before the stamp's flush and those to report after it. With none of those, it is not flushed.
+    /// None comes before unless the log alone would show that the batch has rotted.
     pub fn sort_reports<'a>(
         saves: impl IntoIterator<Item = &'a (usize, Save)>,
+        log_shows_rot: bool,
     ) -> [Vec<(usize, u64)>; 2] {
         let (mut before, mut after) = (Vec::new(), Vec::new());
         for &(slot, Save { number, stamping, .. }) in saves {
             // A report covers the earlier saves of its replica too.
-            let waits = stamping != Self::Later || after.iter().any(|&(it, _)| it == slot);
+            let waits = !log_shows_rot
+                || stamping != Self::Later
+                || after.iter().any(|&(it, _)| it == slot);
             if waits { &mut after } else { &mut before }.push((slot, number));
         }
         [before, after]

@@ -111,6 +111,10 @@ impl Replica {
                 |it: &Outgoing| led_term == Some(it.id.term) && !wanted && !is_joining;
             peer.transfer
                 .take_if(|it| !is_sound || is_gone || is_needless(it) || it.has_stalled(now));
+            let round_trip = peer.round_trip();
+            if let Some(outgoing) = peer.transfer.as_mut().filter(|_| wanted) {
+                outgoing.note_round_trip(round_trip, now);
+            }
             if wanted && peer.transfer.is_none() {
                 self.node.report_snapshot(raft_id(rank), SnapshotStatus::Failure);
             } else if led_term.is_none() && peer.transfer.is_some() {

@@ -55,7 +55,8 @@ impl Ledger {
     }
 
     fn has_stamped(&self, epoch: Epoch, entry: (u64, u64)) -> bool {
-        (epoch, entry.0) <= self.snapshot || self.has(epoch, entry) && !self.unstamped.contains(&entry)
+        (epoch, entry.0) <= self.snapshot
+            || self.has(epoch, entry) && !self.unstamped.contains(&entry)
     }
 }
 
@@ -144,7 +145,8 @@ impl Annals {
         let is_forced =
             self.committed.1 <= epoch.first_term() || servers.iter().any(|it| it.epoch > epoch);
         let disks = servers.iter().filter(|it| it.ledger.has(epoch, self.committed)).count();
-        let stamps = servers.iter().filter(|it| it.ledger.has_stamped(epoch, self.committed)).count();
+        let stamps =
+            servers.iter().filter(|it| it.ledger.has_stamped(epoch, self.committed)).count();
         assert!(
             is_forced || disks >= 3 || stamps > servers[0].replicas / 2,
             "entry {} is committed, and on {disks} disks with {stamps} stamps",

@@ -200,6 +200,7 @@ impl Server {
     /// A power cut. Some of what was written may have reached the disk unannounced.
     pub(crate) fn crash(&mut self, random: &mut StdRng) {
         let Some(process) = self.process.take() else { return };
+        self.saves_in_flush = 0;
         let reached = random.random_range(0..=process.unflushed.len());
         process
             .unflushed
@@ -241,8 +242,10 @@ impl Server {
             }
             hand_over(packet, replica, arrived_at + self.clock_offset, clock);
         }
-        if let Some(time) = self.flush_time.filter(|_| self.saves_in_flush == 0) {
-            (self.saves_in_flush, self.disk_hangs_until) = (process.unflushed.len(), now + time);
+        let is_flush_due = self.saves_in_flush == 0 && !process.unflushed.is_empty();
+        if let Some(time) = self.flush_time.filter(|_| is_flush_due) {
+            self.saves_in_flush = process.unflushed.len();
+            self.disk_hangs_until = self.disk_hangs_until.max(now + time);
         }
         let disk_works = now >= self.disk_hangs_until;
         while (self.flush_time.is_none() || self.saves_in_flush > 0)

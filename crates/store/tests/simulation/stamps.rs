@@ -27,7 +27,8 @@ fn unstamped_saves(world: &World) -> u64 {
 
 /// The share of the saves of entries that go without a stamp.
 fn unstamped_share(world: &mut World, milliseconds: u64) -> f64 {
-    let all = |world: &World| world.servers.iter().map(|it| it.ledger.saves_of_entries).sum::<u64>();
+    let all =
+        |world: &World| world.servers.iter().map(|it| it.ledger.saves_of_entries).sum::<u64>();
     let (unstamped_before, all_before) = (unstamped_saves(world), all(world));
     world.run_ms(milliseconds);
     (unstamped_saves(world) - unstamped_before) as f64 / (all(world) - all_before) as f64
@@ -68,7 +69,10 @@ fn no_stamp_waits_beside_a_dead_slow_or_distant_replica_and_they_do_again_afterw
     for (seed, fault) in (0..9).zip(faults.into_iter().cycle()) {
         let (mut world, rank) = (steady_world(seed), 1 + seed as usize % 2);
         fault(&mut world, rank);
-        assert!(world.await_write() < Duration::from_millis(35), "seed {seed}");
+        let end = world.status(0).unwrap().last_index;
+        world.run_until("there is an entry", |world| world.status(0).unwrap().last_index > end);
+        let took = world.run_until("it is applied", |world| world.status(0).unwrap().applied > end);
+        assert!(took < Duration::from_millis(20), "seed {seed}: {took:?}");
         world.run_ms(500);
         let share = unstamped_share(&mut world, 1_000);
         assert!(share < 0.01, "seed {seed}: {share}");
@@ -116,7 +120,8 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
     }
     (0..3).for_each(|rank| world.crash(rank));
     let spared = world.random.random_range(0..3);
-    for (server, harm) in world.servers.iter_mut().filter(|it| it.rank != spared).zip([0, seed % 3]) {
+    for (server, harm) in world.servers.iter_mut().filter(|it| it.rank != spared).zip([0, seed % 3])
+    {
         match harm {
             1 => server.disk = Disk::default(),
             2 => server.disk.undo_stamped(3),

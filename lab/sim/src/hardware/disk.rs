@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader};
+use oncue_store::{Entry, Promises, Recovery, Save, Settings, Snapshot, SnapshotReader, Stamping};
 use rand::Rng;
 use rand_distr::LogNormal;
 
@@ -28,6 +28,9 @@ pub(crate) struct Files {
 
 impl Files {
     fn apply(&mut self, save: Save) {
+        if save.stamping == Stamping::Only {
+            return;
+        }
         let replaced_from =
             if save.clear { Some(0) } else { save.entries.first().map(|it| it.index) };
         if let Some(index) = replaced_from {
@@ -50,13 +53,20 @@ impl Files {
     }
 }
 
+/// The batch that is under way.
+struct Flush {
+    /// How many saves of it the log does not have yet.
+    saves: usize,
+    /// When the log's flush ends and then the stamp's, each with the slots and numbers to report.
+    steps: VecDeque<(u64, Vec<(usize, u64)>)>,
+}
+
 /// One host's disk. Replicas are named by their slot on the host.
 #[derive(Default)]
 pub(crate) struct Disk {
     pub(crate) files: BTreeMap<usize, Files>,
     unflushed: VecDeque<(usize, Save)>,
-    /// When the flush that is under way ends, and how many saves it covers.
-    flush: Option<(u64, usize)>,
+    flush: Option<Flush>,
     /// With the time at which each is safe.
     snapshots: VecDeque<(u64, usize, Box<Snapshot>)>,
 }
@@ -75,9 +85,13 @@ impl Disk {
             let times = times.expect("the spread is finite");
             let entries = self.unflushed.iter().flat_map(|(_, save)| &save.entries);
             let is_large = entries.map(|entry| entry.data.len()).sum::<usize>() > FILLED_BYTES_MAX;
-            let took_ns =
-                (0..=u8::from(is_large)).map(|_| random.sample(times) as u64).sum::<u64>();
-            self.flush = Some((now_ns + hardware.wake_ns + took_ns, self.unflushed.len()));
+            let has_batch = self.unflushed.iter().any(|(_, save)| save.stamping != Stamping::Only);
+            let [before, after] = Stamping::sort_reports(&self.unflushed, !is_large);
+            let mut took_ns = |is_needed| if is_needed { random.sample(times) as u64 } else { 0 };
+            let logged_at_ns = now_ns + hardware.wake_ns + took_ns(has_batch);
+            let stamped_at_ns = logged_at_ns + took_ns(!after.is_empty());
+            let steps = [(logged_at_ns, before), (stamped_at_ns, after)].into();
+            self.flush = Some(Flush { saves: self.unflushed.len(), steps });
         }
     }
 
@@ -88,14 +102,20 @@ impl Disk {
     }
 
     pub(crate) fn due_ns(&self) -> u64 {
-        let flush_ns = self.flush.map_or(NEVER, |(at_ns, _)| at_ns);
+        let flush_ns = self.flush.as_ref().map_or(NEVER, |flush| flush.steps[0].0);
         self.snapshots.front().map_or(flush_ns, |first| first.0.min(flush_ns))
     }
 
     /// The slot and the number of each save that is now safe.
     pub(crate) fn take_flushed(&mut self, now_ns: u64) -> Vec<(usize, u64)> {
-        let count = self.flush.take_if(|(at_ns, _)| *at_ns <= now_ns).map_or(0, |(_, count)| count);
-        self.keep(count)
+        let Some(mut flush) = self.flush.take() else { return Vec::new() };
+        let mut flushed = Vec::new();
+        while let Some((_, reports)) = flush.steps.pop_front_if(|(at_ns, _)| *at_ns <= now_ns) {
+            self.keep(std::mem::take(&mut flush.saves));
+            flushed.extend(reports);
+        }
+        self.flush = Some(flush).filter(|flush| !flush.steps.is_empty());
+        flushed
     }
 
     /// The slot of a snapshot that is now safe.
@@ -107,7 +127,7 @@ impl Disk {
 
     /// Some of the flush that was under way may have reached the disk unannounced.
     pub(crate) fn lose_power(&mut self, random: &mut impl Rng) {
-        let count = self.flush.take().map_or(0, |(_, count)| count);
+        let count = self.flush.take().map_or(0, |flush| flush.saves);
         self.keep(random.random_range(0..=count));
         if random.random() {
             self.take_snapshot(NEVER);
@@ -116,12 +136,9 @@ impl Disk {
         self.snapshots.clear();
     }
 
-    fn keep(&mut self, count: usize) -> Vec<(usize, u64)> {
-        let keep = |(slot, save): (usize, Save)| {
-            let number = save.number;
+    fn keep(&mut self, count: usize) {
+        for (slot, save) in self.unflushed.drain(..count) {
             self.files.entry(slot).or_default().apply(save);
-            (slot, number)
-        };
-        self.unflushed.drain(..count).map(keep).collect()
+        }
     }
 }

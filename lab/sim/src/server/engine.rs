@@ -111,6 +111,7 @@ impl Engine {
                 // Drawing fewer bits would shift every later draw, and so what each seed means.
                 let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());
                 let mut replica = Replica::new(files.recover(settings), start_id, now);
+                replica.set_format(13);
                 if is_founding && rank == 0 {
                     let outcome = replica.begin_epoch(oncue_store::NewEpoch::FIRST, now);
                     assert_eq!(outcome, Ok(()).into(), "it is new");

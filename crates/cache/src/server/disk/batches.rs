@@ -138,7 +138,7 @@ mod tests {
         let save = Save {
             number: 1,
             sets_aside: false,
-stamping: oncue_store::Stamping::Now,
+            stamping: oncue_store::Stamping::Now,
             estate: None,
             clear: false,
             entries,

@@ -513,7 +513,7 @@ mod tests {
             let save = Save {
                 number: index,
                 sets_aside: false,
-stamping: oncue_store::Stamping::Now,
+                stamping: oncue_store::Stamping::Now,
                 estate: None,
                 clear: false,
                 entries,
