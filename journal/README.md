@@ -77,6 +77,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
+- [three-logs](three-logs.md): committing on three logs, or on two with their stamps.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [doubtful-values](doubtful-values.md): a third answer for exports and delayed flushes, and records that no value can pass for.
 - [old-disks](old-disks.md): noticing that two disks have gone back.

@@ -1,6 +1,6 @@
 # One flush on a write's path
 
-This was [undone](bugs/an-undone-flush-passes-unnoticed.md), because it could lose a saved write in silence. The filler is still there.
+This was [undone](bugs/an-undone-flush-passes-unnoticed.md), because it could lose a saved write in silence. The filler is still there, and [a later rule](three-logs.md) brought the single flush back.
 
 **Problem.** A write waited for two flushes on each disk: the log's, and then the `stamp`'s, which [tells a torn batch from a damaged one](bugs/damage-passes-for-the-end-of-a-log.md).
 At `67ca83f` a lone write took 3.2 times the floor of one flush and two round trips, where etcd and Redis took 2.1. The second flush was 78% of what the fixes of that release had added.

@@ -1,15 +1,15 @@
-# `can-stop` passed beside a slow disk
+# `can-stop` passed beside a disk that was too slow to save in time
 
-**How it showed.** s1's flushes took 300 ms, and writes went on without it. `can-stop s2` declined at times, so the manual's loop waited for a pass. Once s2 had stopped, 0 of 161 writes were acknowledged.
+**How it showed.** One server's flushes took 25 ms, which failed no write. `can-stop` passed for its neighbour. While that was off, the 6 shards of 18 that they shared acknowledged no write within the gateway's default timeout.
 
-**Who found it.** A model that tested the operator's runbooks on real processes.
+**Who found it.** A model that tried ordinary outages on real processes.
 
-**Cause.** A server's capacity shows only a flush that has lasted a second, and only while it lasts. A replica calls its disk slow after 150 ms, and remembers that for 5 s, but told no operator.
+**Cause.** A disk counted as slow only after a flush of 150 ms, but the default timeout needs saves of under about 8 ms.
 
-**Fix.** `can-stop` asks each neighbour for that verdict with a new method, `slow-disk`, and does not count on one whose disk is slow. It does not ask if the server to be stopped is dead already.
+**Fix.** A server reports the median time of its last 15 saves, each counted with a stamp. `can-stop` does not count on one whose time is over 8 ms and three times that of the server which is to stop.
 
-**Options.** To clear `has_disk_room` in the status needs no new call, but then one slow flush would also steer moves and restores. A problem in the replica's status would fail `shard status` for 5 s after each. Neither was built.
+**Why not 8 ms alone.** A cluster whose disks are all slow has longer timeouts, which no server knows. It could then never be restarted by `can-stop`.
 
-**Cost.** One more call to each neighbour, and a wait of 5 s after any flush of 150 ms. So a disk that stalls more often than that holds up its neighbours' restarts. An earlier release does not know the method, and counts as before. So does a disk that has had nothing to flush for 5 s, or that takes under 150 ms, though that can exceed a write's timeout too.
+**Test.** `a_disk_is_too_slow_only_if_it_is_also_far_slower_than_the_one_that_leaves`.
 
-**Test.** `a_server_cannot_stop_between_the_slow_flushes_of_another`.
+**What is left.** A disk that has saved nothing for 10 s is not judged. Where fast and slow disks are mixed on purpose, a fast server's `can-stop` fails while writes go on.

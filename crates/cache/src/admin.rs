@@ -241,10 +241,20 @@ pub async fn restore_excess_bytes(client: &Client, server: SocketAddr) -> Outcom
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Whether a flush of a server's disk has stalled within the last few seconds.
-pub async fn is_disk_slow(client: &Client, server: SocketAddr) -> Outcome<bool> {
+/// How a server's disk has done within the last few seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpeed {
+    /// A flush has stalled.
+    pub has_stalled: bool,
+    /// What a save with its stamp has usually taken, if there was any. Earlier releases do not say.
+    #[serde(default)]
+    pub save_time: Option<std::time::Duration>,
+}
+
+/// Asks a server how its disk has done.
+pub async fn disk_speed(client: &Client, server: SocketAddr) -> Outcome<DiskSpeed> {
     let outcome = call(client, server, SLOW_DISK, &[]).await;
-    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+    outcome.and_then(|response| oncue_store::decode_record(&response).map_err(|_| undecodable()))
 }
 
 /// Somebody outside a server's shards who has told it that they were not overruled.

@@ -158,10 +158,12 @@ impl Usage {
         counted
     }
 
-    /// Whether durable replicas may grow. Volatile ones evict instead.
+    /// Whether durable replicas may grow. Volatile ones evict instead. Snapshots on their way in have
+    /// a bound of their own, and refusing writes would not make them smaller.
     pub(crate) fn has_durable_room(&self, limit_bytes: u64) -> bool {
-        self.durable.key_bytes < limit_bytes
-            && self.durable.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
+        let lasting = Footprint { incoming_bytes: 0, ..self.durable };
+        lasting.key_bytes < limit_bytes
+            && lasting.bytes_over(limit_bytes) <= headroom_bytes(limit_bytes)
     }
 }
 
@@ -181,6 +183,12 @@ mod tests {
         assert!(usage.has_durable_room(LIMIT_BYTES));
         assert!(!durable.is_used_up && durable.snapshot_bytes_max >= LIMIT_BYTES);
         assert!(volatile.is_used_up && volatile.snapshot_bytes_max == HEADROOM_BYTES);
+    }
+
+    #[test]
+    fn a_snapshot_on_its_way_in_has_no_write_refused() {
+        let durable = Footprint { key_bytes: 550 << 20, log_bytes: 0, incoming_bytes: 550 << 20 };
+        assert!(Usage { durable, ..Usage::NONE }.has_durable_room(LIMIT_BYTES));
     }
 
     #[test]

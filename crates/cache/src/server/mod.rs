@@ -67,6 +67,7 @@ mod recorder;
 mod records;
 mod reservation;
 pub(crate) mod roll_call;
+mod save_times;
 mod scans;
 mod scrub_stats;
 mod scrubber;

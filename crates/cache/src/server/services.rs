@@ -150,7 +150,7 @@ pub(super) fn store_service(
             async move { Ok(encode(&inventory.ask(shard_ids.map_err(malformed)?).await?).into()) }
         })
         .handle(RESTORE_EXCESS, |_, _| Ok(encode(&oncue_store::RESTORE_EXCESS_BYTES).into()))
-        .handle(SLOW_DISK, move |_, _| Ok(encode(&status::is_disk_slow(&for_slowness)).into()))
+        .handle(SLOW_DISK, move |_, _| Ok(encode(&status::disk_speed(&for_slowness)).into()))
         .handle(WARRANTORS, move |_, request| warrantors(&for_inquiry, &request))
         .handle(CHECK_ADMIN, |context, request| {
             context.check_access(decode(&request).map_err(malformed)?, Access::Admin)?;

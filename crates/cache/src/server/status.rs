@@ -71,8 +71,12 @@ pub(super) fn capacity(shared: &Shared, memory_limit_bytes: u64) -> Capacity {
 }
 
 /// Its replicas share the disk, so one that has been written to speaks for those that are idle.
-pub(super) fn is_disk_slow(shared: &Shared) -> bool {
-    shared.held_slots().any(|slot| slot.status.load().as_ref().is_some_and(|it| it.is_disk_slow))
+pub(super) fn disk_speed(shared: &Shared) -> crate::admin::DiskSpeed {
+    let has_stalled = shared
+        .held_slots()
+        .any(|slot| slot.status.load().as_ref().is_some_and(|it| it.is_disk_slow));
+    let save_time = shared.save_times.lock().usual(std::time::Instant::now());
+    crate::admin::DiskSpeed { has_stalled, save_time }
 }
 
 fn judge(shared: &Shared, slot: &Slot, status: Option<&Status>) -> Verdict {

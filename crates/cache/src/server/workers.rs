@@ -111,12 +111,14 @@ impl Worker {
         if !before.is_empty() {
             report(before);
         }
-        if !after.is_empty() {
+        let has_stamp = !after.is_empty();
+        if has_stamp {
             timed(&|| self.disk.secure_end())?;
             report(after);
         }
         if has_batch {
             self.disk.flush_times.lock().record(took);
+            self.shared.save_times.lock().note(took, has_stamp, Instant::now());
         }
         Some(())
     }

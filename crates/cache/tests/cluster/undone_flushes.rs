@@ -55,3 +55,38 @@ fn one_disk_that_undoes_a_flush_loses_nothing_in_a_power_cut_of_all_three() {
 fn one_disk_that_undoes_a_flush_loses_nothing_when_all_three_processes_end() {
     in_every_role(Cluster::stop_process);
 }
+
+/// With the third away, a write waits for stamps. The liar's is as it was just after the answer.
+#[test]
+fn an_undone_flush_beside_an_empty_disk_stops_the_shard() {
+    let try_roles = |(liar, emptied): (usize, usize)| {
+        let mut cluster = Cluster::new(3, 1);
+        let session = cluster.session();
+        write(&session, Write::set("key", "old"));
+        cluster.stop(3 - liar - emptied);
+        let [stamp, log] =
+            ["stamp", "log/0000000000000001.raftlog"].map(|it| cluster.folder(liar).join(it));
+        let mut before = Vec::new();
+        wait_until("its stamp is open, and its log stands still", || {
+            write(&session, Write::set("other", "value"));
+            before = fs::read(&log).unwrap();
+            fs::read_to_string(&stamp).unwrap().contains("flushes 1")
+                && before == fs::read(&log).unwrap()
+        });
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        write(&session, Write::set("key", "precious"));
+        let stamped = fs::read(&stamp).unwrap();
+        cluster.stop_all();
+        fs::write(&log, before).and_then(|()| fs::write(&stamp, stamped)).unwrap();
+        cluster.empty(emptied);
+        (0..3).for_each(|server| cluster.try_start(server).unwrap());
+        std::thread::sleep(std::time::Duration::from_secs(8));
+        let is_ready = |server| cluster.server(server).status().iter().any(|it| it.ready);
+        assert!(!(0..3).any(is_ready), "they go on without the write");
+    };
+    std::thread::scope(|scope| {
+        for roles in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+            scope.spawn(move || try_roles(roles));
+        }
+    });
+}

@@ -59,7 +59,7 @@ pub async fn reasons_not_to_stop(
     let servers: Vec<_> = asked.map(|server| &map.servers[server]).collect();
     let mut survey = Survey::ask(&client, map, &servers, time).await;
     if is_reserved {
-        survey.discount_slow_disks(&client, &servers).await;
+        survey.discount_slow_disks(&client, &servers, name).await;
     }
     let mut reasons = shards_that_need(map, &survey, name);
     if let Err(denial) = survey.check_allowed() {

@@ -100,11 +100,19 @@ impl Survey {
     }
 
     /// Counts a slow disk as one without room. It seems well between its flushes, but a shard that
-    /// depends on it saves nothing in time.
-    pub(super) async fn discount_slow_disks(&mut self, client: &Client, servers: &[&ServerEntry]) {
+    /// depends on it in the place of the server `leaver` saves nothing in time.
+    pub(super) async fn discount_slow_disks(
+        &mut self,
+        client: &Client,
+        servers: &[&ServerEntry],
+        leaver: &str,
+    ) {
         let roomy = servers.iter().copied().filter(|it| self.has_disk_room(&it.name)).collect();
-        for (name, answer) in ask_each(roomy, |at| admin::is_disk_slow(client, at)).await {
-            if let Some(is_slow) = answer {
+        let speeds = ask_each(roomy, |at| admin::disk_speed(client, at)).await;
+        let save_time_max = save_time_max(&speeds, leaver);
+        for (name, answer) in speeds {
+            if let Some(speed) = answer {
+                let is_slow = speed.has_stalled || speed.save_time > Some(save_time_max);
                 self.capacities.entry(name).and_modify(|it| it.has_disk_room = !is_slow);
             } else {
                 self.capacities.remove(&name);
@@ -209,6 +217,18 @@ impl Survey {
         leaders.sort_by_key(|replica| replica.log_end);
         leaders.into_iter().map(|it| ((it.cache.as_str(), it.shard), it)).collect()
     }
+}
+
+/// The longest that a disk may take to save, if it is to stand in for that of `leaver`. Where that
+/// one is about as slow, the clients must have longer timeouts already.
+fn save_time_max(speeds: &BTreeMap<String, Option<admin::DiskSpeed>>, leaver: &str) -> Duration {
+    /// What the default timeout of a write leaves for it.
+    const SAVE_TIME_MAX: Duration = Duration::from_millis(8);
+    let time_of = |speed: &Option<admin::DiskSpeed>| speed.as_ref()?.save_time;
+    let mut times = Vec::from_iter(speeds.values().filter_map(time_of));
+    times.sort_unstable();
+    let usual = times.get(times.len().saturating_sub(1) / 2).copied();
+    SAVE_TIME_MAX.max(3 * speeds.get(leaver).and_then(time_of).or(usual).unwrap_or_default())
 }
 
 /// By name, each server's answer, or `None` if it gave none.
@@ -327,4 +347,24 @@ fn aged<Key: Ord>(
         (key, age)
     };
     keys.map(with_age).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_too_slow_only_if_it_is_also_far_slower_than_the_one_that_leaves() {
+        let allowed_ms = |times_ms: [Option<u64>; 3]| {
+            let speed = |ms: Option<u64>| {
+                Some(admin::DiskSpeed { has_stalled: false, save_time: ms.map(Duration::from_millis) })
+            };
+            let speeds = ["s0", "s1", "s2"].map(String::from).into_iter().zip(times_ms.map(speed));
+            save_time_max(&speeds.collect(), "s0").as_millis()
+        };
+        assert_eq!(allowed_ms([Some(1), Some(1), Some(50)]), 8);
+        assert_eq!(allowed_ms([None, Some(1), Some(50)]), 8);
+        assert_eq!(allowed_ms([Some(40), Some(45), Some(50)]), 120);
+        assert_eq!(allowed_ms([None, Some(45), Some(50)]), 135);
+    }
 }

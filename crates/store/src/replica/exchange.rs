@@ -94,6 +94,7 @@ impl Replica {
                     && self.declines_renewal(from) => {}
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::Usage(report) => self.handle_usage(from, &report),
+            Body::TurnedAway => self.handle_turned_away(from),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
             Body::Chunk(chunk) => self.handle_chunk(from, &sender, chunk),
             Body::ChunkTaken { transfer, next, wants } => {
@@ -172,7 +173,7 @@ impl Replica {
             return;
         }
         if kind == Kind::Append && !self.life.holds_admission() {
-            self.step_doubting_tail(message);
+            self.step_doubting_tail(message, continues.1);
         } else {
             // Its errors only say that a message was of no use.
             let _ = self.node.step(message);
@@ -274,7 +275,7 @@ impl Replica {
             return None;
         }
         if message.msg_type == MessageType::MsgSnapshot {
-            self.start_transfer(to);
+            self.peers[to].is_snapshot_due = true;
         }
         if to == LEARNER && self.is_joint() {
             self.hold_back_from_newcomer(&mut message);
@@ -372,7 +373,9 @@ impl Replica {
             room: self.own_room(),
             space: self.space(),
             stopping: self.stopping,
-            is_better_led_elsewhere: self.is_server_catching_up || self.was_disk_slow(),
+            is_better_led_elsewhere: self.is_server_catching_up
+                || self.was_disk_slow()
+                || self.abstains(),
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,

@@ -207,6 +207,7 @@ impl Replica {
             last_hashed: _,
             transfers: _,
             receiving: _,
+            unreached: _,
         } = old;
         self.saving = saving.start_over(has_data, keeps_copy);
         (self.outputs, self.room, self.moving) = (outputs, room, moving);

@@ -213,6 +213,9 @@ impl Replica {
             && let Some(rank) = self.peer_ranks().find(|&rank| self.should_hand_over_to(rank))
         {
             self.leading.handover_at = self.now;
+            if self.is_only_reached_at(rank) {
+                self.abstain();
+            }
             self.node.transfer_leader(raft_id(rank));
         }
     }
@@ -251,6 +254,7 @@ impl Replica {
         let must_go = !can_wait
             || is_behind_a_queue
             || self.stopping
+            || self.is_only_reached_at(rank)
             || self.is_due_to_leave(self.settings.rank);
         // Another leader would not know how far to slow the writes for it.
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());

@@ -123,7 +123,8 @@ pub(super) struct Standing {
     pub(super) space: Space,
     /// Its server is about to stop.
     pub(super) stopping: bool,
-    /// Some replica on its server is catching up, or has just had a slow flush.
+    /// Some replica on its server is catching up, or has just had a slow flush. Or clients did not
+    /// reach it when it led.
     pub(super) is_better_led_elsewhere: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
@@ -192,6 +193,8 @@ pub(super) enum Body {
     Entries(RaftMessage),
     /// From a follower of a volatile shard to its leader.
     Usage(UsageReport),
+    /// From a follower to its leader, since format 13: a write has come here.
+    TurnedAway,
 }
 
 impl Body {

@@ -24,6 +24,7 @@
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `failover` | replacing a leader at once when its server falls silent |
+//! | `unreached` | giving up a lead that clients cannot reach |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
 //! | `clock` | log time, through changes of leader and outages |
@@ -89,6 +90,7 @@ mod succession;
 mod successors;
 mod tail;
 mod transfer;
+mod unreached;
 mod volatile;
 mod warrant;
 mod window;
@@ -184,6 +186,7 @@ pub struct Replica {
     copied_index: u64,
     moving: moving::Moving,
     leading: leading::Leading,
+    unreached: unreached::Unreached,
     serving: serving::Serving,
     clock: clock::Clock,
     rounds: rounds::Rounds,
@@ -248,6 +251,7 @@ impl Replica {
             copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
+            unreached: unreached::Unreached::default(),
             rounds: rounds::Rounds::default(),
             last_span: None,
             doubted_span: 0,
@@ -294,6 +298,7 @@ impl Replica {
         self.install_if_volatile();
         self.tend_stamps();
         self.drain_library();
+        self.start_due_transfers();
         self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();
@@ -323,6 +328,7 @@ impl Replica {
             self.tick_if_due();
         } else {
             self.look_through_log();
+            self.report_writers();
         }
         self.ask_again_for_votes();
         self.tend_confirmation();

@@ -78,6 +78,10 @@ impl Replica {
             MessageType::MsgSnapshot => self.state.summary.index,
             _ => message.entries.last().map_or(0, |entry| entry.index),
         };
-        to == LEARNER || last <= self.saving.flushed.marks[to].reach()
+        self.is_within_reach(to, last)
+    }
+
+    pub(super) fn is_within_reach(&self, to: usize, index: u64) -> bool {
+        to == LEARNER || index <= self.saving.flushed.marks[to].reach()
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Peer {
     pub(super) admission_term: Option<u64>,
     /// The term in which it voted for us in a recovery election.
     pub(super) recovery_vote_term: Option<u64>,
+    /// The library has just asked to send it one.
+    pub(super) is_snapshot_due: bool,
     pub(super) transfer: Option<Outgoing>,
     pub(super) catch_up: Option<CatchUp>,
     /// Where our log ended, and when, as it began its present round of catching up.

@@ -88,6 +88,7 @@ impl Replica {
         } else {
             Refusal::NotLeader(None)
         };
+        self.note_writer();
         if self.leads() {
             let lacked = seen.into_iter().zip(holds).filter(|(_, holds)| *holds != Holds::Yes);
             lacked.for_each(|(seen, _)| self.doubt_span(seen.span()));
@@ -112,6 +113,7 @@ impl Replica {
     ) {
         self.now = now;
         self.notice_role();
+        self.note_writer();
         let id = (request.client, request.sequence);
         // A client counts its next expiry from the time in a refusal, so that must not be old.
         let is_fresh = now < self.serving.readable_until;

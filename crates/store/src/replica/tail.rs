@@ -2,19 +2,26 @@
 //!
 //! Raft takes two logs to agree up to any entry whose index and term are the same. But a replaced
 //! pair may have led the very term that its successors led, and left other entries there. Such a
-//! disk comes back only as a suspect, so a suspect has its tail sent again. It does not just drop
-//! the tail, which on a sound disk may be one of the two copies of a saved write.
+//! disk comes back only as a suspect, so a suspect has its tail sent again, unless the leader's
+//! hash shows it to be the same. It does not just drop the tail, which on a sound disk may be one of the two copies of a saved write.
 
 use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::Replica;
+use super::message::LogEnd;
 
 impl Replica {
-    /// Gives the library an append for a replica that is not yet admitted.
-    pub(super) fn step_doubting_tail(&mut self, mut append: Message) {
+    /// Gives the library an append for a replica that is not yet admitted. `hash` is that of the
+    /// log which it continues.
+    pub(super) fn step_doubting_tail(&mut self, mut append: Message, hash: Option<u64>) {
+        let own_hash = self.hash_of(LogEnd { term: append.log_term, index: append.index });
         let log = &self.node.raft.raft_log;
         let compared = self.life.compared_index.max(log.committed);
-        let skips_tail = compared < append.index.min(log.last_index());
+        // The library rejects one that fits nowhere, and says where its log ends. The leader may
+        // have kept no entry from before that.
+        let skips_tail = compared < append.index
+            && log.match_term(append.index, append.log_term)
+            && (hash.is_none() || hash != own_hash);
         if skips_tail {
             // No entry has this term, so the library rejects the append.
             append.log_term = u64::MAX;

@@ -33,15 +33,19 @@ impl Replica {
         servers.clone_into(&mut self.transfers.busy_servers);
     }
 
-    /// If it starts none, the library is told of a failure at the next beat, and asks again.
-    pub(super) fn start_transfer(&mut self, to: usize) {
-        if self.leads() && self.goes_on_without_snapshot(to) {
-            return;
-        }
-        let peer = &mut self.peers[to];
-        (peer.transfer, peer.catch_up) = (None, None);
-        if self.leads() {
-            self.send_snapshot(to);
+    /// Starts those that the library has asked for. This comes only as the replica advances, when it
+    /// knows what its host's other replicas have just started. If it starts none, the library is
+    /// told of a failure at the next beat, and asks again.
+    pub(super) fn start_due_transfers(&mut self) {
+        for to in self.followers() {
+            if std::mem::take(&mut self.peers[to].is_snapshot_due)
+                && self.leads()
+                && self.is_within_reach(to, self.state.summary.index)
+                && !self.goes_on_without_snapshot(to)
+            {
+                (self.peers[to].transfer, self.peers[to].catch_up) = (None, None);
+                self.send_snapshot(to);
+            }
         }
     }
 

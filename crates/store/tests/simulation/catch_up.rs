@@ -424,3 +424,34 @@ fn a_follower_that_seldom_gets_a_cpu_takes_many_chunks_each_time() {
     }
     world.check();
 }
+
+#[test]
+fn a_large_snapshot_waits_for_one_that_another_shard_has_started_in_the_same_turn() {
+    let (mut world, mut load) = returned(0, 100);
+    world.servers.iter_mut().for_each(|it| it.rival_snapshot_to = Some(2));
+    load.run_ms(&mut world, 1_000);
+    assert_eq!(world.status(2).unwrap().chunks_received, 0);
+    world.servers.iter_mut().for_each(|it| it.rival_snapshot_to = None);
+    load.run_until(&mut world, "it is ready", |world| world.status(2).unwrap().ready);
+}
+
+#[test]
+fn a_rebooted_replica_is_sent_only_the_log_that_it_missed() {
+    for seed in 0..12 {
+        let (mut world, rank) = (World::new(seed, 3), 1 + seed as usize % 2);
+        let mut load = Load::start(&mut world, 100);
+        world.clients.writing = false;
+        world.run_ms(300);
+        // The last entry that it saves is not yet known to be committed.
+        load.send(&mut world, Change::Append(vec![0]));
+        world.run_ms(30);
+        world.crash(rank);
+        world.servers[rank].snapshots_installed = 0;
+        // More than the tail that is always kept, and less than is kept for one that is away.
+        load.run_ms(&mut world, 50);
+        world.run_ms(500);
+        world.start(rank);
+        world.settle();
+        assert_eq!(world.servers[rank].snapshots_installed, 0, "seed {seed}");
+    }
+}

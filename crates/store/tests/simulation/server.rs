@@ -68,6 +68,8 @@ pub(crate) struct Server {
     pub(crate) flush_time: Option<Time>,
     pub(crate) saves_in_flush: usize,
     pub(crate) fails_snapshots: bool,
+    /// Another of its shards starts a snapshot to this server just before each time it advances.
+    pub(crate) rival_snapshot_to: Option<u32>,
     /// The least that it takes to write a snapshot, and when the last will be written.
     pub(crate) snapshot_save_time: Duration,
     pub(crate) snapshot_saved_at: Time,
@@ -107,6 +109,7 @@ impl Server {
             flush_time: None,
             saves_in_flush: 0,
             fails_snapshots: false,
+            rival_snapshot_to: None,
             snapshot_save_time: Duration::ZERO,
             snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
@@ -271,7 +274,9 @@ impl Server {
         }
         if stirred || clock >= replica.wake_at() {
             replica.replicate(clock);
+            self.rival_snapshot_to.iter().for_each(|&to| replica.defer_snapshots_to(&[to]));
             replica.advance(clock);
+            self.rival_snapshot_to.iter().for_each(|_| replica.defer_snapshots_to(&[]));
             assert!(replica.wake_at() > clock, "the host would spin");
         }
         while let Some(output) = replica.poll_output() {
