@@ -20,6 +20,7 @@ use crate::{REPLICAS_MAX, Time};
 
 /// Stamps that nobody waits for are flushed on multiples of this, so that a host's shards share one.
 const STAMP_INTERVAL: Duration = Duration::from_millis(80);
+const GRACE_MIN: Duration = Duration::from_micros(10);
 /// However slow the disks are, a write does not wait longer for a replica that may be dead.
 const GRACE_MAX: Duration = Duration::from_millis(4);
 /// Asking for stamps costs a round trip, so they do not wait while more of the rounds need that.
@@ -100,10 +101,11 @@ impl OwnStamp {
         }
     }
 
-    /// A save may also have waited for other things, so the estimate falls at once and rises slowly.
+    /// The estimate takes a step towards each sample, and so stays near their median.
     fn note_flush_time(&mut self, took: Duration) {
         let last = self.flush_time.unwrap_or(took);
-        self.flush_time = Some(took.min(last + took.min(GRACE_MAX) / 8));
+        let next = if took > last { last * 9 / 8 } else { last * 8 / 9 };
+        self.flush_time = Some(next.clamp(GRACE_MIN, GRACE_MAX));
     }
 }
 
@@ -143,7 +145,7 @@ impl Replica {
         let OwnStamp { flushed, flush_time, .. } = self.saving.stamp;
         StampNews {
             stamped: (!self.is_volatile()).then_some(flushed),
-            flush_micros: flush_time.unwrap_or_default().min(GRACE_MAX).as_micros() as u32,
+            flush_micros: flush_time.unwrap_or_default().as_micros() as u32,
             may_wait: self.leads() && self.leading.laggard.may_stamps_wait,
         }
     }
@@ -227,7 +229,9 @@ impl Replica {
         logged.sort_unstable();
         flush_micros.sort_unstable();
         // A third log that comes within this is no later than two stamps would have been.
-        let grace = Duration::from_micros(flush_micros[1].max(1).into()).min(GRACE_MAX);
+        let grace = Duration::from_micros(flush_micros[1].into()).clamp(GRACE_MIN, GRACE_MAX);
+        // Two flushes in a row spread further than one, which must not keep stamps from waiting.
+        let grace = if self.leading.laggard.may_stamps_wait { grace } else { grace * 7 / 5 };
         // A move's last steps wait for stamps, and so would a new leader for what is under way.
         let is_settled = self.open_invitation().is_none() && !self.is_joint() && !self.stopping;
         let laggard = &mut self.leading.laggard;
