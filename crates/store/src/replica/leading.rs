@@ -126,7 +126,7 @@ impl Replica {
             StateRole::PreCandidate => BEAT / 2,
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
-        let able = self.may_campaign() && self.is_flushed();
+        let able = self.may_campaign() && self.is_log_flushed();
         let wait = if self.is_hurried() { Duration::ZERO } else { wait };
         able.then(|| self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
     }

@@ -375,6 +375,11 @@ impl Replica {
         self.saving.flushes.is_empty()
     }
 
+    /// The same, but a stamp may still be on its way.
+    pub(super) fn is_log_flushed(&self) -> bool {
+        self.saving.flushes.iter().all(|flush| flush.stamping == Stamping::Only)
+    }
+
     pub(super) fn flush_wait(&self) -> Duration {
         self.saving
             .flushes
