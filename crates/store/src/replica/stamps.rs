@@ -249,3 +249,21 @@ impl Replica {
         grace_ends_at.into_iter().chain(self.saving.stamp.due_at).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_is_reported_before_the_stamp_only_if_no_earlier_one_of_its_replica_waits() {
+        use Stamping::{Later, Now, Only};
+        let save = |((slot, stamping), number)| {
+            (slot, Save { number, ..Save::of_promises(Default::default(), stamping) })
+        };
+        let batch = [(0, Later), (0, Now), (0, Later), (1, Later), (2, Only)];
+        let saves = Vec::from_iter(batch.into_iter().zip(1..).map(save));
+        let [before, after] = Stamping::sort_reports(&saves, true);
+        assert_eq!((before, after), (vec![(0, 1), (1, 4)], vec![(0, 2), (0, 3), (2, 5)]));
+        assert_eq!(Stamping::sort_reports(&saves, false).map(|it| it.len()), [0, 5]);
+    }
+}

@@ -63,7 +63,7 @@ fn a_stamp_that_nobody_waits_for_is_flushed_within_100_ms() {
 fn no_stamp_waits_beside_a_dead_slow_or_distant_replica_and_they_do_again_afterwards() {
     let faults: [fn(&mut World, usize); 3] = [
         World::crash,
-        |world, rank| world.servers[rank].flush_time = Some(Duration::from_millis(25)),
+        |world, rank| world.servers[rank].flush_time = Some(Duration::from_millis(60)),
         |world, rank| world.network.queues[rank][0] = Duration::from_millis(10),
     ];
     for (seed, fault) in (0..9).zip(faults.into_iter().cycle()) {
@@ -72,7 +72,8 @@ fn no_stamp_waits_beside_a_dead_slow_or_distant_replica_and_they_do_again_afterw
         let end = world.status(0).unwrap().last_index;
         world.run_until("there is an entry", |world| world.status(0).unwrap().last_index > end);
         let took = world.run_until("it is applied", |world| world.status(0).unwrap().applied > end);
-        assert!(took < Duration::from_millis(20), "seed {seed}: {took:?}");
+        // Its log and its stamp may each wait behind another flush, with the grace in between.
+        assert!(took < Duration::from_millis(30), "seed {seed}: {took:?}");
         world.run_ms(500);
         let share = unstamped_share(&mut world, 1_000);
         assert!(share < 0.01, "seed {seed}: {share}");
