@@ -357,7 +357,10 @@ mod tests {
     fn a_disk_is_too_slow_only_if_it_is_also_far_slower_than_the_one_that_leaves() {
         let allowed_ms = |times_ms: [Option<u64>; 3]| {
             let speed = |ms: Option<u64>| {
-                Some(admin::DiskSpeed { has_stalled: false, save_time: ms.map(Duration::from_millis) })
+                Some(admin::DiskSpeed {
+                    has_stalled: false,
+                    save_time: ms.map(Duration::from_millis),
+                })
             };
             let speeds = ["s0", "s1", "s2"].map(String::from).into_iter().zip(times_ms.map(speed));
             save_time_max(&speeds.collect(), "s0").as_millis()

@@ -26,7 +26,8 @@ fn last_term(world: &World, rank: usize) -> u64 {
     world.status(rank).unwrap().last_term
 }
 
-/// Each message and each flush takes a millisecond or two here.
+/// Each message and each flush takes a millisecond here. A disk draws any number more at random, so
+/// those are allowed for one by one.
 #[test]
 fn one_election_replaces_a_dead_leader_whoever_notices_first_and_whichever_log_is_better() {
     for seed in 0..240 {
@@ -43,9 +44,13 @@ fn one_election_replaces_a_dead_leader_whoever_notices_first_and_whichever_log_i
         report_silence(&mut world, first, 0);
         world.run_ms(seed / 6 % 5);
         report_silence(&mut world, 3 - first, 0);
+        let drawn_ms =
+            |world: &World| world.servers.iter().map(|it| it.steps_unflushed).sum::<u64>();
+        let drawn_before_ms = drawn_ms(&world);
         let took = world.run_until("another leads", |world| leader(world).is_some());
         let winner = leader(&world).unwrap();
-        assert!(took < Duration::from_millis(15), "seed {seed}: {took:?}");
+        let allowed = Duration::from_millis(9 + drawn_ms(&world) - drawn_before_ms);
+        assert!(took <= allowed, "seed {seed}: {took:?}, where {allowed:?} are allowed");
         assert_eq!(last_term(&world, winner), term + 1, "seed {seed}");
         assert_eq!(winner, if lagging == Some(1) { 2 } else { 1 }, "seed {seed}");
         world.check();

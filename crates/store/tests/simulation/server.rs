@@ -67,6 +67,8 @@ pub(crate) struct Server {
     /// How long each flush takes, if the disk is slow. It covers the saves that came before it.
     pub(crate) flush_time: Option<Time>,
     pub(crate) saves_in_flush: usize,
+    /// How many of its steps have left a save unflushed.
+    pub(crate) steps_unflushed: u64,
     pub(crate) fails_snapshots: bool,
     /// Another of its shards starts a snapshot to this server just before each time it advances.
     pub(crate) rival_snapshot_to: Option<u32>,
@@ -108,6 +110,7 @@ impl Server {
             disk_hangs_until,
             flush_time: None,
             saves_in_flush: 0,
+            steps_unflushed: 0,
             fails_snapshots: false,
             rival_snapshot_to: None,
             snapshot_save_time: Duration::ZERO,
@@ -261,6 +264,7 @@ impl Server {
             self.disk.flush(save, &mut self.ledger);
             stirred = true;
         }
+        self.steps_unflushed += u64::from(!process.unflushed.is_empty());
         let is_written = disk_works && now >= self.snapshot_saved_at;
         if let Some(snapshot) =
             process.unsaved_snapshot.take_if(|_| is_written && random.random_bool(0.05))
