@@ -98,7 +98,7 @@ fn every_stamp_follows_a_write_that_nothing_else_follows() {
     let stamps = || [0, 1, 2].map(|it| fs::read(cluster.folder(it).join("stamp")).unwrap());
     for _ in 0..10 {
         // Enough for a leader to find all three prompt, if they are.
-        (0..30).for_each(|_| drop(write(&session, Write::set("key", "value"))));
+        (0..30).for_each(|_| _ = write(&session, Write::set("key", "value")));
         std::thread::sleep(std::time::Duration::from_millis(100));
         let before = stamps();
         write(&session, Write::set("key", "last"));
