@@ -31,7 +31,9 @@ fn vouches(world: &mut World, end: Seen) -> bool {
 pub(crate) fn without_the_third() -> World {
     let mut world = long_past(0);
     world.kill(2);
-    write_entries(&mut world, FAR);
+    // A fork just before a multiple of 1,024 would show in the hash that is kept of that place.
+    let applied = world.status(0).unwrap().applied;
+    write_entries(&mut world, (applied + FAR).next_multiple_of(1_024) - applied);
     world
 }
 
