@@ -44,6 +44,8 @@ pub struct Conditions {
     pub disk_has_room: bool,
     /// Which entries it can take.
     pub intake: Intake,
+    /// What one flush of it usually takes.
+    pub flush_time: std::time::Duration,
     /// Whether the server is about to stop, so that others should lead.
     pub is_handing_over: bool,
     /// What the replicas of its other engines take.
@@ -92,6 +94,7 @@ impl<Waiter> Resident<Waiter> {
             replica.set_headroom(all.headroom(is_volatile, limit_bytes, incoming_bytes));
             replica.set_room(Room { disk: conditions.disk_has_room, memory });
             replica.set_intake(conditions.intake);
+            replica.set_flush_time(conditions.flush_time);
             replica.set_server_catching_up(all.catching_up > 0);
             if conditions.is_handing_over {
                 replica.prepare_to_stop();

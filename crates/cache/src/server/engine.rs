@@ -317,6 +317,7 @@ impl Engine {
             memory_limit_bytes: self.memory_limit_bytes,
             disk_has_room: verdict.has_room,
             intake: verdict.intake,
+            flush_time: self.shared.flush_times.usual(),
             is_handing_over: self.shared.is_handing_over.load(Ordering::Relaxed),
             others,
         }

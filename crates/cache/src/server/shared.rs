@@ -64,7 +64,7 @@ pub(super) struct Shared {
     pub(super) scans: Scans,
     pub(super) roll_call: RollCall,
     pub(super) disk_verdict: ArcSwap<Verdict>,
-    pub(super) save_times: Mutex<super::save_times::SaveTimes>,
+    pub(super) flush_times: super::flush_times::FlushTimes,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
     /// Its machines are the engines, by their numbers, and then the links.
@@ -109,7 +109,7 @@ impl Shared {
             scans: Scans::default(),
             roll_call: RollCall::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
-            save_times: Mutex::default(),
+            flush_times: Default::default(),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(engines + 1),
             scrub: Mutex::default(),

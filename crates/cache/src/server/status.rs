@@ -75,7 +75,8 @@ pub(super) fn disk_speed(shared: &Shared) -> crate::admin::DiskSpeed {
     let has_stalled = shared
         .held_slots()
         .any(|slot| slot.status.load().as_ref().is_some_and(|it| it.is_disk_slow));
-    let save_time = shared.save_times.lock().usual(std::time::Instant::now());
+    // Without the third disk, every save waits for a stamp too.
+    let save_time = shared.flush_times.recent(std::time::Instant::now()).map(|time| 2 * time);
     crate::admin::DiskSpeed { has_stalled, save_time }
 }
 

@@ -118,7 +118,7 @@ impl Worker {
         }
         if has_batch {
             self.disk.flush_times.lock().record(took);
-            self.shared.save_times.lock().note(took, has_stamp, Instant::now());
+            self.shared.flush_times.note(took / (1 + u32::from(has_stamp)), Instant::now());
         }
         Some(())
     }

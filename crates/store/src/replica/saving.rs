@@ -117,8 +117,7 @@ impl Replica {
         }
         while let Some(flush) = self.saving.flushes.pop_front_if(|flush| flush.number <= number) {
             self.saving.flushed = flush.promises;
-            let took = now.saturating_sub(flush.started_at);
-            self.saving.stamp.note_flush(flush.stamping, flush.log_end, took);
+            self.saving.stamp.note_flush(flush.stamping, flush.log_end);
             flush.then.into_iter().for_each(|step| self.after_flush(step));
         }
         self.tend_stamps();

@@ -20,7 +20,6 @@ use crate::{REPLICAS_MAX, Time};
 
 /// Stamps that nobody waits for are flushed on multiples of this, so that a host's shards share one.
 const STAMP_INTERVAL: Duration = Duration::from_millis(80);
-const GRACE_MIN: Duration = Duration::from_micros(10);
 /// However slow the disks are, a write does not wait longer for a replica that may be dead.
 const GRACE_MAX: Duration = Duration::from_millis(4);
 /// Asking for stamps costs a round trip, so they do not wait while more of the rounds need that.
@@ -76,7 +75,7 @@ pub(super) struct OwnStamp {
     flushed: LogEnd,
     /// When to ask for it, if a save has gone without.
     due_at: Option<Time>,
-    flush_time: Option<Duration>,
+    flush_time: Duration,
 }
 
 impl OwnStamp {
@@ -89,23 +88,10 @@ impl OwnStamp {
     }
 
     /// Notes the end of a save, as of which the log ended at `end`.
-    pub(super) fn note_flush(&mut self, stamping: Stamping, end: LogEnd, took: Duration) {
-        match stamping {
-            Stamping::Later => self.note_flush_time(took),
-            Stamping::Now => self.note_flush_time(took / 2),
-            // Another shard's may have covered it.
-            Stamping::Only => {}
-        }
+    pub(super) fn note_flush(&mut self, stamping: Stamping, end: LogEnd) {
         if stamping != Stamping::Later {
             self.flushed = end;
         }
-    }
-
-    /// The estimate takes a step towards each sample, and so stays near their median.
-    fn note_flush_time(&mut self, took: Duration) {
-        let last = self.flush_time.unwrap_or(took);
-        let next = if took > last { last * 9 / 8 } else { last * 8 / 9 };
-        self.flush_time = Some(next.clamp(GRACE_MIN, GRACE_MAX));
     }
 }
 
@@ -141,11 +127,17 @@ impl Laggard {
 }
 
 impl Replica {
+    /// Tells it what one flush usually takes on its host's disk, which is what a stamp would add. The
+    /// time until a save is reported would not do: on a busy host most of that is other waits.
+    pub fn set_flush_time(&mut self, time: Duration) {
+        self.saving.stamp.flush_time = time;
+    }
+
     pub(super) fn stamp_news(&self) -> StampNews {
         let OwnStamp { flushed, flush_time, .. } = self.saving.stamp;
         StampNews {
             stamped: (!self.is_volatile()).then_some(flushed),
-            flush_micros: flush_time.unwrap_or_default().as_micros() as u32,
+            flush_micros: flush_time.min(GRACE_MAX).as_micros() as u32,
             may_wait: self.leads() && self.leading.laggard.may_stamps_wait,
         }
     }
@@ -229,7 +221,8 @@ impl Replica {
         logged.sort_unstable();
         flush_micros.sort_unstable();
         // A third log that comes within this is no later than two stamps would have been.
-        let grace = Duration::from_micros(flush_micros[1].into()).clamp(GRACE_MIN, GRACE_MAX);
+        let grace = Duration::from_micros(flush_micros[1].into())
+            .clamp(Duration::from_micros(1), GRACE_MAX);
         // Two flushes in a row spread further than one, which must not keep stamps from waiting.
         let grace = if self.leading.laggard.may_stamps_wait { grace } else { grace * 7 / 5 };
         // A move's last steps wait for stamps, and so would a new leader for what is under way.

@@ -277,6 +277,8 @@ impl Server {
             stirred = true;
         }
         if stirred || clock >= replica.wake_at() {
+            // Twice the step of its clock, or any third log that came a step later would be late.
+            replica.set_flush_time(self.flush_time.unwrap_or(Duration::from_millis(2)));
             replica.replicate(clock);
             self.rival_snapshot_to.iter().for_each(|&to| replica.defer_snapshots_to(&[to]));
             replica.advance(clock);

@@ -25,6 +25,7 @@ const CONDITIONS: Conditions = Conditions {
     memory_limit_bytes: u64::MAX,
     disk_has_room: true,
     intake: oncue_store::Intake::All,
+    flush_time: std::time::Duration::ZERO,
     is_handing_over: false,
     others: oncue_store::Usage::NONE,
 };
@@ -159,13 +160,15 @@ impl Engine {
         if self.tick_at <= now {
             self.tick(context);
         }
+        let flush_time = std::time::Duration::from_nanos(context.world.options.hardware.flush_ns);
+        let conditions = Conditions { flush_time, ..CONDITIONS };
         let Self { members, shard_ids, peers, usher, .. } = self;
         let mut outlets =
             Outlets { members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
         for input in self.inbox.drain(..) {
             outlets.handle(input, &mut self.replicas, now);
         }
-        let wake_at = self.replicas.advance(&CONDITIONS, &mut outlets, now);
+        let wake_at = self.replicas.advance(&conditions, &mut outlets, now);
         let answers = outlets.answers;
         for (label, envelope) in std::mem::take(self.replicas.outgoing()).iter() {
             link_to(&mut self.peers, label.server)
