@@ -33,7 +33,7 @@ With a tenth of the time stolen, that trial was worse than two stamps, at 12.4 m
 | How is the library kept from committing at two logs? | The leader cut acknowledgements short, and made up the rest later. | The library's group commit with no groups takes every voter. The replica commits what a majority has stamped, by the library's own quorum. | Flow control, marks and handovers see true acknowledgements, and a joint roster needs no special case. |
 | What does a leader ask? | Stamps up to an index. | One bit on each envelope: whether stamps may wait. | A lost or late request is mended by any later envelope. |
 | Who bounds the stamp's lag? | A timer in the log's thread. | The replica, on multiples of 80 ms of the host's clock. | It is then in both simulators, and a host's shards still share one flush. |
-| How long is the third awaited? | 300 µs. | The median of the three disks' usual flushes, up to 4 ms. | A third that comes within one flush is no later than stamps would have been, on any disk. A slow disk cannot set its own grace. |
+| How long is the third awaited? | 300 µs. | The median of the three disks' usual flushes, as their logs' threads time them, up to 4 ms. | A third that comes within one flush is no later than stamps would have been, on any disk. A slow disk cannot set its own grace. |
 | When do stamps not wait at all? | While a replica is away or behind. | While the third has not caught up with an entry for which it was late, or is late for over a third of the rounds. | That one watch covers death, distance, slow disks and steal. |
 | Moves | Not handled. | The steps of a move that rest on a flush ask for stamped entries. | An invitation is on only two disks of the old roster. |
 
@@ -57,8 +57,10 @@ The model shows a cost too: a write whose third log is late waits for the grace,
 ## Wrong guesses
 
 - A save that only stamps first carried the current promises, which the host does not write. The replica then took marks for flushed that were not, and a leader sends by those. It now repeats the last promises.
+- Each replica first timed its own saves, from asking to the report. On a busy host most of that is waits which a stamp does not add to, so the grace could grow far past what a stamp costs.
 - `lab/sim` had gone on charging one flush after the second came back, so its writes were too fast. It now flushes stamps as the server does.
 - Adding saves moved every seed of the store's simulation. That showed a snapshot's first chunk waiting out a backoff of seconds after the queue that caused it had gone. The sender now starts afresh when heartbeats become four times faster.
+  It also explained a needless pin that the trial had met: a new leader's first snapshot revived a doubt from an earlier term.
 
 ## Tests
 

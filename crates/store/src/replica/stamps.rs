@@ -213,7 +213,7 @@ impl Replica {
     }
 
     fn decide_whether_stamps_wait(&mut self) {
-        if !self.has_format_13() || self.is_volatile() || self.settings.replicas < REPLICAS_MAX {
+        if self.is_volatile() || self.settings.replicas < REPLICAS_MAX {
             return;
         }
         let mut logged = [0, 1, 2].map(|rank| self.logged_by(rank));
@@ -227,9 +227,9 @@ impl Replica {
         let grace = if self.leading.laggard.may_stamps_wait { grace } else { grace * 7 / 5 };
         // A move's last steps wait for stamps, and so would a new leader for what is under way.
         let is_settled = self.open_invitation().is_none() && !self.is_joint() && !self.stopping;
-        let laggard = &mut self.leading.laggard;
-        let may_wait = laggard.watch([logged[0], logged[1]], grace, self.now) && is_settled;
-        let did_wait = std::mem::replace(&mut laggard.may_stamps_wait, may_wait);
+        let is_prompt = self.leading.laggard.watch([logged[0], logged[1]], grace, self.now);
+        let may_wait = is_prompt && is_settled && self.has_format_13();
+        let did_wait = std::mem::replace(&mut self.leading.laggard.may_stamps_wait, may_wait);
         if did_wait && !may_wait && self.has_uncommitted_entries() {
             self.peer_ranks().for_each(|rank| self.send(rank, Body::Hello));
         }

@@ -101,6 +101,18 @@ fn no_stamp_waits_before_format_13_or_with_fewer_than_three_replicas() {
     }
 }
 
+#[test]
+fn stamps_stop_waiting_when_the_map_is_set_back_to_format_12() {
+    let mut world = steady_world(0);
+    for server in &mut world.servers {
+        server.format = 12;
+        server.take_map(server.map);
+    }
+    world.run_ms(100);
+    assert_eq!(unstamped_share(&mut world, 1_000), 0.0);
+    world.check();
+}
+
 /// Such a release stamps all that it acknowledges, and its envelopes end before the news of stamps.
 #[test]
 fn an_envelope_of_an_earlier_release_is_read_as_one_that_needs_no_stamp() {
