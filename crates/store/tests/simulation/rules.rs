@@ -95,13 +95,14 @@ impl Rules {
         let is_superseded = self.is_superseded(glance.epoch);
         let turns = self.0.values().filter(|it| it.turn.is_some()).count();
         let annals = self.0.entry(glance.epoch).or_default();
+        let is_new = glance.applied > annals.committed;
         annals.check_leader(glance);
         annals.check_entries(glance, &process.replica);
         if annals.committed.0 > 0 {
             annals.turn.get_or_insert(turns);
         }
         if server.quota_bytes.is_none() {
-            annals.check_disks(glance.epoch, servers);
+            annals.check_disks(glance.epoch, servers, is_new);
         } else if is_superseded {
             // A late acknowledgement may still commit what was proposed in time.
             assert!(annals.committed.0 <= annals.longest, "two epochs of a volatile shard serve");
@@ -140,17 +141,24 @@ impl Annals {
     }
 
     /// A disk that has an entry has all the earlier ones, so the last is enough here too.
-    fn check_disks(&self, epoch: Epoch, servers: &[Server]) {
+    fn check_disks(&self, epoch: Epoch, servers: &[Server], is_new: bool) {
         // An operator commits one disk's log, and gives up the others.
         let is_forced =
             self.committed.1 <= epoch.first_term() || servers.iter().any(|it| it.epoch > epoch);
         let disks = servers.iter().filter(|it| it.ledger.has(epoch, self.committed)).count();
-        let stamps =
-            servers.iter().filter(|it| it.ledger.has_stamped(epoch, self.committed)).count();
         assert!(
-            is_forced || disks >= 3 || stamps > servers[0].replicas / 2,
-            "entry {} is committed, and on {disks} disks with {stamps} stamps",
+            is_forced || disks > servers[0].replicas / 2,
+            "entry {} is committed, and on {disks} disks",
             self.committed.0
         );
+        // Later, a test may put an image in the place of one of the three, ledger and all.
+        if is_new && !is_forced && disks < 3 {
+            let stamps = servers.iter().filter(|it| it.ledger.has_stamped(epoch, self.committed));
+            assert!(
+                stamps.count() > servers[0].replicas / 2,
+                "entry {} lacks stamps",
+                self.committed.0
+            );
+        }
     }
 }

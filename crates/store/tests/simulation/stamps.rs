@@ -120,8 +120,10 @@ fn an_envelope_of_an_earlier_release_is_read_as_one_that_needs_no_stamp() {
     world.overheard = Some(Vec::new());
     world.run_ms(200);
     let Some(Packet::Envelope { bytes, .. }) = world.overheard.unwrap().pop() else { panic!() };
-    let earlier = decode_record::<Envelope>(&bytes[..bytes.len() - 3]).unwrap();
-    assert_eq!(encode(&earlier), [&bytes[..bytes.len() - 3], &[0; 3]].concat());
+    // No stamp, a flush of 2,000 µs, and no waiting.
+    let earlier = bytes.strip_suffix(&encode(&(None::<()>, 2_000_u32, false))[..]).unwrap();
+    let read = encode(&decode_record::<Envelope>(earlier).unwrap());
+    assert_eq!(read, [earlier, &encode(&(None::<()>, 0_u32, false))].concat());
 }
 
 /// Hiccups, and then a power cut in which two disks go bad. A shard that goes on must have every
