@@ -52,6 +52,7 @@ mod driver;
 mod engine;
 mod exchange;
 mod fatal;
+mod flush_times;
 mod holding;
 mod holdings;
 mod housekeeper;

@@ -24,6 +24,7 @@
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `failover` | replacing a leader at once when its server falls silent |
+//! | `unreached` | giving up a lead that clients cannot reach |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
 //! | `clock` | log time, through changes of leader and outages |
@@ -31,6 +32,7 @@
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
 //! | `saving` | flushes, what waits for them, and compaction |
+//! | `stamps` | committing on three logs, or on two with their stamps |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `headroom` | the memory that it holds besides its keys |
 //! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
@@ -83,12 +85,14 @@ mod serving;
 mod settings;
 mod space;
 mod spans;
+mod stamps;
 mod starts;
 mod status;
 mod succession;
 mod successors;
 mod tail;
 mod transfer;
+mod unreached;
 mod volatile;
 mod warrant;
 mod window;
@@ -108,6 +112,7 @@ pub(crate) use settings::{BEAT, FRESHNESS, next_multiple};
 pub use settings::{Limits, Room, Settings};
 pub use space::{Intake, RESTORE_EXCESS_BYTES};
 pub(crate) use spans::ENTRIES_APART;
+pub use stamps::Stamping;
 pub use status::{Problem, Status};
 pub use warrant::{WARRANT_WAIT, WarrantNeed};
 pub use window::WRITE_WEIGHT_BYTES;
@@ -184,6 +189,7 @@ pub struct Replica {
     copied_index: u64,
     moving: moving::Moving,
     leading: leading::Leading,
+    unreached: unreached::Unreached,
     serving: serving::Serving,
     clock: clock::Clock,
     rounds: rounds::Rounds,
@@ -249,6 +255,7 @@ impl Replica {
             copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
+            unreached: unreached::Unreached::default(),
             rounds: rounds::Rounds::default(),
             last_span: None,
             doubted_span: 0,
@@ -284,7 +291,7 @@ impl Replica {
     /// that acts on those outputs first lets them work while this one applies what is committed.
     pub fn replicate(&mut self, now: Time) {
         self.now = now;
-        self.notice_role();
+        self.tend_stamps();
         self.evict_if_due();
         self.tend_rounds();
         self.pass_on_decisions();
@@ -294,7 +301,9 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.install_if_volatile();
+        self.tend_stamps();
         self.drain_library();
+        self.start_due_transfers();
         self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();
@@ -325,6 +334,7 @@ impl Replica {
             self.tick_if_due();
         } else {
             self.look_through_log();
+            self.report_writers();
         }
         self.ask_again_for_votes();
         self.tend_confirmation();
@@ -357,7 +367,7 @@ impl Replica {
 
     /// When to call [`Replica::advance`] if there is no input before.
     pub fn wake_at(&self) -> Time {
-        let timers = [self.election_due_at(), self.rounds.review_at()];
+        let timers = [self.election_due_at(), self.rounds.review_at(), self.stamps_due_at()];
         timers.into_iter().flatten().fold(self.next_beat, Time::min)
     }
 
@@ -453,6 +463,9 @@ fn start_library(settings: &Settings, log: Log) -> RawNode<Log> {
         max_inflight_msgs: 16,
         ..raft::Config::default()
     };
-    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the configuration is valid")
+    let mut node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the configuration is valid");
+    // With no groups assigned, it then commits only what every voter has. See `stamps` for the rest.
+    node.raft.enable_group_commit(true);
+    node
 }

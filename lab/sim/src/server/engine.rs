@@ -27,6 +27,7 @@ const CONDITIONS: Conditions = Conditions {
     memory_limit_bytes: u64::MAX,
     disk_has_room: true,
     intake: oncue_store::Intake::All,
+    flush_time: std::time::Duration::ZERO,
     is_handing_over: false,
     others: oncue_store::Usage::NONE,
 };
@@ -121,6 +122,7 @@ impl Engine {
                 // Drawing fewer bits would shift every later draw, and so what each seed means.
                 let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());
                 let mut replica = Replica::new(files.recover(settings), start_id, now);
+                replica.set_format(13);
                 if is_founding && rank == 0 {
                     let outcome = replica.begin_epoch(oncue_store::NewEpoch::FIRST, now);
                     assert_eq!(outcome, Ok(()).into(), "it is new");
@@ -172,13 +174,15 @@ impl Engine {
             self.tick(context);
         }
         let copies_wake_at = self.run_copies(context);
+        let flush_time = std::time::Duration::from_nanos(context.world.options.hardware.flush_ns);
+        let conditions = Conditions { flush_time, ..CONDITIONS };
         let Self { members, shard_ids, peers, usher, .. } = self;
         let mut outlets =
             Outlets { members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
         for input in self.inbox.drain(..) {
             outlets.handle(input, &mut self.replicas, now);
         }
-        let wake_at = self.replicas.advance(&CONDITIONS, &mut outlets, now);
+        let wake_at = self.replicas.advance(&conditions, &mut outlets, now);
         let answers = outlets.answers;
         for (label, envelope) in std::mem::take(self.replicas.outgoing()).iter() {
             link_to(&mut self.peers, label.server)

@@ -44,6 +44,8 @@ pub(super) struct Plan {
     pub(super) read_copies: usize,
     /// The chance that the holder of one is struck in a millisecond.
     pub(super) copy_strike_odds: f64,
+    /// Beside disks that are alike, most stamps wait.
+    pub(super) flush_time: Option<Duration>,
 }
 
 impl Plan {
@@ -71,7 +73,7 @@ impl Plan {
         let keeps_time = !strikes.iter().any(is_jump);
         // A volatile shard takes seconds to begin again.
         let slowness = if is_volatile { 2 } else { 1 };
-        Self {
+        let mut plan = Self {
             seed,
             cache,
             replicas,
@@ -93,9 +95,15 @@ impl Plan {
                 .choose(random)
                 .unwrap()
                 .map(Duration::from_secs),
+            flush_time: random.random_bool(0.4).then_some(crate::stamps::STEADY_FLUSH),
             read_copies: random.random_range(0..4),
             copy_strike_odds: *[0.0, 0.002, 0.01].choose(random).unwrap(),
+        };
+        // Drawn last, so that a seed that once failed still means the same otherwise.
+        if plan.flush_time.is_some() && replicas > 1 {
+            plan.strikes.push((Strike::UndoFlushes, 1));
         }
+        plan
     }
 
     pub(super) fn has(&self, strike: Strike) -> bool {
