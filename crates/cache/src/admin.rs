@@ -11,6 +11,7 @@ use oncue_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::server::records::Tenure;
 use crate::server::roll_call;
 use crate::wire::{
     BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, RESERVE,
@@ -383,6 +384,9 @@ pub(crate) struct Exchanged {
     /// The ids of the caller's shards of which it may have missed or forgotten a new epoch. It is
     /// never `None`, but `0d5881fc` sends and expects the tag of an `Option`.
     pub(crate) unsure_of: Option<Vec<u64>>,
+    /// For a roll call, what a recorder of a large cluster has recorded of the caller's shards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) tenure: Option<Tenure>,
 }
 
 /// [`compare`], with the entries that stewards record too.

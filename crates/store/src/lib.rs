@@ -54,7 +54,7 @@ pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, Unsure, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
 pub use usage::{Footprint, Usage};
 pub use vouching::{
-    HandedEpochs, RECORDS_REST_MAX, RecordsSave, Vouching, Withheld, warrant_quorum,
+    HandedEpochs, LARGE_CLUSTER, RECORDS_REST_MAX, RecordsSave, Vouching, Withheld, warrant_quorum,
 };
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,

@@ -21,12 +21,13 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(2);
 pub const RECORDS_REST_MAX: Duration = Duration::from_secs(7);
 /// That rest, two rounds, and a slow save.
 const SAVED_ANSWER_AGE_MAX: Duration = Duration::from_secs(12);
-/// A smaller cluster waits for every recorder after a power cut, so any one of them is enough.
-const SERVERS_FOR_MAJORITY: usize = 20;
+/// From so many servers, a power cut does without a few. A smaller cluster waits for every recorder
+/// then, so any one of them is enough for a warrant.
+pub const LARGE_CLUSTER: usize = 20;
 
 /// How many of a shard's `recorders` make a warrant, in a cluster of so many active servers.
 pub fn warrant_quorum(recorders: usize, active_servers: usize) -> usize {
-    if active_servers < SERVERS_FOR_MAJORITY { 1 } else { recorders.div_ceil(2).max(1) }
+    if active_servers < LARGE_CLUSTER { 1 } else { recorders.div_ceil(2).max(1) }
 }
 
 /// Why a recorder gives no warrant.

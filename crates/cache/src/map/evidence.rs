@@ -1,7 +1,7 @@
-//! A copy of the map as evidence of where the shards are. Every server saves one, so the servers
-//! whose machines have stayed up can speak for a few that are absent.
+//! A copy of the map as evidence of where the shards are. Every server saves one, so most servers
+//! can speak for a few that are absent.
 
-use oncue_store::encode;
+use oncue_store::{LARGE_CLUSTER, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{CacheEntry, ServerEntry, ShardMap};
@@ -49,6 +49,12 @@ impl ShardMap {
     /// some server that knows of the move and is heard.
     pub fn absences_max(&self) -> usize {
         (self.active_holders().count() / ABSENCE_RATIO).max(1)
+    }
+
+    /// Whether a server speaks for the absent although its machine has rebooted. Its disk may then
+    /// be an old copy, but among so many, most would have to be.
+    pub(crate) fn believes_rebooted_servers(&self) -> bool {
+        self.has_format_13() && self.active_holders().count() >= LARGE_CLUSTER
     }
 
     /// Whether `other` has a later roster or epoch of any shard, whatever their versions say.

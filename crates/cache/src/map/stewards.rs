@@ -1,6 +1,7 @@
 //! Which servers watch over the others.
 
-use oncue_store::{REPLICAS_MAX, Roster, WarrantNeed, warrant_quorum};
+use oncue_store::{LARGE_CLUSTER, REPLICAS_MAX, Roster, WarrantNeed, encode, warrant_quorum};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ServerEntry, ServerState, ShardMap};
 
@@ -79,6 +80,15 @@ impl ShardMap {
             let quorum = warrant_quorum(outside.len(), counted);
             (outside, quorum)
         }
+    }
+
+    /// A hash of who the recorders are, if a warrant takes half of them.
+    pub(crate) fn panel(&self) -> Option<u64> {
+        (self.has_format_13() && self.counted().count() >= LARGE_CLUSTER).then(|| {
+            let mut ids = Vec::from_iter(self.recorders().iter().map(|&it| self.servers[it].id()));
+            ids.sort_unstable();
+            xxh3_64(&encode(&ids))
+        })
     }
 
     /// The servers that act as stewards: the first that hold shards, in different domains if there

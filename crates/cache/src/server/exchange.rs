@@ -42,12 +42,14 @@ pub(super) fn answer(shared: &Shared, request: Exchange) -> Result<Exchanged, Fa
     let is_unsure = |id: &u64| may_be_old || shared.find(*id).is_none();
     let unsure_of = shards.iter().map(|it| it.0).filter(is_unsure).collect();
     let report = receipt.map(|last| (shared.receipts.lock().issue(last, &reached), reached));
+    let tenure = records.tenure.as_ref().filter(|_| roll_call.is_some());
     Ok(Exchanged {
         news: news.collect(),
         report,
         roll_call: roll_call.map(|answer| answer()),
         lost_records: lost_records.collect(),
         unsure_of: Some(unsure_of),
+        tenure: tenure.map(|it| it.of(shards.iter().map(|it| it.0))),
     })
 }
 

@@ -64,7 +64,7 @@ mod outlets;
 mod pruner;
 mod pulses;
 mod recorder;
-mod records;
+pub(crate) mod records;
 mod reservation;
 pub(crate) mod roll_call;
 mod scans;

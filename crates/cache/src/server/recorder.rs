@@ -43,6 +43,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     let mut records = Records::clone(&shared.records.load());
     let mut map = shared.map.load_full();
     let mut duty = charges(&map, &shared.name);
+    let mut panel = map.panel();
     let mut former = former_charges(&map, &shared.name, &records);
     // The servers that have answered since this one was drained.
     let mut shown = BTreeSet::new();
@@ -53,7 +54,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             (!Arc::ptr_eq(&map, &shared.map.load()), shared.vouching.lock().begin_save().epochs);
         if is_new_map {
             map = shared.map.load_full();
-            duty = charges(&map, &shared.name);
+            (duty, panel) = (charges(&map, &shared.name), map.panel());
             former = former_charges(&map, &shared.name, &records);
         }
         let is_settled = shared.map_has_handed_epochs.load(Ordering::Acquire) && !is_new_map;
@@ -62,6 +63,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         }
         former.retain(|(server, _)| !shown.contains(&server.id()));
         let is_on_duty = !duty.is_empty();
+        records.follow_panel(panel.filter(|_| is_on_duty));
         let round = if is_on_duty { &duty } else { &former };
         for ((server, shards), count) in round.iter().zip(1..) {
             let shards = shards.iter().map(|&it| record_of(shared, &records, it)).collect();
@@ -69,17 +71,19 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             let (server, request) = (server.clone(), Exchange { shards, receipt, roll_call: None });
             calls.push(async move {
                 let answer = admin::exchange(client, &shared.cluster, &server, &request).await;
-                Some((server.id(), request.shards, answer.into_result().ok()?))
+                Some((server.id(), panel, request.shards, answer.into_result().ok()?))
             });
             // The first look sends the call, and the second finds the answers that came meanwhile.
             for until in [started_at, started_at + ROUND * count / round.len() as u32] {
                 rest(shared, until);
                 while let Some(Some(outcome)) = block_on(poll_once(calls.next())) {
-                    let Some((server, asked, Exchanged { news, report, .. })) = outcome else {
+                    let Some((server, panel, asked, Exchanged { news, report, .. })) = outcome
+                    else {
                         continue;
                     };
                     if let Some((receipt, logs)) = report {
                         records.take(server, receipt, &logs);
+                        records.note_tenure(panel, &asked, &logs);
                         note_answer(shared, server, &asked, &news);
                         shown.remove(&server);
                     } else {
@@ -88,7 +92,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
                 }
             }
         }
-        if is_on_duty && records != **shared.records.load() {
+        if records != **shared.records.load() {
             shared.records.store(Arc::new(records.clone()));
         }
         shared.vouching.lock().end_round(crate::now());

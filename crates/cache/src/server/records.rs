@@ -2,7 +2,7 @@
 //!
 //! All of it is fact, so a record that is old can only fail to stop a replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oncue_store::{Checkpoint, Latest, ReportReceipt};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,33 @@ pub(super) struct Records {
     committed: BTreeMap<u64, Checkpoint>,
     /// By server id, the receipt of its last report.
     receipts: BTreeMap<u32, ReportReceipt>,
+    /// It is saved after the rest, where an earlier release ignores it.
+    #[serde(skip)]
+    pub(super) tenure: Option<Tenure>,
+}
+
+/// The shards that a recorder has recorded since the map last named other recorders.
+///
+/// Such a record has all that earlier recorders gave warrants for. Any other may be from an earlier
+/// spell of duty, so it cannot stand in for the recorders that are absent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tenure {
+    /// As [`ShardMap::panel`](crate::ShardMap::panel) has it.
+    panel: u64,
+    /// By shard id, the version of its roster then, since a move changes who records it.
+    rosters: BTreeMap<u64, u32>,
+}
+
+impl Tenure {
+    pub(super) fn covers(&self, panel: u64, (shard_id, roster): (u64, u32)) -> bool {
+        self.panel == panel && self.rosters.get(&shard_id) == Some(&roster)
+    }
+
+    /// The part that is about these shards.
+    pub(super) fn of(&self, shard_ids: impl Iterator<Item = u64>) -> Self {
+        let rosters = shard_ids.filter_map(|id| Some((id, *self.rosters.get(&id)?)));
+        Self { panel: self.panel, rosters: rosters.collect() }
+    }
 }
 
 impl Records {
@@ -39,6 +66,27 @@ impl Records {
 
     pub(super) fn receipt_of(&self, server: u32) -> ReportReceipt {
         self.receipts.get(&server).copied().unwrap_or_default()
+    }
+
+    /// Takes the panel of the map in use.
+    pub(super) fn follow_panel(&mut self, panel: Option<u64>) {
+        if self.tenure.as_ref().map(|it| it.panel) != panel {
+            self.tenure = panel.map(|panel| Tenure { panel, rosters: BTreeMap::new() });
+        }
+    }
+
+    /// Notes that a report which it `asked` for under this panel has renewed these records.
+    pub(super) fn note_tenure(
+        &mut self,
+        panel: Option<u64>,
+        asked: &[(u64, ShardRecord)],
+        logs: &[(u64, Checkpoint)],
+    ) {
+        if let Some(tenure) = self.tenure.as_mut().filter(|it| Some(it.panel) == panel) {
+            let reported = BTreeSet::from_iter(logs.iter().map(|it| it.0));
+            let renewed = asked.iter().filter(|it| reported.contains(&it.0));
+            tenure.rosters.extend(renewed.map(|(id, it)| (*id, it.latest.roster.version)));
+        }
     }
 
     /// Takes a server's report of the logs that continue the records which it was shown.

@@ -63,16 +63,59 @@ fn servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent() {
     }
 }
 
-#[test]
-#[ignore = "known bug: one-absent-server-stops-the-fleet"]
-fn shards_that_have_their_replicas_serve_although_a_few_servers_do_not_boot() {
-    for (servers, absent) in [(5, &[4][..]), (24, &[0, 13])] {
-        let mut cluster = Cluster::new(servers, servers);
-        await_complete_copies(&cluster);
+/// Returns once the recorders have had two rounds, and have saved those.
+fn await_records(cluster: &Cluster) {
+    await_complete_copies(cluster);
+    let session = cluster.session();
+    for recorder in cluster.map.recorders() {
+        let mut seen = BTreeSet::new();
+        wait_until("it has saved several records", || {
+            (0..8).for_each(|key| _ = write(&session, Write::set(format!("{key}"), "value")));
+            seen.extend(fs::read(cluster.folder(recorder).join("records")));
+            seen.len() > 2
+        });
+    }
+}
+
+fn cut_power_beside(servers: usize, absent: &[usize]) {
+    let mut cluster = Cluster::new(servers, servers);
+    await_records(&cluster);
+    // The second finds the marks as the first has left them.
+    for _ in 0..2 {
         cluster.stop_all();
         start_all_but(&mut cluster, absent);
         await_whole_shards(&cluster, absent);
     }
+}
+
+/// One of the two is a recorder.
+#[test]
+fn shards_that_have_their_replicas_serve_although_a_tenth_of_24_servers_do_not_boot() {
+    cut_power_beside(24, &[0, 13]);
+}
+
+#[test]
+#[ignore = "known bug: one-absent-server-stops-the-fleet"]
+fn shards_that_have_their_replicas_serve_although_one_of_five_servers_does_not_boot() {
+    cut_power_beside(5, &[4]);
+}
+
+/// The shard's disks are old, and so are those of all its recorders but one.
+#[test]
+fn one_recorder_that_answers_stops_old_disks_while_another_is_absent() {
+    let mut cluster = Cluster::new(24, 24);
+    await_records(&cluster);
+    let old = [1, 2, 3, 4, 10, 11, 12];
+    cluster.stop_all();
+    old.into_iter().for_each(|server| cluster.back_up(server));
+    cluster.start_all();
+    await_records(&cluster);
+    cluster.stop_all();
+    old.into_iter().for_each(|server| cluster.put_back(server));
+    start_all_but(&mut cluster, &[0]);
+    assert_stays_stopped(&cluster, FORMER, SHARD);
+    let problem = replica(&cluster, FORMER[0], SHARD).unwrap().problem.unwrap();
+    assert!(problem.contains("the stewards recorded"), "{problem}");
 }
 
 #[test]

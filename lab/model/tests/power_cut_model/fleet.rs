@@ -10,10 +10,12 @@ pub(crate) const SAFETY: &str = "the former servers stay stopped while any serve
 pub(crate) const MOVES: &str = "the shard makes all its moves";
 pub(crate) const GAIN: &str = "a shard that has not moved starts without some servers";
 pub(crate) const RESTART_GAIN: &str = "so does one whose machines have all stayed up";
+pub(crate) const POWER_GAIN: &str = "so does one after every machine has rebooted";
 
 /// The three former servers act as one.
 const FORMER: usize = 0;
 const GROUPS_MAX: usize = 6;
+const LARGE: usize = 20;
 
 /// The rule that ships, and rules that each lack one part of it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,8 +43,10 @@ pub(crate) enum Rule {
     PassesOverAnyNumber,
     /// One server speaks for the absent, although it may be the one that missed the move.
     NeedsOneOutsider,
-    /// A copy stays complete across a reboot.
+    /// A rebooted server speaks for the absent in a cluster of any size.
     TrustsRebootedDisks,
+    /// The mark that outlasts a reboot also outlasts a map that is set back.
+    StaysMarkedWhenSetBack,
     /// The server to which a move is under way may be absent like any other.
     PassesOverNewcomer,
 }
@@ -58,7 +62,8 @@ pub(crate) struct Bounds {
     /// How many servers besides the former three may come back with a disk from before the first
     /// move. Any number may come back with an empty one.
     pub(crate) old_disks: usize,
-    /// It begins under a release that neither waits for saved maps nor marks copies complete.
+    /// It begins under a release that neither waits for saved maps nor marks copies complete. Old
+    /// disks are from that time.
     pub(crate) is_upgraded: bool,
 }
 
@@ -71,6 +76,8 @@ pub(crate) struct Fleet {
 struct Disk {
     step: u8,
     is_complete: bool,
+    /// It was complete until its machine rebooted.
+    was_complete: bool,
     /// It was sent the shard, and knows of the move that brought it.
     has_replica: bool,
 }
@@ -101,6 +108,7 @@ pub(crate) enum Action {
     Upgrade,
     Save { group: usize, step: u8 },
     Complete { group: usize },
+    Reboot { group: usize },
     EmptyDisk { group: usize },
     OldDisk { group: usize },
 }
@@ -134,6 +142,10 @@ impl Fleet {
         (self.count(step, |_| true) / 10).max(1)
     }
 
+    fn believes_rebooted(&self, step: u8) -> bool {
+        self.count(step, |_| true) >= LARGE || self.rule == Rule::TrustsRebootedDisks
+    }
+
     /// The former servers may be draining, and then the stewards do not wait for them.
     fn is_widely_saved(&self, state: &State) -> bool {
         let wanted = state.step - u8::from(self.rule == Rule::AwaitsOnlyTheRequest);
@@ -163,9 +175,11 @@ impl Fleet {
         if outsiders(&|group| !is_absent(group) && knows_better(state.disks[group])) > 0 {
             return false;
         }
+        let is_large = self.believes_rebooted(step);
         let speaks = |group: usize| {
+            let Disk { is_complete, was_complete, .. } = state.disks[group];
             !is_absent(group)
-                && (state.disks[group].is_complete || self.rule == Rule::CountsAnyCopy)
+                && (is_complete || was_complete && is_large || self.rule == Rule::CountsAnyCopy)
         };
         let are_few = outsiders(&|group| !speaks(group)) <= self.absences_max(step);
         let witnesses_min = match self.rule {
@@ -247,6 +261,9 @@ impl Model for Fleet {
                     actions.push(Action::Save { group, step });
                 }
             }
+            // Where the second mark counts for nothing, a reboot only takes a witness away.
+            let may_reboot = disk.is_complete && self.believes_rebooted(state.step);
+            actions.extend(may_reboot.then_some(Action::Reboot { group }));
             actions.push(Action::EmptyDisk { group });
             let old_disks = self.count(state.step, |it| it == group || state.was_old[it]);
             if knows_better(disk) && old_disks <= self.bounds.old_disks {
@@ -274,14 +291,19 @@ impl Model for Fleet {
                 let disk = &mut next.disks[group];
                 let forgets = step / 2 < disk.step / 2;
                 disk.is_complete &= !forgets || self.rule == Rule::StaysCompleteWhenSetBack;
+                disk.was_complete &= !forgets || self.rule == Rule::StaysMarkedWhenSetBack;
                 disk.step = step;
             }
-            Action::Complete { group } => next.disks[group].is_complete = true,
+            Action::Complete { group } | Action::Reboot { group } => {
+                let (disk, is_up) = (&mut next.disks[group], action == Action::Complete { group });
+                (disk.is_complete, disk.was_complete) = (is_up, !is_up);
+            }
             Action::EmptyDisk { group } => next.disks[group] = Disk::default(),
             Action::OldDisk { group } => {
                 next.was_old[group] = true;
-                let is_complete = self.rule == Rule::TrustsRebootedDisks;
-                next.disks[group] = Disk { is_complete, ..Disk::default() };
+                // A folder of the earlier format never gets that mark.
+                let was_complete = !self.bounds.is_upgraded && self.believes_rebooted(state.step);
+                next.disks[group] = Disk { was_complete, ..Disk::default() };
             }
         }
         let is_known = self.count(0, |group| knows_better(next.disks[group])) > 0;
@@ -290,7 +312,7 @@ impl Model for Fleet {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always(SAFETY, Self::is_safe),
             Property::sometimes(MOVES, |fleet: &Self, state: &State| {
                 state.committed_moves == fleet.bounds.moves
@@ -301,6 +323,13 @@ impl Model for Fleet {
             Property::sometimes(RESTART_GAIN, |fleet: &Self, state: &State| {
                 state.step == 0 && fleet.goes_on(state, 0, 0b10, true)
             }),
-        ]
+        ];
+        let power_gain = Property::sometimes(POWER_GAIN, |fleet: &Self, state: &State| {
+            fleet.groups().skip(1).all(|group| !state.disks[group].is_complete)
+                && state.step == 0
+                && fleet.goes_on(state, 0, 0b10, false)
+        });
+        properties.extend((self.count(0, |_| true) >= LARGE).then_some(power_gain));
+        properties
     }
 }

@@ -6,6 +6,7 @@
 //! `restart_model`'s subject.
 
 mod fleet;
+mod quorum;
 mod recorders;
 
 use fleet::{Bounds, Fleet, GAIN, MOVES, RESTART_GAIN, Rule, SAFETY};
@@ -87,6 +88,7 @@ fn each_weaker_rule_lets_former_servers_answer() {
     assert_fails(Rule::AwaitsOnlyTheRequest, TWENTY);
     assert_fails(Rule::CountsAnyCopy, SIX);
     assert_fails(Rule::StaysCompleteWhenSetBack, TWENTY);
+    assert_fails(Rule::StaysMarkedWhenSetBack, TWENTY);
     assert_fails(Rule::AgreesDespiteReplica, UPGRADED);
     assert_fails(Rule::CompletesWithoutAll, TWENTY);
     assert_fails(Rule::TrustsUpgradedFolders, UPGRADED);
@@ -100,10 +102,49 @@ fn each_weaker_rule_lets_former_servers_answer() {
 /// at that time. So no rule is safe that does without a server after a power cut of all.
 #[test]
 fn any_number_of_disks_may_be_old_only_if_rebooted_servers_speak_for_nobody() {
-    for bounds in [SIX, SEVEN, TWENTY, THOUSAND] {
+    let nineteen = Bounds { others: &[1, 13], ..FIVE };
+    let nineteen_that_grow = Bounds { others: &[1, 14], added: 1, ..FIVE };
+    for bounds in [SIX, SEVEN, nineteen, nineteen_that_grow] {
         let bounds = Bounds { old_disks: usize::MAX, ..bounds };
         search(Rule::Shipped, bounds).assert_properties();
         assert_fails(Rule::TrustsRebootedDisks, bounds);
+    }
+}
+
+/// That is the risk which a cluster of twenty or more accepts. The map is old too.
+#[test]
+fn a_large_fleet_is_misled_by_the_old_disks_of_most_of_its_servers_if_those_have_format_13() {
+    assert_fails(Rule::Shipped, Bounds { old_disks: 13, ..TWENTY });
+    search(Rule::Shipped, Bounds { old_disks: usize::MAX, ..UPGRADED }).assert_properties();
+}
+
+#[test]
+#[ignore = "takes minutes on one core"]
+fn no_fewer_old_disks_mislead_it() {
+    let twenty = Bounds { others: &[2, 1, 12], ..FIVE };
+    let thousand = Bounds { others: &[100, 99, 796], ..FIVE };
+    for (bounds, old_disks) in [(twenty, 12), (thousand, 796)] {
+        search(Rule::Shipped, Bounds { old_disks, ..bounds }).assert_properties();
+        assert_fails(Rule::Shipped, Bounds { old_disks: old_disks + 1, ..bounds });
+    }
+}
+
+#[test]
+fn a_recovery_does_without_some_recorders_only_if_the_others_have_recorded_for_the_same_panel() {
+    use quorum::Rule::*;
+    let search = |rule| quorum::Quorum { rule }.checker().spawn_bfs().join();
+    search(Shipped).assert_properties();
+    for rule in [
+        CountsAnyRecord,
+        CountsAnyAnswer,
+        PassesOverAQuorum,
+        PanelLacksItsQuorum,
+        KeepsEarlierPanels,
+        RecorderMissesTwoPanels,
+        PairKeepsItsMap,
+    ] {
+        let path = search(rule).assert_any_discovery(quorum::SAFETY);
+        println!("{rule:?} fails after {:?}", path.into_actions());
     }
 }
 

@@ -2,12 +2,12 @@
 //!
 //! A copy is *complete* once every active server has been heard to know no more, and for as long as
 //! nothing in it is lost or replaced by something earlier. An empty file records that. An old copy
-//! of the folder has that file too, so a start that cannot prove its disk current removes it.
+//! of the folder has that file too, so a start that cannot prove its disk current renames it. Only
+//! a large cluster believes that second mark.
 
-use std::fs;
 use std::io;
 
-use super::folder::{COMPLETE_FILE, MAP_FILE};
+use super::folder::{COMPLETE_FILE, MAP_FILE, WAS_COMPLETE_FILE, forget_completeness};
 use super::open::{Disk, SavedMap};
 use crate::{Error, ShardMap};
 
@@ -18,15 +18,18 @@ impl Disk {
 
     /// Puts `map` in the place of the copy.
     pub(super) fn replace_map(&self, map: &ShardMap) -> Result<(), Error> {
-        let path = self.folder.join(COMPLETE_FILE);
         let mut kept = self.kept_map.lock();
         let forgets = kept.as_ref().is_none_or(|kept| map.is_behind(kept));
         // With no digest, nothing is marked meanwhile.
         self.saved_map.lock().digest = None;
-        let was_complete = path.try_exists().map_err(Error::at(&path))?;
-        self.saved_map.lock().is_complete = was_complete && !forgets;
-        if was_complete && forgets {
-            fs::remove_file(&path).and_then(|()| self.lock.sync_all()).map_err(Error::at(&path))?;
+        let has = |name| {
+            let path = self.folder.join(name);
+            path.try_exists().map(|exists| exists && !forgets).map_err(Error::at(&path))
+        };
+        let (is_complete, was_complete) = (has(COMPLETE_FILE)?, has(WAS_COMPLETE_FILE)?);
+        *self.saved_map.lock() = SavedMap { digest: None, is_complete, was_complete };
+        if forgets {
+            forget_completeness(&self.folder).map_err(Error::at(&self.folder))?;
         }
         if kept.as_ref() != Some(map) {
             map.save(&self.folder.join(MAP_FILE))?;

@@ -10,6 +10,7 @@ const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub(in crate::server) const MAP_FILE: &str = "last.toml";
 pub(super) const COMPLETE_FILE: &str = "complete";
+pub(super) const WAS_COMPLETE_FILE: &str = "was-complete";
 
 pub(super) fn snapshot_path(folder: &Path, shard_id: u64) -> PathBuf {
     folder.join("snapshots").join(format!("{shard_id:016x}"))
@@ -68,10 +69,20 @@ pub(super) fn is_corruption(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
 }
 
-/// Comes before the proof is renewed, or a crash would leave the mark on a disk that seems current.
+/// Removes both marks of a complete copy of the map.
 pub(super) fn forget_completeness(folder: &Path) -> io::Result<()> {
-    match fs::remove_file(folder.join(COMPLETE_FILE)) {
+    let remove = |name| flush_if_found(folder, fs::remove_file(folder.join(name)));
+    [COMPLETE_FILE, WAS_COMPLETE_FILE].into_iter().try_for_each(remove)
+}
+
+/// Comes before the proof is renewed, or a crash would leave the mark on a disk that seems current.
+pub(super) fn doubt_completeness(folder: &Path) -> io::Result<()> {
+    flush_if_found(folder, fs::rename(folder.join(COMPLETE_FILE), folder.join(WAS_COMPLETE_FILE)))
+}
+
+fn flush_if_found(folder: &Path, change: io::Result<()>) -> io::Result<()> {
+    match change {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| flush(folder)),
+        changed => changed.and_then(|()| flush(folder)),
     }
 }

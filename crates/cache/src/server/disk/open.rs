@@ -40,6 +40,8 @@ pub(in crate::server) struct SavedMap {
     /// `None` while the copy is being replaced, and after that has failed.
     pub(in crate::server) digest: Option<u64>,
     pub(in crate::server) is_complete: bool,
+    /// It was complete until a start that could not prove the disk current.
+    pub(in crate::server) was_complete: bool,
 }
 
 /// An open data folder. No other process can open it meanwhile.
@@ -395,8 +397,11 @@ fn compare_with_records(
     let has_lost =
         findings.has_lost_writes(log.last_flush(), proof.as_ref().map_or(0, Proof::flushes));
     let is_proved = !has_lost && proof.as_ref().is_some_and(|proof| proof.covers(count));
-    if !is_proved {
+    // A release that opens an earlier format would set the map back, and leave the second mark.
+    if has_lost || !is_proved && log.format() < 13 {
         folder::forget_completeness(&config.data_dir)?;
+    } else if !is_proved {
+        folder::doubt_completeness(&config.data_dir)?;
     }
     if has_lost {
         let folder = config.data_dir.display();

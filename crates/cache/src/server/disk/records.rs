@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder;
 use super::open::Disk;
-use crate::server::records::Records;
+use crate::server::records::{Records, Tenure};
 use crate::{Error, ShardMap};
 
 /// They are written in this order, so the first that is sound is the latest. An earlier release
@@ -74,9 +74,9 @@ impl Disk {
 
 pub(super) fn save(folder: &Path, records: &Records, epochs: &HandedEpochs) -> io::Result<usize> {
     let mut bytes = encode(records);
-    // Only a cluster of format 13 has any.
-    if !epochs.is_empty() {
-        bytes.extend(encode(epochs));
+    // Only a cluster of format 13 has either.
+    if !epochs.is_empty() || records.tenure.is_some() {
+        bytes.extend(encode(&(epochs, &records.tenure)));
     }
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     for name in COPIES {
@@ -92,11 +92,12 @@ fn may_exist(path: &Path) -> bool {
 
 fn parse(bytes: &[u8]) -> Option<(Records, HandedEpochs)> {
     #[derive(Deserialize)]
-    struct Content(Records, #[serde(default)] HandedEpochs);
+    struct Content(Records, #[serde(default)] HandedEpochs, #[serde(default)] Option<Tenure>);
 
     let (content, &checksum) = bytes.split_last_chunk()?;
     let is_sound = xxh3_64(content) == u64::from_le_bytes(checksum);
-    let Content(records, epochs) = is_sound.then(|| decode_record(content).ok())??;
+    let Content(mut records, epochs, tenure) = is_sound.then(|| decode_record(content).ok())??;
+    records.tenure = tenure;
     Some((records, epochs))
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use oncue_store::Epoch;
 
-use super::{Answer, CopyStatus, Question};
+use super::{Answer, Completeness, CopyStatus, Examined, Question};
 use crate::server::shared::Shared;
 use crate::server::slot::Slot;
 
@@ -18,12 +18,22 @@ impl Question {
             let current = examined.filter(|it| Arc::ptr_eq(&it.map, &shared.map.load()));
             let copy = current.map(|it| CopyStatus {
                 digest: (!knows_more_than_map(shared)).then_some(it.digest),
-                is_complete: it.saved.is_complete,
+                completeness: completeness(&it),
             });
             // A core waits for no lock, and the asker calls again.
             let relay = |ticket| Some(shared.roll_call.relay.try_lock()?.answer(ticket));
             Answer { copy: copy.unwrap_or_default(), relayed: self.ticket.and_then(relay) }
         }
+    }
+}
+
+fn completeness(Examined { map, saved, .. }: &Examined) -> Completeness {
+    if saved.is_complete {
+        Completeness::Complete
+    } else if saved.was_complete && map.has_format_13() {
+        Completeness::BeforeReboot
+    } else {
+        Completeness::Incomplete
     }
 }
 

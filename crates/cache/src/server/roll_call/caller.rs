@@ -121,7 +121,9 @@ impl Caller<'_> {
         call.is_saved |= saved.digest.is_some_and(|digest| call.roll.has_had(digest));
         call.is_complete = saved.is_complete && call.is_saved;
         // Until it restarts, a server tells nothing of a cache for which it has no service.
-        saved.is_complete = call.is_complete && self.shared.caches().len() >= call.map.caches.len();
+        let tells_all = call.is_saved && self.shared.caches().len() >= call.map.caches.len();
+        saved.is_complete &= tells_all;
+        saved.was_complete &= tells_all;
         call.roll.is_complete = saved.is_complete;
         let examined = Examined { map: Arc::clone(&call.map), digest: call.digest, saved };
         self.shared.roll_call.examined.store(Some(Arc::new(examined)));
@@ -188,7 +190,9 @@ impl Caller<'_> {
         for (server, answer) in answers {
             let taken = answer.filter(|it| exchange::take(self.shared, &it.news).is_ok());
             call.roll.hear(server, taken.as_ref().and_then(|it| Some(it.roll_call.as_ref()?.copy)));
-            taken.into_iter().for_each(|it| call.roll.hear_of_losses(server, it.lost_records));
+            if let Some(Exchanged { lost_records, tenure, .. }) = taken {
+                call.roll.hear_of_records(server, lost_records, tenure);
+            }
         }
         if is_large { LARGE_ROUND_PAUSE } else { Duration::ZERO }
     }

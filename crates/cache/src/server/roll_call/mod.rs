@@ -4,13 +4,14 @@
 //! It needs to hear, of every active server, that this knows nothing later. It may do without a
 //! few, since a shard goes on without its former replicas only after two moves, and the stewards
 //! ask for the second only once nearly every server has saved a map that records the first. Only a
-//! server whose copy is [complete](super::disk::SavedMap) can speak for those few, and one
-//! whose machine has rebooted cannot, since its disk may be old too. So after a power cut of the
-//! whole fleet, every active server must answer.
+//! server whose copy is [complete](super::disk::SavedMap) can speak for those few. One whose
+//! machine has rebooted may have an old disk too, so it speaks only in a large cluster. In any
+//! other, every active server must answer after a power cut of all.
 //!
 //! A recovery election also waits for each of the shard's recorders, which may be the only one to
-//! know of some writes, and needs one that has not lost its record. A start with a proof has lost
-//! no write, so it does not.
+//! know of some writes, and needs one that has not lost its record. Where a warrant takes several,
+//! it may do without one less than that. A start with a proof has lost no write, so it waits for
+//! none.
 //!
 //! `roll` has the rule, `relay` what the stewards do to save calls, `caller` the thread, and
 //! `answering` the other end.
@@ -84,7 +85,17 @@ impl Clearance {
 struct CopyStatus {
     /// `None` while one of its replicas knows more, and for a moment after each change.
     digest: Option<u64>,
-    is_complete: bool,
+    completeness: Completeness,
+}
+
+/// The first two are encoded as the `bool` of `0d5881fc`, and the others need format 13.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Completeness {
+    #[default]
+    Incomplete,
+    Complete,
+    /// It was complete when its machine rebooted, unless that came back with an old disk.
+    BeforeReboot,
 }
 
 /// What a roll call adds to the servers' exchange.

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::{Cleared, CopyStatus};
+use super::{Cleared, Completeness, CopyStatus};
+use crate::server::records::Tenure;
 use crate::{ServerEntry, ServerState, ShardMap};
 
 /// The most servers that one round calls, besides the stewards.
@@ -19,6 +20,8 @@ struct Other {
     seen: Seen,
     /// The shards whose records it had lost, when it last answered.
     lost_records: Vec<u64>,
+    /// What it had recorded, likewise.
+    tenure: Option<Tenure>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,6 +30,7 @@ struct Seen {
     /// It has told all that it knows of this server's shards.
     has_answered: bool,
     is_complete: bool,
+    was_complete: bool,
     /// Its map had no news of any shard at all.
     agrees: bool,
 }
@@ -37,6 +41,9 @@ struct Held {
     members: Vec<u32>,
     newcomer: Option<u32>,
     is_volatile: bool,
+    roster_version: u32,
+    /// How many of its recorders make a warrant.
+    quorum: usize,
 }
 
 #[derive(Default)]
@@ -48,9 +55,18 @@ pub(super) struct Roll {
     stewards: Vec<ServerEntry>,
     recorders: Vec<u32>,
     held: Vec<Held>,
+    panel: Option<u64>,
     absences_max: usize,
+    believes_rebooted: bool,
     /// Of the map in use, and of those before it that it is not behind.
     digests: VecDeque<u64>,
+}
+
+impl Seen {
+    fn note_copy(&mut self, copy: CopyStatus) {
+        self.is_complete |= copy.completeness == Completeness::Complete;
+        self.was_complete |= copy.completeness == Completeness::BeforeReboot;
+    }
 }
 
 impl Other {
@@ -72,38 +88,42 @@ impl Roll {
         let own = map.server_index(name).ok();
         self.own_id = own.map_or(0, |own| ids[own]);
         self.held.clear();
+        let warrantors = map.warrantors();
         for cache in &map.caches {
             for (shard, members) in cache.shards.iter().enumerate() {
                 let newcomer = cache.moves.get(&shard).map(|entry| entry.to);
                 if own.is_some_and(|own| members.contains(&own) || newcomer == Some(own)) {
+                    let roster = map.roster(cache, shard);
                     self.held.push(Held {
                         id: map.shard_id(cache, shard),
                         members: members.iter().map(|&server| ids[server]).collect(),
                         newcomer: newcomer.map(|server| ids[server]),
                         is_volatile: cache.is_volatile(),
+                        roster_version: roster.version,
+                        quorum: warrantors(&roster).1,
                     });
                 }
             }
         }
         let recorders = Vec::from_iter(map.recorders().into_iter().map(|server| ids[server]));
+        let mut before = std::mem::take(&mut self.others);
         let other = |(entry, &id): (&ServerEntry, &u32)| {
-            let before = self.others.get(&id).map(|it| (it.seen, it.lost_records.clone()));
-            let (seen, lost_records) = before.unwrap_or_default();
-            (
-                id,
-                Other {
-                    entry: entry.clone(),
-                    is_recorder: recorders.contains(&id),
-                    seen,
-                    lost_records,
-                },
-            )
+            let before = before.remove(&id).map(|it| (it.seen, it.lost_records, it.tenure));
+            let (seen, lost_records, tenure) = before.unwrap_or_default();
+            let (entry, is_recorder) = (entry.clone(), recorders.contains(&id));
+            (id, Other { entry, is_recorder, seen, lost_records, tenure })
         };
         self.others =
             map.servers.iter().zip(&ids).filter(|it| it.0.name != name).map(other).collect();
         self.stewards = map.stewards().into_iter().map(|it| map.servers[it].clone()).collect();
         self.recorders = recorders;
-        self.absences_max = map.absences_max();
+        (self.panel, self.absences_max) = (map.panel(), map.absences_max());
+        self.believes_rebooted = map.believes_rebooted_servers();
+    }
+
+    /// Whether a server's copy of the map can speak for the absent.
+    fn can_speak(&self, seen: Seen) -> bool {
+        seen.is_complete || seen.was_complete && self.believes_rebooted
     }
 
     pub(super) fn holds_nothing(&self) -> bool {
@@ -122,8 +142,8 @@ impl Roll {
         let is_any_silent = self.silent().next().is_some();
         let is_any_unrecorded = self.unrecorded().next().is_some();
         let is_pending = |it: &Other| {
-            let Seen { has_answered, is_complete, agrees, .. } = it.seen;
-            let falls_short = is_any_silent && !is_complete
+            let Seen { has_answered, agrees, .. } = it.seen;
+            let falls_short = is_any_silent && !self.can_speak(it.seen)
                 || needs_agreement && !agrees
                 || is_any_unrecorded && it.is_recorder;
             !has_answered || it.is_active() && falls_short
@@ -141,13 +161,13 @@ impl Roll {
         let Some(Other { seen, .. }) = self.others.get_mut(&server) else { return };
         seen.calls = seen.calls.saturating_add(1);
         seen.has_answered |= answer.is_some();
-        seen.is_complete |= answer.is_some_and(|copy| copy.is_complete);
+        seen.note_copy(answer.unwrap_or_default());
         seen.agrees |= agrees;
     }
 
     /// Goes with each answer that is [heard](Self::hear).
-    pub(super) fn hear_of_losses(&mut self, server: u32, lost_records: Vec<u64>) {
-        self.others.entry(server).and_modify(|it| it.lost_records = lost_records);
+    pub(super) fn hear_of_records(&mut self, server: u32, lost: Vec<u64>, tenure: Option<Tenure>) {
+        self.others.entry(server).and_modify(|it| (it.lost_records, it.tenure) = (lost, tenure));
     }
 
     /// Takes a steward's word that these servers have had this copy since the roll began. Those
@@ -159,7 +179,7 @@ impl Roll {
         for server in servers {
             if let Some(Other { seen, is_recorder, .. }) = self.others.get_mut(server) {
                 seen.has_answered |= !*is_recorder;
-                seen.is_complete |= copy.is_complete;
+                seen.note_copy(copy);
                 seen.agrees = true;
             }
         }
@@ -200,7 +220,7 @@ impl Roll {
         }
         let (mut witnesses, mut lacking) = (BTreeSet::new(), BTreeSet::new());
         for (id, Other { seen, .. }) in self.others.iter().filter(|(_, it)| it.is_active()) {
-            let is_witness = seen.has_answered && seen.is_complete;
+            let is_witness = seen.has_answered && self.can_speak(*seen);
             if is_witness { &mut witnesses } else { &mut lacking }.insert(id);
         }
         let is_clear = |shard: &&Held| {
@@ -212,8 +232,10 @@ impl Roll {
             let newcomer = shard.newcomer.and_then(|id| self.others.get(&id));
             // So many may have missed a move. But two members had a part in it, so if none of them
             // has gone back, an outsider is needed only against images of their memory.
-            let is_sure =
-                |id: &u32| *id == self.own_id && self.is_complete || witnesses.contains(&id);
+            let is_sure = |id: &u32| {
+                *id == self.own_id && self.is_complete
+                    || witnesses.contains(&id) && self.others[id].seen.is_complete
+            };
             let ignorant_max =
                 if shard.members.iter().all(is_sure) { 0 } else { self.absences_max };
             outside(&lacking) <= self.absences_max
@@ -240,9 +262,25 @@ impl Roll {
         self.held.iter().filter(is_lost).map(named).filter(|(_, names)| !names.is_empty())
     }
 
+    /// Whether the recorders that have not told it their records could have given a warrant by
+    /// themselves. If not, one that has was among those that gave the last.
+    fn awaits_recorders(&self, shard: &Held) -> bool {
+        let has_told = |it: &&Other| {
+            let covers = |(tenure, panel): (&Tenure, u64)| {
+                tenure.covers(panel, (shard.id, shard.roster_version))
+            };
+            it.tenure.as_ref().zip(self.panel).is_some_and(covers)
+        };
+        // A newcomer may be one of its own shard's recorders, and does not call itself.
+        let is_one = self.recorders.contains(&self.own_id) && !shard.members.contains(&self.own_id);
+        let untold = self.recorders_of(shard).filter(|it| !has_told(it)).count();
+        self.recorders_of(shard).any(Other::is_silent)
+            && untold + usize::from(is_one) >= shard.quorum
+    }
+
     /// Those of the `cleared` shards that may hold a recovery election.
     pub(super) fn recoverable(&self, cleared: Cleared) -> Cleared {
-        let unheard = self.held.iter().filter(|it| self.recorders_of(it).any(Other::is_silent));
+        let unheard = self.held.iter().filter(|it| self.awaits_recorders(it));
         let mut waiting = BTreeSet::from_iter(self.unrecorded().map(|it| it.0));
         waiting.extend(unheard.filter(|it| !it.is_volatile).map(|it| it.id));
         if waiting.is_empty() {

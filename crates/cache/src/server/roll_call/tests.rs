@@ -1,9 +1,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use oncue_store::{Checkpoint, encode};
+
 use super::relay::{Relay, Ticket};
 use super::roll::Roll;
-use super::{Cleared, CopyStatus};
+use super::{Cleared, Completeness, CopyStatus};
+use crate::server::records::Records;
 use crate::{MoveEntry, RosterEntry, ServerEntry, ServerState, ShardMap};
 
 const WAIT: Duration = Duration::from_secs(2);
@@ -30,7 +33,9 @@ impl Start {
     }
 
     fn copy(&self, is_complete: bool) -> CopyStatus {
-        CopyStatus { digest: Some(self.map.digest()), is_complete }
+        let completeness =
+            if is_complete { Completeness::Complete } else { Completeness::Incomplete };
+        CopyStatus { digest: Some(self.map.digest()), completeness }
     }
 
     fn ids(&self, servers: Range<usize>) -> Vec<u32> {
@@ -41,6 +46,22 @@ impl Start {
     fn call(&mut self, servers: Range<usize>, are_complete: Option<bool>) {
         for server in self.ids(servers) {
             self.roll.hear(server, are_complete.map(|it| self.copy(it)));
+        }
+    }
+
+    fn call_after_reboots(&mut self, servers: Range<usize>) {
+        let copy = CopyStatus { completeness: Completeness::BeforeReboot, ..self.copy(false) };
+        self.ids(servers).into_iter().for_each(|server| self.roll.hear(server, Some(copy)));
+    }
+
+    /// These recorders say that they recorded shard 0 while they had that map.
+    fn hear_records(&mut self, servers: Range<usize>, map: &ShardMap) {
+        let (cache, mut records) = (&map.caches[0], Records::default());
+        let (id, latest) = (map.shard_id(cache, 0), map.latest(cache, 0));
+        records.follow_panel(map.panel());
+        records.note_tenure(map.panel(), &[(id, latest.into())], &[(id, Checkpoint::default())]);
+        for server in self.ids(servers) {
+            self.roll.hear_of_records(server, Vec::new(), records.tenure.clone());
         }
     }
 
@@ -129,14 +150,56 @@ fn no_recorder_is_passed_over() {
 }
 
 #[test]
+fn a_power_cut_does_without_a_tenth_only_from_twenty_servers_of_format_13() {
+    for (servers, format, absent_max) in [(19, 13, 0), (20, 13, 2), (1000, 13, 100), (1000, 12, 0)]
+    {
+        let (mut start, all) = (Start::new(servers), usize::from(servers));
+        start.edit(|map| map.format = Some(format));
+        let last = all - absent_max - 1;
+        start.call_after_reboots(1..last);
+        start.call(last..all, None);
+        assert!(!start.clears(0), "{servers} servers");
+        start.call_after_reboots(last..last + 1);
+        assert!(start.clears(0), "{servers} servers");
+    }
+}
+
+/// Shard 0 has three recorders, of which two make a warrant.
+#[test]
+fn a_recorder_is_passed_over_only_if_the_others_have_recorded_under_this_panel_and_roster() {
+    type Earlier = fn(&mut ShardMap);
+    let histories: [(Range<usize>, Earlier, bool); 5] = [
+        (4..6, |_| {}, true),
+        (5..6, |_| {}, false),
+        (4..6, |map| map.servers[3].state = ServerState::Gone, false),
+        (4..6, |map| map.format = Some(12), false),
+        (4..6, |map| map.caches[0].rosters.entry(0).or_default().version = 1, false),
+    ];
+    for (recorders, change, goes_on) in histories {
+        let mut start = Start::new(24);
+        start.call(3..4, None);
+        [1..3, 4..24].into_iter().for_each(|servers| start.call_after_reboots(servers));
+        let mut then = start.map.clone();
+        change(&mut then);
+        start.hear_records(recorders, &then);
+        assert_eq!(start.clears(0), goes_on);
+    }
+}
+
+#[test]
+fn completeness_is_sent_as_0d5881fc_sends_it() {
+    assert_eq!(encode(&[Completeness::Incomplete, Completeness::Complete]), encode(&[false, true]));
+}
+
+#[test]
 fn a_recovery_needs_one_recorder_that_has_not_lost_its_record() {
     let mut start = Start::new(5);
     start.call(1..5, Some(true));
     let (shard, recorders) = (start.map.shard_id(&start.map.caches[0], 0), start.ids(3..5));
-    recorders.iter().for_each(|&server| start.roll.hear_of_losses(server, vec![shard]));
+    recorders.iter().for_each(|&server| start.roll.hear_of_records(server, vec![shard], None));
     assert!(!start.roll.recoverable(Cleared::All).contains(shard));
     assert!(start.roll.pending(false).iter().any(|it| it.name == "s4"));
-    start.roll.hear_of_losses(recorders[1], Vec::new());
+    start.roll.hear_of_records(recorders[1], Vec::new(), None);
     assert_eq!(start.roll.recoverable(Cleared::All), Cleared::All);
 }
 
@@ -147,7 +210,7 @@ fn a_steward_speaks_only_for_servers_that_have_the_same_map_and_keep_no_records(
     later.caches[0].rosters.insert(0, RosterEntry { version: 1, ..RosterEntry::default() });
     start.roll.hear_of(&start.ids(0..998), start.copy(true));
     for (server, digest) in [(998, Some(later.digest())), (999, None)] {
-        let copy = CopyStatus { digest, is_complete: true };
+        let copy = CopyStatus { digest, ..start.copy(true) };
         start.roll.hear_of(&start.ids(server..server + 1), copy);
     }
     let mut pending = Vec::from_iter(start.roll.pending(true).iter().map(|it| it.name.clone()));
