@@ -20,6 +20,15 @@ pub fn drain(map: &mut ShardMap, name: &str) -> Result<(), Error> {
     vacate(map, name, ServerState::Draining)
 }
 
+/// Says that a server which is drained or replaced is dead, so that its shards wait for it no
+/// longer. Returns whether that is news. It needs format 13.
+pub fn write_off(map: &mut ShardMap, name: &str) -> bool {
+    let (counts, has_format) = (map.replica_counts(), map.has_format_13());
+    let mut servers = map.servers.iter_mut().zip(counts);
+    let found = servers.find(|(it, count)| it.name == name && it.state.is_vacating() && *count > 0);
+    found.is_some_and(|(it, _)| has_format && !std::mem::replace(&mut it.is_written_off, true))
+}
+
 /// Adds `new`, has the shards of `old` moved to it, and then has `old` removed. From then on, only
 /// [`MapSource::replace`](crate::MapSource::replace) can tell `old` from a mistyped name.
 pub fn replace(map: &mut ShardMap, old: &str, new: &ServerEntry) -> Result<(), Error> {

@@ -29,6 +29,10 @@ pub struct ServerEntry {
     /// [counting](super::ShardMap::counts) it. Leave it as it is.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stays_counted: bool,
+    /// It was silent when an operator drained or replaced it, so its shards go on as they would
+    /// beside a stand-in with an empty disk. A steward that hears it again takes this back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_written_off: bool,
     /// How often its address or domain has changed in etcd, by which an old copy is told from an
     /// edit. Leave it as it is.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -61,6 +65,11 @@ impl ServerState {
         *self == Self::Active
     }
 
+    /// Whether an operator has said that all its shards are to leave.
+    pub fn is_vacating(&self) -> bool {
+        matches!(self, Self::Draining | Self::ReplacedBy(_))
+    }
+
     /// Whether the cluster counts on it. Shards may then be put on it, unless it
     /// [only records](ServerEntry::takes_replicas).
     pub fn takes_shards(&self) -> bool {
@@ -79,6 +88,7 @@ impl ServerEntry {
             state: ServerState::Active,
             recorder_only: false,
             stays_counted: false,
+            is_written_off: false,
             relocations: 0,
         }
     }

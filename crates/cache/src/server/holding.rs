@@ -21,6 +21,7 @@ pub(super) struct Holding {
     pub(super) quota_bytes: u64,
     pub(super) format: u32,
     pub(super) warrant_need: WarrantNeed,
+    pub(super) written_off: Option<u32>,
     /// The map lives in etcd, which has not confirmed it since the start.
     pub(super) is_from_a_copy: bool,
 }
@@ -33,6 +34,7 @@ impl Holding {
         replica.handle_map(self.roster, self.wish);
         replica.set_map_is_a_copy(self.is_from_a_copy);
         replica.set_warrant_need(self.warrant_need);
+        replica.set_written_off(self.written_off.filter(|_| !self.is_from_a_copy));
         replica.set_quota(self.quota_bytes);
     }
 

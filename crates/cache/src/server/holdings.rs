@@ -41,6 +41,9 @@ pub(super) fn holdings<'a>(
         let rank = held.or(coming.map(|entry| entry.rank))?;
         let (shard_id, roster, wish) =
             (map.shard_id(cache, shard), map.roster(cache, shard), map.wish(cache, shard));
+        let involved = servers.iter().chain(cache.moves.get(&shard).map(|entry| &entry.to));
+        let mut involved = involved.map(|&server| &map.servers[server]);
+        let written_off = involved.find(|it| it.is_written_off && it.state.is_vacating());
         Some(Holding {
             slot: shared.find(shard_id)?,
             shard_id,
@@ -56,6 +59,7 @@ pub(super) fn holdings<'a>(
             quota_bytes: cache.shard_quota_bytes(),
             format: map.format(),
             warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
+            written_off: written_off.map(|it| it.id()),
             is_from_a_copy: map.etcd.is_some(),
         })
     };

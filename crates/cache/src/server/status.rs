@@ -242,6 +242,10 @@ fn explain(
         "`oncue shard trust {}/{} --server NAME --force --map FILE`",
         slot.cache, slot.shard
     );
+    let drain = match shared.map.load().has_format_13() {
+        true => "or do as `oncue cluster status` says for a dead machine, ",
+        false => "",
+    };
     match problem {
         Problem::Joining => "it is moving here, and is filled before it takes over".into(),
         Problem::RuledOut => RULED_OUT.into(),
@@ -258,18 +262,18 @@ fn explain(
         Problem::WaitingForMap => explain_wait_for_map(shared, slot),
         Problem::WaitingFor(ranks) => format!(
             "it cannot safely go on without {}, which may hold saved writes that no other has; \
-             bring that back, or accept the loss with {trust}",
+             bring that back, {drain}or accept the loss with {trust}",
             names(ranks)
         ),
         Problem::WaitingForNewcomer(server) => format!(
             "it was moving to {}, which may hold saved writes that no other has; start that if it \
-             is down, or else accept the loss with {trust}",
+             is down, {drain}or else accept the loss with {trust}",
             name_of(shared, *server)
         ),
         Problem::Unconfirmed(ranks) => format!(
             "it cannot safely go on without {}, since the others have just started, or one has, and \
              the shard may have gone on without them; bring that back, with a map that has their \
-             addresses, or accept the loss with {trust}",
+             addresses, {drain}or accept the loss with {trust}",
             names(ranks)
         ),
         Problem::Unwarranted(ranks) => explain_lack_of_warrant(shared, slot, &names(ranks)),

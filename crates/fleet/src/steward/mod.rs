@@ -5,6 +5,7 @@
 //! servers, and not with the calls that those serve. Their records of how far each shard has come
 //! are the work of `oncue_cache::Server`.
 
+mod absentees;
 mod cuts;
 mod disk;
 mod health;
@@ -28,6 +29,7 @@ use std::sync::mpsc::sync_channel;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+pub use absentees::absent_servers;
 pub use disk::Footprint;
 pub use health::{reasons_not_to_stop, unfinished_caches};
 use oncue::Client;

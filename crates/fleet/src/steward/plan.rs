@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_cache::{ServerState, ShardMap};
 
 use super::survey::{Ages, Survey};
-use super::{health, placing, unfounded};
+use super::{absentees, health, placing, unfounded};
 
 /// A shard agrees to a move within a second of filling the newcomer, unless the newcomer is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -33,6 +33,7 @@ pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed
     let mut deeds = Vec::new();
     settle_moves(map, survey, ages, &mut deeds);
     notice_absence(map, survey, ages, &mut deeds);
+    absentees::take_back_write_offs(map, survey, &mut deeds);
     unfounded::place_again(map, survey, &mut deeds);
     if !survey.skips_disks {
         placing::start_moves(map, survey, ages, &mut deeds);

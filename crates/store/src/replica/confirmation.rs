@@ -186,7 +186,7 @@ impl Replica {
         };
         if self.may_support(self.log_end()) {
             self.promises.log_end_min = None;
-        } else if self.peer_ranks().all(cannot_lead) {
+        } else if self.awaited_ranks().all(cannot_lead) {
             self.rename_disk();
             self.save_identity();
         }
@@ -195,7 +195,7 @@ impl Replica {
     /// The peers that have not answered this start. An envelope that does not name it may be from
     /// before its sender learned better.
     pub(super) fn unanswered_ranks(&self) -> impl Iterator<Item = usize> {
-        self.peer_ranks().filter(|&rank| self.peers[rank].echo == 0)
+        self.awaited_ranks().filter(|&rank| self.peers[rank].echo == 0)
     }
 
     /// A newcomer that has restarted needs the answers of both replicas that stay, and the shard
@@ -214,7 +214,7 @@ impl Replica {
     pub(super) fn is_peer_unconfirmed(&self, attendance: &Attendance) -> bool {
         let waits =
             |(rank, it): &(usize, Standing)| !it.confirmed && !self.peers[*rank].is_vouched_for;
-        attendance.len() < self.settings.replicas && attendance.iter().any(waits)
+        attendance.len() <= self.awaited_ranks().count() && attendance.iter().any(waits)
     }
 
     /// Takes the standing of a peer, which has had our envelope numbered `echo`.

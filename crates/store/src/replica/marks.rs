@@ -196,6 +196,7 @@ impl Replica {
                 || attendance.iter().any(|(_, witness)| standing.is_succeeded(*rank, witness))
                 || attendance.iter().any(|(_, witness)| standing.has_forgotten_vote(witness))
         };
-        attendance.iter().filter(is_lost).map(|(rank, _)| *rank).collect()
+        let written_off = self.peer_ranks().filter(|&rank| self.does_without(rank));
+        attendance.iter().filter(is_lost).map(|(rank, _)| *rank).chain(written_off).collect()
     }
 }

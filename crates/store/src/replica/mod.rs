@@ -7,6 +7,7 @@
 //! | `confirmation` | who must have answered a replica that has just started |
 //! | `starts` | telling a restored image by a start that it has forgotten |
 //! | `recovery_election` | the election by all three, when no two are trusted |
+//! | `write_off` | going on without a server that an operator says is dead |
 //! | `epoch` | founding a shard, forcing a stopped one to go on, and hearing of either |
 //! | `joining` | following the chosen replica into its epoch, with no copy given up early |
 //! | `ancestry` | telling in which epoch a log's last entry was written |
@@ -90,6 +91,7 @@ mod transfer;
 mod volatile;
 mod warrant;
 mod window;
+mod write_off;
 
 use std::collections::VecDeque;
 

@@ -25,6 +25,8 @@ use crate::{Move, REPLICAS_MAX, Roster};
 pub(super) struct Moving {
     wish: Option<Move>,
     is_map_in_doubt: bool,
+    /// See `write_off`.
+    pub(super) written_off: Option<u32>,
     /// A roster that was in the log, and not known to be committed, when it last looked or proposed
     /// one.
     proposed: Option<Roster>,

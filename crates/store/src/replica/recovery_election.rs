@@ -14,7 +14,7 @@ use super::message::{Body, LogEnd, Standing};
 use super::saving::AfterFlush;
 use super::successors::Formers;
 use super::{Disk, Replica, raft_id};
-use crate::Time;
+use crate::{REPLICAS_MAX, Time};
 
 /// The wait before another attempt. It doubles up to the maximum, so that one succeeds however slow
 /// the disks are.
@@ -30,13 +30,21 @@ pub(super) struct RecoveryElection {
     pub(super) forced_quorum: Option<usize>,
     /// Its present election needs the vote of an invited newcomer too.
     asks_newcomer: bool,
+    /// How many members that election needs.
+    votes_needed: usize,
     next_at: Time,
     wait: Duration,
 }
 
 impl Default for RecoveryElection {
     fn default() -> Self {
-        Self { forced_quorum: None, asks_newcomer: false, next_at: Time::ZERO, wait: WAIT_MIN }
+        Self {
+            forced_quorum: None,
+            asks_newcomer: false,
+            votes_needed: REPLICAS_MAX,
+            next_at: Time::ZERO,
+            wait: WAIT_MIN,
+        }
     }
 }
 
@@ -73,10 +81,11 @@ impl Replica {
         let is_forced = self.recovery_election.forced_quorum.is_some();
         // A bare greeting may be from a life that is over, and the vote would name its successor as
         // a former disk.
-        let are_alive = self.peer_ranks().all(|rank| self.peers[rank].has_answered(self.now));
+        let are_alive = self.awaited_ranks().all(|rank| self.peers[rank].has_answered(self.now));
+        let everyone = 1 + self.awaited_ranks().count();
         self.look_for_move();
         let is_safe = are_alive
-            && self.awaited_newcomer().is_none()
+            && (self.awaited_newcomer().is_none() || self.does_without_newcomer(&attendance))
             && !self.has_lost_majority(&attendance)
             && !is_in_doubt(&attendance);
         if self.now < self.recovery_election.next_at
@@ -85,7 +94,7 @@ impl Replica {
             || self.lacks_admission()
             || self.has_diverged()
             || self.ends_before_record()
-            || attendance.len() < self.recovery_votes_needed()
+            || attendance.len() < self.recovery_election.forced_quorum.unwrap_or(everyone)
             || !(is_safe || is_forced)
         {
             return;
@@ -107,13 +116,17 @@ impl Replica {
             && self.node.raft.state == StateRole::Candidate;
         let term = terms.fold(self.promises.epoch.first_term(), u64::max) + 1 + u64::from(outbids);
         let formers = self.formers_of(attendance, term);
+        let asks_newcomer =
+            self.open_invitation().is_some() && !self.does_without_newcomer(attendance);
         self.prepare_recovery_vote(term, self.log_end(), formers);
         self.node.raft.become_candidate();
         let election = &mut self.recovery_election;
         (election.next_at, election.wait) =
             (self.now + election.wait, WAIT_MAX.min(election.wait * 2));
         let (is_forced, log_end) = (election.forced_quorum.is_some(), self.log_end());
-        self.recovery_election.asks_newcomer = !is_forced && self.open_invitation().is_some();
+        self.recovery_election.asks_newcomer = !is_forced && asks_newcomer;
+        self.recovery_election.votes_needed =
+            if is_forced { self.settings.replicas } else { attendance.len() };
         let newcomer = self.recovery_election.asks_newcomer.then_some(LEARNER);
         // Only the incarnations that are here now are asked, and only once. One that starts later
         // may have led a higher term since the first vote was cast, and forgotten it.
@@ -144,7 +157,7 @@ impl Replica {
     }
 
     fn recovery_votes_needed(&self) -> usize {
-        self.recovery_election.forced_quorum.unwrap_or(self.settings.replicas)
+        self.recovery_election.forced_quorum.unwrap_or(self.recovery_election.votes_needed)
     }
 
     pub(super) fn handle_recovery_vote_request(

@@ -118,7 +118,8 @@ impl Replica {
     pub(super) fn is_heard_by_all(&self) -> bool {
         let listed_after =
             if self.needs_listing() { self.confirmation.sent_before_listing } else { Some(0) };
-        self.peer_ranks().all(|rank| listed_after.is_some_and(|sent| self.peers[rank].echo > sent))
+        self.awaited_ranks()
+            .all(|rank| listed_after.is_some_and(|sent| self.peers[rank].echo > sent))
     }
 
     /// What to save. A life that may act has no use for the starts before it.

@@ -187,7 +187,7 @@ impl Replica {
         let newcomer = attendance.iter().find_map(|(_, standing)| standing.awaited_newcomer);
         let is_map_behind = self.latest_epoch() > self.promises.epoch.max(self.epoch_in_map);
         let absent =
-            self.peer_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
+            self.awaited_ranks().filter(|rank| attendance.iter().all(|(here, _)| here != rank));
         if self.has_foreign_map() {
             Some(Problem::ForeignMap)
         } else if self.roster().rules_out(self.settings.member) {
@@ -209,7 +209,7 @@ impl Replica {
             Some(Problem::Chosen)
         } else if !healthy && self.has_lost_majority(&attendance) {
             Some(Problem::DisksLost(self.lost_disks(&attendance)))
-        } else if !healthy && attendance.len() < self.settings.replicas {
+        } else if !healthy && attendance.len() <= self.awaited_ranks().count() {
             Some(Problem::WaitingFor(absent.collect()))
         } else if !healthy && is_in_doubt(&attendance) {
             Some(Problem::WaitingForMap)

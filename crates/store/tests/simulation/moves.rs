@@ -131,8 +131,9 @@ impl Mover {
     pub(crate) fn strike_with(&mut self, world: &mut World, draw: impl Fn(&mut StdRng) -> Event) {
         let (roster, wish) = self.map();
         self.bad_disk.take_if(|&mut index| {
-            world.status(index).is_some_and(|status| status.ready)
-                || roster.rules_out(world.servers[index].member)
+            let is_mended = world.status(index).is_some_and(|status| status.ready)
+                || roster.rules_out(world.servers[index].member);
+            is_mended && world.servers.iter().all(|it| it.written_off.is_none())
         });
         let (running, now) = (self.running(world), world.now);
         let random = &mut world.random;

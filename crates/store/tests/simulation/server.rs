@@ -50,6 +50,8 @@ pub(crate) struct Server {
     /// The latest that an operator has handed to the server, and that it has saved.
     pub(crate) handed_epoch: Epoch,
     pub(crate) warrant_need: WarrantNeed,
+    /// The server that its map has written off.
+    pub(crate) written_off: Option<u32>,
     /// The next start can prove that the disk is as the last process left it.
     pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
@@ -93,6 +95,7 @@ impl Server {
             format: 13,
             handed_epoch: Epoch::default(),
             warrant_need: WarrantNeed::default(),
+            written_off: None,
             has_proof: false,
             process: None,
             disk,
@@ -127,6 +130,7 @@ impl Server {
             replica.set_format(self.format);
             replica.handle_map(map.0, map.1);
             replica.handle_epoch(self.epoch);
+            replica.set_written_off(self.written_off);
         }
     }
 

@@ -65,6 +65,11 @@ impl BadDisks {
         }
     }
 
+    /// An election that does without a machine takes that for the one bad disk.
+    pub(crate) fn are_all_good_but(self, machine: usize) -> bool {
+        self.bad & !(1 << machine) == 0
+    }
+
     pub(crate) fn has_rollback(self) -> bool {
         self.rollback.is_some()
     }

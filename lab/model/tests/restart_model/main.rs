@@ -51,6 +51,7 @@ const BASE: Bounds = Bounds {
     leaver: None,
     invitation: Invitation::Never,
     chosen: &[],
+    written_off: &[],
     start: Start::Elected,
 };
 const TWIN: Bounds = Bounds { twins: &[2], ..BASE };
@@ -139,6 +140,22 @@ fn the_shipped_rule_is_safe_and_lets_replicas_back_in() {
     let three_terms = Bounds { terms: 3, restarts: 1, ..BASE };
     assert_safe(Rule::Shipped, &[TWO_RESTARTS, delayed, short_and_delayed, three_terms]);
     assert_safe(Rule::Shipped, &[Bounds { restarts: 1, ..MARKS }]);
+}
+
+/// The machine that is written off goes on voting, leading and restarting.
+#[test]
+fn an_election_that_does_without_a_machine_is_safe_if_its_voters_have_good_disks() {
+    let any = Bounds { written_off: &[0, 1, 2], ..TWO_RESTARTS };
+    let three_terms = Bounds { terms: 3, restarts: 1, written_off: &[0], ..BASE };
+    assert_safe(Rule::Shipped, &[any, three_terms, Bounds { restarts: 1, has_marks: true, ..any }]);
+    assert_unsafe(&[Rule::WriteOffBesideABadDisk], any);
+}
+
+#[test]
+fn so_is_one_that_does_without_any_of_the_four_machines_of_a_move() {
+    let written_off = &[0, 1, 2, log::NEWCOMER];
+    let invited = with_elections(Bounds { written_off, ..INVITED }, 0, 1);
+    assert_safe(Rule::Shipped, &[Bounds { written_off, ..MOVE }, invited]);
 }
 
 #[test]

@@ -391,10 +391,16 @@ impl Replica {
         Some(Body::Vote)
     }
 
-    pub(crate) fn recovery_votes_needed(&self, rule: Rule) -> usize {
+    pub(crate) fn is_majority_enough(&self, rule: Rule) -> bool {
         let has_grown = rule == Rule::FounderNeedsOnlyMajority && !self.log.is_empty();
         let is_forced = self.chosen.is_some_and(|chosen| chosen == Chosen::ToForce || has_grown);
-        if is_forced || rule == Rule::MajorityRecovers { 2 } else { 3 }
+        is_forced || rule == Rule::MajorityRecovers
+    }
+
+    fn recovery_votes_needed(&self, rule: Rule) -> usize {
+        let asks_one =
+            matches!(self.role, Role::Recovering(it) if it.iter().flatten().count() == 1);
+        if asks_one && self.chosen.is_none() || self.is_majority_enough(rule) { 2 } else { 3 }
     }
 
     fn count_vote(&mut self, vote: &Message, committed: &[Entry], rule: Rule) -> Option<Body> {

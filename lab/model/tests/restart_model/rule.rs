@@ -131,6 +131,8 @@ pub(crate) enum Rule {
     // The shipped rule, beyond what it promises.
     /// Two ranks have bad disks at once.
     TwoBadDisks,
+    /// An election does without a machine that is written off, and a voter's disk is bad.
+    WriteOffBesideABadDisk,
     /// A map is set back, and a replica later reads a copy from before that.
     AbandonedMapReturns,
 }

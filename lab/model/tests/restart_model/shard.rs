@@ -44,6 +44,8 @@ pub(crate) struct Bounds {
     pub(crate) invitation: Invitation,
     /// The machines to which the operator may hand an epoch, one after the other.
     pub(crate) chosen: &'static [usize],
+    /// The machines that an operator has written off. They may run all the same.
+    pub(crate) written_off: &'static [usize],
     pub(crate) start: Start,
 }
 
@@ -114,7 +116,7 @@ impl Shard {
         if !replica.may_stand_for_recovery(self.rule) {
             return;
         }
-        let mut stand = |peers: &[&Replica]| {
+        let mut stand = |peers: &[&Replica], without: Option<usize>| {
             let all = || peers.iter().chain([&replica]);
             let is_succeeded = |it: &Replica| {
                 let has_seen =
@@ -122,6 +124,7 @@ impl Shard {
                 self.bounds.has_rollback && all().any(has_seen)
             };
             let lost = all().filter(|it| replica.counts_as_lost(it) || is_succeeded(it)).count();
+            let lost = lost + usize::from(without.is_some());
             let is_excused =
                 replica.chosen.is_some() || self.rule == Rule::RecoveryIgnoresEmptyDisks;
             let mut disks = Disks::default();
@@ -136,21 +139,28 @@ impl Shard {
             if is_best && has_heard && replica.is_confirmed() && (lost < 2 || is_excused) {
                 // Its news of the others' terms may be late.
                 let highest = peers.iter().map(|peer| peer.term).fold(replica.term, u8::max);
-                let newcomer = state.machines[NEWCOMER]
-                    .iter()
-                    .filter(|_| replica.has_open_invitation(self.rule));
+                let newcomer = state.machines[NEWCOMER].iter().filter(|_| {
+                    replica.has_open_invitation(self.rule) && without != Some(NEWCOMER)
+                });
                 let highest = newcomer.map(|it| it.term).fold(highest, u8::max);
                 let terms = replica.term + 1..=self.bounds.terms.min(highest + 1);
-                terms.for_each(|term| add(Action::Recover { term, peers: disks }));
+                terms.for_each(|term| add(Action::Recover { term, peers: disks, without }));
             }
         };
         for one in peers_of(state, replica).filter(|_| state.recoveries.is_left()) {
-            if replica.recovery_votes_needed(self.rule) == 2 {
-                stand(&[one]);
+            if replica.is_majority_enough(self.rule) {
+                stand(&[one], None);
             }
-            peers_of(state, replica)
-                .filter(|it| it.rank > one.rank)
-                .for_each(|it| stand(&[one, it]));
+            let third = 3 - replica.rank - one.rank;
+            if self.bounds.written_off.contains(&third) {
+                stand(&[one], Some(third));
+            }
+            for other in peers_of(state, replica).filter(|it| it.rank > one.rank) {
+                stand(&[one, other], None);
+                if self.bounds.written_off.contains(&NEWCOMER) {
+                    stand(&[one, other], Some(NEWCOMER));
+                }
+            }
         }
     }
 

@@ -104,7 +104,11 @@ fn replace_pair(state: &mut State, start: Start, rule: Rule) -> Option<()> {
         })
     };
     (0..2).try_for_each(|machine| state.act(machine, Action::Migrate, rule))?;
-    state.act(2, Action::Recover { term: 2, peers: [Some(first), Some(second), None] }, rule)?;
+    state.act(
+        2,
+        Action::Recover { term: 2, peers: [Some(first), Some(second), None], without: None },
+        rule,
+    )?;
     tell_twins(state, Body::AskVote { log_end: (0, 0), recovery: true })?;
     state.act(2, Action::Propose(Command::Write), rule)?;
     if start == Start::PairReplaced {

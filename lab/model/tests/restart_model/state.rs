@@ -47,6 +47,8 @@ pub(crate) enum Action {
     Recover {
         term: u8,
         peers: Disks,
+        /// A machine that is written off, and is not asked.
+        without: Option<usize>,
     },
     Propose(Command),
     /// A client of the epoch with this number, which is later than the replica's, asks for a write.
@@ -205,12 +207,17 @@ impl State {
                 replica.role = Role::Candidate;
                 self.elections.spend();
             }
-            Action::Recover { term, peers } => {
+            Action::Recover { term, peers, without } => {
                 replica.stand_for_recovery(term, peers, rule);
-                if replica.has_open_invitation(rule) {
+                if replica.has_open_invitation(rule) && without != Some(NEWCOMER) {
                     self.replica_mut(machine).asked_newcomer = Some(self.replica(NEWCOMER).disk);
                 }
                 self.recoveries.spend();
+                if without.is_some_and(|it| !self.bad_disks.are_all_good_but(it))
+                    && rule != Rule::WriteOffBesideABadDisk
+                {
+                    return None;
+                }
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
             Action::Propose(command) => replica.propose(command, rule),

@@ -259,15 +259,48 @@ fn check_vacated(map: &ShardMap, survey: &Survey, server: &ServerEntry) -> Resul
 }
 
 impl Change {
+    /// To drain or replace a silent server is the operator's word that it is dead. It is asked
+    /// twice, since a busy one can miss a call, and silence says nothing if no other answers.
+    fn write_off_the_silent(
+        &self,
+        source: &MapSource,
+        servers: &[String],
+        first_look: &Survey,
+    ) -> Result<()> {
+        let is_silent = |survey: &Survey, name: &String| {
+            !survey.servers.is_empty() && !survey.hears(name) && !survey.denials.contains_key(name)
+        };
+        let mut map = ShardMap::clone(&source.latest());
+        let mut silent = Vec::from_iter(servers.iter().filter(|it| is_silent(first_look, it)));
+        silent.retain(|it| edits::write_off(&mut map, it));
+        if silent.is_empty() {
+            return Ok(());
+        }
+        let second_look = survey(&self.map, &map);
+        silent.retain(|it| is_silent(&second_look, it));
+        source.edit(|map| {
+            silent.iter().for_each(|it| _ = edits::write_off(map, it));
+            Ok(())
+        })?;
+        for name in silent {
+            oncue_log::say!("{name} does not answer, so its shards go on as if its disk were lost");
+        }
+        Ok(())
+    }
+
     fn make(
         &self,
         servers: &[String],
         goal: Goal,
         edit: impl FnOnce(&MapSource) -> Result<Arc<ShardMap>, oncue_fleet::Error>,
     ) -> Result<String> {
-        let source = open_to_change(&self.map)?;
+        let (source, first_look) = open_and_survey(&self.map)?;
         let before = source.latest();
-        let version = edit(&source)?.version;
+        edit(&source)?;
+        if !matches!(goal, Goal::Added) {
+            self.write_off_the_silent(&source, servers, &first_look)?;
+        }
+        let version = source.latest().version;
         if let (Goal::Replaced(_), [old]) = (goal, servers)
             && before.server_index(old).is_err()
         {

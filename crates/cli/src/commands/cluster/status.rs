@@ -79,6 +79,7 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(steward::unfinished_caches(&map, &survey));
     let exposed = steward::shards_without_recorders(&map, &survey);
     lines.extend(exposed.clone());
+    lines.extend(steward::absent_servers(&map, &survey).filter(|_| is_sure));
     let short = describe_shards(&map, &survey, &mut lines);
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");

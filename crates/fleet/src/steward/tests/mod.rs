@@ -1,5 +1,6 @@
 //! The plan, against a make-believe fleet whose shards do at once whatever they can.
 
+mod absentees;
 mod disks;
 mod quorum;
 mod scale;

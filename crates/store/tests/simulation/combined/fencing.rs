@@ -16,7 +16,7 @@ pub(crate) fn run(seed: u64) -> [u64; 3] {
     let plan = std::iter::repeat_with(|| Plan::draw(random.random())).find(is_fit).unwrap();
     let mut run = Run::new(plan);
     run.trial.world.recorders = Some(Recorders::new(&run.trial.world, random));
-    run.strike_until_the_end(|world| {
+    run.strike_until_the_end(|world, _| {
         with_recorders(world, |recorders, world| recorders.strike(world, true, random))
     });
     if random.random() {

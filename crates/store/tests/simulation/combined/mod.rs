@@ -8,12 +8,14 @@ pub(crate) mod fencing;
 mod hot;
 mod plan;
 mod strikes;
+pub(crate) mod write_offs;
 
 use rand::prelude::*;
 
 use self::callers::Callers;
 use self::plan::{Cache, Plan};
 use self::strikes::Striker;
+use crate::moves::Mover;
 use crate::network::Speeds;
 use crate::steward::Steward;
 use crate::volatile::Trial;
@@ -31,7 +33,7 @@ struct Run {
 
 pub(crate) fn run(seed: u64) -> [u64; 9] {
     let mut run = Run::new(Plan::draw(seed));
-    run.strike_until_the_end(|_| {});
+    run.strike_until_the_end(|_, _| {});
     run.finish().0
 }
 
@@ -55,10 +57,10 @@ impl Run {
         run
     }
 
-    fn strike_until_the_end(&mut self, mut strike_outside: impl FnMut(&mut World)) {
+    fn strike_until_the_end(&mut self, mut strike_outside: impl FnMut(&mut World, &mut Mover)) {
         while self.trial.world.now.as_secs() < self.plan.seconds {
             self.striker.strike(&mut self.trial.world, &self.plan);
-            strike_outside(&mut self.trial.world);
+            strike_outside(&mut self.trial.world, &mut self.striker.mover);
             let gap_ms = self.trial.world.random.random_range(0..self.plan.gap_ms_max);
             for _ in 0..gap_ms {
                 self.callers.run_1_ms(&mut self.trial, &self.plan);

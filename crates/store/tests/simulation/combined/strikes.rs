@@ -80,7 +80,7 @@ impl Strike {
 }
 
 pub(super) struct Striker {
-    mover: Mover,
+    pub(super) mover: Mover,
     /// By server.
     images: BTreeMap<usize, Vec<(Disk, Map)>>,
     epochs: u64,

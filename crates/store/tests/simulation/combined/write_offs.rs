@@ -1,0 +1,100 @@
+//! The same search, while an operator writes off servers that are dead, cut off or even well.
+//!
+//! A server that is written off is the one bad disk. Each seed ends with a death for good.
+
+use oncue_store::Problem;
+use rand::prelude::*;
+
+use super::Run;
+use super::plan::{Cache, Plan};
+use crate::moves::Mover;
+use crate::world::World;
+
+pub(crate) const COUNTED: &str = "write-offs, and replicas that went on beside a dead one";
+
+pub(crate) fn run(seed: u64) -> [u64; 2] {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let is_fit = |plan: &Plan| plan.replicas == 3 && !matches!(plan.cache, Cache::Volatile { .. });
+    let plan = std::iter::repeat_with(|| Plan::draw(random.random())).find(is_fit).unwrap();
+    let (has_appends, mut run, mut write_offs) = (plan.has_appends, Run::new(plan), 0);
+    run.strike_until_the_end(|world, mover| write_offs += strike(world, mover, random));
+    tell(&mut run.trial.world, None, |_| true);
+    let (_, mut world) = run.finish();
+    world.clients.writing = has_appends;
+    let survivors = outlive_a_server(&mut world, random);
+    if has_appends && survivors > 0 {
+        world.check();
+    }
+    [write_offs, survivors]
+}
+
+fn tell(world: &mut World, written_off: Option<usize>, mut hears: impl FnMut(usize) -> bool) {
+    for (_, server) in world.servers.iter_mut().enumerate().filter(|it| hears(it.0)) {
+        server.written_off = written_off.map(|it| it as u32);
+        server.take_map(server.map);
+    }
+}
+
+fn involved(mover: &Mover) -> Vec<usize> {
+    let (roster, wish) = mover.map();
+    roster.members.into_iter().chain(wish.map(|it| it.to)).map(|it| it.server as usize).collect()
+}
+
+fn strike(world: &mut World, mover: &mut Mover, random: &mut StdRng) -> u64 {
+    if random.random_bool(0.05) {
+        tell(world, None, |_| true);
+    }
+    if !random.random_bool(0.2) {
+        return 0;
+    }
+    let index = *mover.bad_disk.get_or_insert(*involved(mover).choose(random).unwrap());
+    tell(world, Some(index), |_| random.random_bool(0.8));
+    let others = (0..world.servers.len()).filter(|&it| it != index);
+    match random.random_range(0..3) {
+        0 => world.crash(index),
+        1 => world.network.severed.extend(others.flat_map(|it| [(it, index), (index, it)])),
+        _ => {}
+    }
+    1
+}
+
+/// One server dies, perhaps in a move, and any of the others crash. They go on, and replace it.
+/// Returns how many went on.
+fn outlive_a_server(world: &mut World, random: &mut StdRng) -> u64 {
+    let mut mover = Mover::new(world);
+    if random.random() {
+        mover.begin(world, random.random_range(0..3));
+        mover.tell_all(world);
+        world.run_ms(random.random_range(0..150));
+    }
+    let mut others = involved(&mover);
+    let dead = others.swap_remove(random.random_range(0..others.len()));
+    world.crash(dead);
+    world.run_ms(*[0, 5, 500].choose(random).unwrap());
+    others.iter().filter(|_| random.random_bool(0.7)).for_each(|&index| world.crash(index));
+    others.iter().for_each(|&index| world.start(index));
+    world.run_ms(random.random_range(0..1_000));
+    tell(world, Some(dead), |_| true);
+    if mover.map().1.is_some() {
+        mover.call_off();
+        mover.tell_all(world);
+        world.run_ms(5_000);
+        // A newcomer that has just taken its seat counts as a lost disk, as beside a stand-in.
+        let is_lost = |&it: &usize| {
+            matches!(world.status(it).and_then(|it| it.problem), Some(Problem::DisksLost(_)))
+        };
+        if others.iter().any(is_lost) {
+            assert!(others.contains(&(world.servers.len() - 1)), "only whole disks are left");
+            return 0;
+        }
+        mover.await_settled(world);
+    }
+    world.settle();
+    if let Some(rank) = world.roster.members.iter().position(|it| it.server as usize == dead) {
+        mover.begin(world, rank);
+        mover.tell_all(world);
+        mover.await_settled(world);
+        world.settle();
+    }
+    2
+}
