@@ -1,6 +1,6 @@
 //! The flags that lead to a cluster of the store: its map, and a cache in it.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,6 +12,8 @@ use oncue_fleet::MapSource;
 
 use super::SECRET_FILE;
 use crate::node::calling_host;
+
+const MAP_ADVICE: &str = "point --map at a shard map, such as DIR/map.toml of `oncue up`";
 
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
@@ -34,8 +36,16 @@ impl MapFlag {
 
     /// If the map lives in etcd, `other_copy` is used where it is later than the file.
     pub(crate) fn open(&self, other_copy: Option<&Path>) -> Result<MapSource> {
-        MapSource::open(&self.map, other_copy)
-            .context("point --map at a shard map, such as DIR/map.toml of `oncue up`")
+        MapSource::open(&self.map, other_copy).context(MAP_ADVICE)
+    }
+
+    /// The same for a server, which does not wait for a silent etcd if its folder has kept a map,
+    /// and the latest copy gives it an address of this machine.
+    pub(crate) fn open_for_server(&self, name: &str, kept_map: &Path) -> Result<MapSource> {
+        let is_here = |address: SocketAddr| UdpSocket::bind((address.ip(), 0)).is_ok();
+        let is_enough =
+            |it: &MapSource| kept_map.exists() && it.own_address(name).is_ok_and(is_here);
+        MapSource::open_promptly(&self.map, Some(kept_map), is_enough).context(MAP_ADVICE)
     }
 
     /// It keeps up with its file, so a rotation needs no restart.

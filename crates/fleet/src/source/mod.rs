@@ -16,8 +16,9 @@ mod warrants;
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use oncue_cache::{MapHook, MapSeen, ServerEntry, ShardMap};
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ use crate::{Error, invalid};
 
 /// Beyond this many lost races, somebody is writing the map without pause.
 const SWAPS_MAX: usize = 20;
+/// A server that crashes beside a dead one has two seconds to be back.
+const OPENING_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A map's file. If that has an `[etcd]` table, the map lives there, and the file is the last copy.
 ///
@@ -59,19 +62,44 @@ impl MapSource {
     /// etcd has. etcd need not be up. Otherwise `other_copy` has the addresses of host names that
     /// cannot be looked up now.
     pub fn open(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
+        Self::open_copies(path, other_copy).inspect(Self::ask_first)
+    }
+
+    /// The same, but if etcd is silent for a moment and the latest copy `is_enough`, it returns
+    /// with that. etcd's answer is then taken when it comes.
+    pub fn open_promptly(
+        path: &Path,
+        other_copy: Option<&Path>,
+        is_enough: impl FnOnce(&Self) -> bool,
+    ) -> Result<Self, Error> {
+        let source = Self::open_copies(path, other_copy)?;
+        let (asker, (done, has_ended)) = (source.clone(), mpsc::channel());
+        crate::spawn("map-opener", move || {
+            asker.ask_first();
+            _ = done.send(());
+        })?;
+        if has_ended.recv_timeout(OPENING_PATIENCE).is_err() && !is_enough(&source) {
+            _ = has_ended.recv();
+        }
+        Ok(source)
+    }
+
+    fn open_copies(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
         let file = MapFile::new(path);
         let source = Self::of(file.load()?, file)?;
         let other_copy = other_copy.and_then(|path| ShardMap::load(path).ok());
-        let Some(etcd) = &source.etcd() else {
-            source.look_up_first(other_copy);
-            return Ok(source);
-        };
-        // The server names the folder that it came from, if that is another cluster's.
-        drop(other_copy.map(|map| source.learn_copy(map)));
-        if let Err(error) = source.ask(etcd) {
-            tracing::warn!("going on with version {} of the map: {error}", source.version());
+        match source.0.etcd {
+            None => source.look_up_first(other_copy),
+            // The server names the folder that it came from, if that is another cluster's.
+            Some(_) => drop(other_copy.map(|map| source.learn_copy(map))),
         }
         Ok(source)
+    }
+
+    fn ask_first(&self) {
+        if let Some(Err(error)) = self.etcd().map(|etcd| self.ask(&etcd)) {
+            tracing::warn!("going on with version {} of the map: {error}", self.version());
+        }
     }
 
     fn look_up_first(&self, other_copy: Option<ShardMap>) {

@@ -27,8 +27,10 @@ impl Question {
     }
 }
 
-fn completeness(Examined { map, saved, .. }: &Examined) -> Completeness {
-    if saved.is_complete {
+fn completeness(Examined { map, saved, is_from_etcd, .. }: &Examined) -> Completeness {
+    if saved.is_complete && *is_from_etcd && map.has_recorder_quorum() {
+        Completeness::Confirmed
+    } else if saved.is_complete {
         Completeness::Complete
     } else if saved.was_complete && map.has_format_13() {
         Completeness::BeforeReboot

@@ -125,7 +125,9 @@ impl Caller<'_> {
         saved.is_complete &= tells_all;
         saved.was_complete &= tells_all;
         call.roll.is_complete = saved.is_complete;
-        let examined = Examined { map: Arc::clone(&call.map), digest: call.digest, saved };
+        let (map, is_from_etcd) =
+            (Arc::clone(&call.map), !call.is_by_copy && call.map.etcd.is_some());
+        let examined = Examined { map, digest: call.digest, saved, is_from_etcd };
         self.shared.roll_call.examined.store(Some(Arc::new(examined)));
     }
 
@@ -148,6 +150,8 @@ impl Caller<'_> {
         let cleared = call.roll.recoverable(cleared);
         if !call.is_by_copy {
             clearance.confirmed.add(&cleared);
+        } else if call.map.has_recorder_quorum() {
+            clearance.confirmed.add(&call.roll.confirmed_by_others(&cleared));
         }
         // Each inbox keeps its order, so the replicas have had the answers by then.
         if clearance == self.told || self.shared.submit_clearance(&clearance).is_ok() {

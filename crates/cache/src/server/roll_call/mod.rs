@@ -69,7 +69,8 @@ impl Cleared {
 pub(super) struct Clearance {
     /// By any map, if only the server's copy. A start with a proof needs no more.
     by_copy: Cleared,
-    /// By a map that was read where it lives, and by a record, as a recovery election needs.
+    /// By a map that this server or an outsider has read where it lives, and by a record, as a
+    /// recovery election needs.
     confirmed: Cleared,
 }
 
@@ -96,6 +97,8 @@ enum Completeness {
     Complete,
     /// It was complete when its machine rebooted, unless that came back with an old disk.
     BeforeReboot,
+    /// It is complete, and etcd has confirmed it to this process.
+    Confirmed,
 }
 
 /// What a roll call adds to the servers' exchange.
@@ -127,6 +130,8 @@ struct Examined {
     map: Arc<ShardMap>,
     digest: u64,
     saved: SavedMap,
+    /// etcd has confirmed the map to this process.
+    is_from_etcd: bool,
 }
 
 impl RollCall {

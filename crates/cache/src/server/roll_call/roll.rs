@@ -33,6 +33,8 @@ struct Seen {
     was_complete: bool,
     /// Its map had no news of any shard at all.
     agrees: bool,
+    /// It agreed with a complete copy that etcd had confirmed to it.
+    confirms: bool,
 }
 
 /// A shard that this server holds or is being sent.
@@ -63,8 +65,11 @@ pub(super) struct Roll {
 }
 
 impl Seen {
-    fn note_copy(&mut self, copy: CopyStatus) {
-        self.is_complete |= copy.completeness == Completeness::Complete;
+    fn note_copy(&mut self, copy: CopyStatus, agrees: bool) {
+        let is_confirmed = copy.completeness == Completeness::Confirmed;
+        self.agrees |= agrees;
+        self.confirms |= agrees && is_confirmed;
+        self.is_complete |= is_confirmed || copy.completeness == Completeness::Complete;
         self.was_complete |= copy.completeness == Completeness::BeforeReboot;
     }
 }
@@ -161,8 +166,7 @@ impl Roll {
         let Some(Other { seen, .. }) = self.others.get_mut(&server) else { return };
         seen.calls = seen.calls.saturating_add(1);
         seen.has_answered |= answer.is_some();
-        seen.note_copy(answer.unwrap_or_default());
-        seen.agrees |= agrees;
+        seen.note_copy(answer.unwrap_or_default(), agrees);
     }
 
     /// Goes with each answer that is [heard](Self::hear).
@@ -179,8 +183,7 @@ impl Roll {
         for server in servers {
             if let Some(Other { seen, is_recorder, .. }) = self.others.get_mut(server) {
                 seen.has_answered |= !*is_recorder;
-                seen.note_copy(copy);
-                seen.agrees = true;
+                seen.note_copy(copy, true);
             }
         }
     }
@@ -288,6 +291,16 @@ impl Roll {
         }
         let held = self.held.iter().map(|shard| shard.id);
         Cleared::Only(held.filter(|id| cleared.contains(*id) && !waiting.contains(id)).collect())
+    }
+
+    /// Those of the `cleared` shards for which this server need not read etcd itself. A server
+    /// outside the shard has read it, has run ever since, and has the same map.
+    pub(super) fn confirmed_by_others(&self, cleared: &Cleared) -> Cleared {
+        let confirming = self.others.iter().filter(|(_, it)| it.is_active() && it.seen.confirms);
+        let is_confirmed = |shard: &&Held| {
+            cleared.contains(shard.id) && confirming.clone().any(|it| !shard.members.contains(it.0))
+        };
+        Cleared::Only(self.held.iter().filter(is_confirmed).map(|shard| shard.id).collect())
     }
 
     pub(super) fn is_all_in(&self, cleared: &Cleared) -> bool {

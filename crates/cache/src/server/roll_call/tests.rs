@@ -187,6 +187,22 @@ fn a_recorder_is_passed_over_only_if_the_others_have_recorded_under_this_panel_a
 }
 
 #[test]
+fn only_an_outsider_with_the_same_map_from_etcd_stands_in_for_etcd() {
+    use Completeness::{Complete, Confirmed};
+    for (server, completeness, agrees) in
+        itertools::iproduct!([2, 3], [Complete, Confirmed], [false, true])
+    {
+        let mut start = Start::new(5);
+        let digest = Some(start.map.digest() ^ u64::from(!agrees));
+        start.roll.hear(start.map.servers[server].id(), Some(CopyStatus { digest, completeness }));
+        let shard_id = start.map.shard_id(&start.map.caches[0], 0);
+        let confirms = |cleared| start.roll.confirmed_by_others(cleared).contains(shard_id);
+        assert_eq!(confirms(&Cleared::All), server == 3 && completeness == Confirmed && agrees);
+        assert!(!confirms(&Cleared::default()));
+    }
+}
+
+#[test]
 fn completeness_is_sent_as_0d5881fc_sends_it() {
     assert_eq!(encode(&[Completeness::Incomplete, Completeness::Complete]), encode(&[false, true]));
 }

@@ -73,7 +73,7 @@ pub(crate) struct Arguments {
 impl Arguments {
     /// All that can be read and checked without taking a port or a folder.
     pub(crate) fn resolve(&self) -> Result<(MapSource, Config)> {
-        let source = self.map.open(Some(&Server::kept_map(&self.data_dir)))?;
+        let source = self.map.open_for_server(&self.name, &Server::kept_map(&self.data_dir))?;
         let (map, name) = (source.latest(), &self.name);
         let entry = map.servers.iter().find(|server| server.name == *name).with_context(|| {
             let names: Vec<_> = map.servers.iter().map(|server| &*server.name).collect();
@@ -96,6 +96,8 @@ struct Running {
     server: Server,
     memory_limit_bytes: u64,
     is_draining: AtomicBool,
+    /// The address that it listens on.
+    address: SocketAddr,
 }
 
 /// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
@@ -115,8 +117,13 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
     let (follower, waiting) = (running.clone(), signals.handle());
     let mut has_heard = false;
     started.source.follow(move |map| {
-        let Running { server, source, .. } = follower.wait();
+        let Running { name, server, source, address, .. } = follower.wait();
         if !has_heard {
+            // It may have started by a copy of the map, before etcd had answered.
+            if map.etcd.is_some() && source.own_address(name).is_ok_and(|it| it != *address) {
+                tracing::warn!("etcd has another address for it, so it starts again");
+                waiting.close();
+            }
             let unread = |error: oncue_fleet::Error| oncue_cache::Error::Invalid(error.to_string());
             server.hear_of_entries(&source.kept_entries().map_err(unread)?)?;
             has_heard = true;
@@ -162,7 +169,7 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
     config.wire_versions.newest += u8::from(as_next_release);
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
-    let background_cpus = spare_cpus(&config.cores);
+    let (address, background_cpus) = (config.listen, spare_cpus(&config.cores));
     let mut binding = Host::bind(config)
         .with_context(|| format!("cannot start {name} at its address in the map"))?;
 
@@ -188,7 +195,15 @@ fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> 
     let server = Server::start(config, binding.client())?;
     let binding = server.services().into_iter().fold(binding, Binding::service);
     let (host, is_draining) = (arguments.attach.add_to(binding).start()?, AtomicBool::new(false));
-    Ok(Running { name: name.clone(), source, host, server, memory_limit_bytes, is_draining })
+    Ok(Running {
+        name: name.clone(),
+        source,
+        host,
+        server,
+        memory_limit_bytes,
+        is_draining,
+        address,
+    })
 }
 
 /// The CPUs for the threads that do not poll. Empty if they may as well run anywhere.
