@@ -140,7 +140,8 @@ impl Engine {
     fn take_orders(&mut self, now: Time) {
         while let Some(order) = self.inbox().orders.pop() {
             match order {
-                Order::Join(holding @ Holding { slot, rank, .. }, mut replica) => {
+                Order::Join(holding, mut replica) => {
+                    let Holding { slot, rank, .. } = *holding;
                     replica.handle_host_clocks(wall_clock::read());
                     holding.inform(&mut replica);
                     self.clearance.inform(holding.shard_id, &mut replica);

@@ -92,7 +92,7 @@ fn load(disk: &Disk, shared: &Shared, holding: Holding) -> Result<Order, Error> 
     if latest != in_map {
         replica.hear_of(latest);
     }
-    Ok(Order::Join(holding, Box::new(replica)))
+    Ok(Order::Join(Box::new(holding), Box::new(replica)))
 }
 
 /// Reads all the replicas of a start at once.

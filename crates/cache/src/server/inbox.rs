@@ -100,7 +100,7 @@ pub(super) type Farewell = Sender<(u64, Box<Estate>)>;
 /// What the server's other threads tell an engine. None is ever refused, and each sender bounds
 /// its own.
 pub(super) enum Order {
-    Join(Holding, Box<Replica>),
+    Join(Box<Holding>, Box<Replica>),
     Leave {
         slot: usize,
         done: Farewell,

@@ -83,7 +83,7 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
                     };
                     if let Some((receipt, logs)) = report {
                         records.take(server, receipt, &logs);
-                        records.note_tenure(panel, &asked, &logs);
+                        records.note_tenure(panel, &asked, logs.iter().map(|it| it.0));
                         note_answer(shared, server, &asked, &news);
                         shown.remove(&server);
                     } else {

@@ -80,10 +80,10 @@ impl Records {
         &mut self,
         panel: Option<u64>,
         asked: &[(u64, ShardRecord)],
-        logs: &[(u64, Checkpoint)],
+        reported: impl IntoIterator<Item = u64>,
     ) {
         if let Some(tenure) = self.tenure.as_mut().filter(|it| Some(it.panel) == panel) {
-            let reported = BTreeSet::from_iter(logs.iter().map(|it| it.0));
+            let reported = BTreeSet::from_iter(reported);
             let renewed = asked.iter().filter(|it| reported.contains(&it.0));
             tenure.rosters.extend(renewed.map(|(id, it)| (*id, it.latest.roster.version)));
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use oncue_cache::{MoveEntry, ReplicaStatus, ServerState, ShardMap, Write};
 use oncue_testing::wait_until;
 
-use crate::harness::{Cluster, write};
+use crate::harness::{Cluster, get, write};
 
 /// In a cluster of 20, this shard begins on servers that are not stewards.
 const SHARD: usize = 10;
@@ -181,6 +181,33 @@ fn cut_power_and_put_back(cluster: &mut Cluster, old: &[usize]) {
     cluster.stop_all();
     old.iter().for_each(|&server| cluster.put_back(server));
     cluster.start_stopped();
+}
+
+/// s2 stays off after a power cut, and is written off. s1 has missed the writes.
+fn write_off_beside(old: &[usize]) -> Cluster {
+    let mut cluster = record_writes(5, 3, &[1]);
+    cluster.stop_all();
+    old.iter().for_each(|&server| cluster.put_back(server));
+    cluster.map.servers[2].state = ServerState::Draining;
+    start_all_but(&mut cluster, &[2]);
+    cluster.await_problem(0, "cannot safely go on without s2");
+    cluster.map.servers[2].is_written_off = true;
+    cluster.publish();
+    cluster
+}
+
+#[test]
+fn two_whole_disks_go_on_without_a_server_that_is_written_off() {
+    let cluster = write_off_beside(&[]);
+    cluster.await_ready();
+    assert_eq!(get(&cluster.session(), "key").unwrap(), b"value");
+}
+
+#[test]
+fn a_recorder_stops_an_old_disk_beside_a_server_that_is_written_off() {
+    let cluster = write_off_beside(&[0]);
+    cluster.await_problem(0, "the stewards recorded");
+    assert_stays_stopped(&cluster, [0, 1, 1], 0);
 }
 
 #[test]

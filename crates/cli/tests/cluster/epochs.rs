@@ -2,6 +2,7 @@
 //!
 //! A shard may refuse calls here, but a saved write must never read as wrong or missing.
 
+mod absent;
 mod apart;
 mod copies;
 mod four;

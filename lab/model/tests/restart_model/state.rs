@@ -213,10 +213,9 @@ impl State {
                     self.replica_mut(machine).asked_newcomer = Some(self.replica(NEWCOMER).disk);
                 }
                 self.recoveries.spend();
-                if without.is_some_and(|it| !self.bad_disks.are_all_good_but(it))
-                    && rule != Rule::WriteOffBesideABadDisk
-                {
-                    return None;
+                if let Some(without) = without.filter(|_| rule != Rule::WriteOffBesideABadDisk) {
+                    self.bad_disks.are_all_good_but(without).then_some(())?;
+                    self.set_back(without, rule)?;
                 }
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,

@@ -1,7 +1,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use oncue_store::{Checkpoint, encode};
+use oncue_store::encode;
 
 use super::relay::{Relay, Ticket};
 use super::roll::Roll;
@@ -59,7 +59,7 @@ impl Start {
         let (cache, mut records) = (&map.caches[0], Records::default());
         let (id, latest) = (map.shard_id(cache, 0), map.latest(cache, 0));
         records.follow_panel(map.panel());
-        records.note_tenure(map.panel(), &[(id, latest.into())], &[(id, Checkpoint::default())]);
+        records.note_tenure(map.panel(), &[(id, latest.into())], [id]);
         for server in self.ids(servers) {
             self.roll.hear_of_records(server, Vec::new(), records.tenure.clone());
         }

@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use oncue_rig::{Launch, Process};
+use oncue_testing::wait_until;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedMutRandom, SliceRandom};
 
+use super::operator::insist;
 use crate::support::{Cluster, kill, signal};
 
 const FIRST_GATEWAY_PORT: u16 = 11300;
+/// How long a start waits for a server that it can do without.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Fault {
@@ -20,6 +24,8 @@ pub(super) enum Fault {
     Crash(usize),
     Pause(usize),
     PowerCut,
+    /// One server stays off, and is drained as dead. It comes back later all the same.
+    PowerCutAndDrain,
     EmptyDisk,
     CleanStop,
     KillGateways,
@@ -87,7 +93,7 @@ impl<'a> Machines<'a> {
         self.servers.shuffle(random);
         let count = match fault {
             Fault::Crash(count) | Fault::Pause(count) => count,
-            Fault::PowerCut => self.servers.len(),
+            Fault::PowerCut | Fault::PowerCutAndDrain => self.servers.len(),
             Fault::EmptyDisk | Fault::CleanStop => 1,
             Fault::KillGateways | Fault::PauseEtcd => 0,
         };
@@ -110,11 +116,20 @@ impl<'a> Machines<'a> {
         }
         sleep(length);
         etcd.inspect(|it| signal(it.pid, SIGCONT));
-        for (place, process) in struck {
+        for (turn, (place, process)) in (1..).zip(struck) {
             let entry = &cluster.nodes.servers[*place];
             match fault {
+                Fault::PowerCutAndDrain if turn == count => {
+                    wait_until("another answers", || {
+                        !cluster.run("cluster status").stdout.is_empty()
+                    });
+                    insist(cluster, &format!("cluster drain {} --no-wait", entry.name));
+                    sleep(ROLL_CALL_TIME + length);
+                    *process = cluster.reboot(entry);
+                    insist(cluster, &format!("cluster add {}={} --no-wait", entry.name, entry.udp));
+                }
                 Fault::Pause(_) => process.resume(),
-                Fault::PowerCut => *process = cluster.reboot(entry),
+                Fault::PowerCut | Fault::PowerCutAndDrain => *process = cluster.reboot(entry),
                 Fault::EmptyDisk => {
                     std::fs::remove_dir_all(&entry.data_dir).unwrap();
                     *process = cluster.reboot(entry);

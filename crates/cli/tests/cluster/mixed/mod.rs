@@ -23,7 +23,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use self::faults::{FAULTS, Machines};
+use self::faults::{FAULTS, Fault, Machines};
 use self::load::Load;
 use self::operator::CHORES;
 use self::rivals::Rivals;
@@ -31,26 +31,33 @@ use crate::support::Cluster;
 
 #[test]
 fn every_feature_keeps_its_promises_through_faults_with_the_map_in_a_file() {
-    mix(&["--servers", "4"]);
+    mix(&["--servers", "4"], |_| {}, &FAULTS);
 }
 
 #[test]
 fn every_feature_keeps_its_promises_through_faults_with_the_map_in_etcd() {
     if require(Need::Etcd) {
-        mix(&["--servers", "5", "--etcd"]);
+        mix(&["--servers", "5", "--etcd"], |_| {}, &FAULTS);
     }
 }
 
-fn mix(flags: &[&str]) {
+#[test]
+fn every_feature_keeps_its_promises_beside_a_recorder_and_while_dead_servers_are_drained() {
+    let faults = [&FAULTS[..], &[Fault::PowerCutAndDrain; 2]].concat();
+    mix(&["--servers", "6"], operator::turn_the_last_into_a_recorder, &faults);
+}
+
+fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let (mut random, folder) = (oncue_faults::random(), tempfile::tempdir().unwrap());
     let cluster = Cluster::start(folder.path(), &[flags, &["--shards", "4"]].concat());
+    prepare(&cluster);
     operator::add_caches(&cluster);
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
 
-    let rounds = std::env::var("ONCUE_ROUNDS").map_or(FAULTS.len(), |it| it.parse().unwrap());
-    let (mut faults, mut chores) = (FAULTS, CHORES);
+    let rounds = std::env::var("ONCUE_ROUNDS").map_or(faults.len(), |it| it.parse().unwrap());
+    let (mut faults, mut chores) = (faults.to_vec(), CHORES);
     for round in 0..rounds {
         let (fault, chore) =
             (deal(&mut faults, round, &mut random), deal(&mut chores, round, &mut random));

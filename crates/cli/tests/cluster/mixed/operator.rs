@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use oncue_faults::now_ns;
+use oncue_rig::ServerEntry;
 use oncue_testing::wait_until;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -48,6 +49,13 @@ pub(super) fn add_caches(cluster: &Cluster) {
         insist(cluster, &format!("cache add {} --shards 3{class}{quota}", kind.name));
     }
     insist(cluster, &format!("cache add {COPY} --shards 2"));
+}
+
+pub(super) fn turn_the_last_into_a_recorder(cluster: &Cluster) {
+    let ServerEntry { name, udp, .. } = cluster.nodes.servers.last().unwrap();
+    insist(cluster, &format!("cluster drain {name}"));
+    insist(cluster, &format!("cluster remove {name}"));
+    insist(cluster, &format!("cluster add --recorder {name}={udp}"));
 }
 
 pub(super) struct Operator<'a> {

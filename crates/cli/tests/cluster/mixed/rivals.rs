@@ -28,7 +28,7 @@ impl Rivals {
     /// Writes for as long as `meanwhile` inflicts the fault, and then checks each key.
     pub(super) fn write_through(&self, fault: Fault, meanwhile: impl FnOnce()) {
         // One loses waiting writes. After the other, log time may be in doubt, and both land.
-        if matches!(fault, Fault::KillGateways | Fault::PowerCut) {
+        if matches!(fault, Fault::KillGateways | Fault::PowerCut | Fault::PowerCutAndDrain) {
             return meanwhile();
         }
         let mut doors = self.0.map(Memcached::connect);
