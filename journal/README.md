@@ -96,6 +96,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [failed-reads](failed-reads.md): why a failed `get` ends its connection, and what the reconnections cost.
 - [catch-up](catch-up.md): bringing a replica of a large, busy shard back.
 - [moves](moves.md): moving a replica under load.
+- [dead-machines](dead-machines.md): a power cut that does without a tenth of the servers, a drain that ends every wait, and starts without etcd.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
 - [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.

@@ -1,6 +1,6 @@
 # Starting without every server
 
-The rule here [gave old values](bugs/the-only-witness-is-passed-over.md). A server whose machine has rebooted no longer speaks for the absent, and no recorder is passed over. The rest still holds.
+The rule here [gave old values](bugs/the-only-witness-is-passed-over.md). Under 20 servers, one whose machine has rebooted no longer speaks for the absent, and no recorder is passed over. [A later entry](dead-machines.md) has the rules for larger clusters, and for a shard with a dead replica. The rest still holds.
 
 ## The problem
 

@@ -21,7 +21,7 @@ They hold once the map has format 13 and four servers in the state `active`, or 
 |---|---|---|
 | etcd gives no warrant, and a map file needs them too. | A full, restored or moved etcd. An overruled pair with a file. | It has lost a replica and all its recorders. Among four servers that is any two, for every shard. Among five it is three servers, and from six it is four. Before, etcd had to be down too, and with a file it never stopped. |
 | The six recorders are spread over the domains, and each records every shard. | A list of servers by rack put four of the six in the first rack. | Never. Each deputy calls every server once in 0.8 s, where it called seven. That CPU time was not measured. |
-| From 20 servers, half of a shard's recorders, rounded up. | Nothing yet. It lets a later recovery election do without the others. | It has lost a replica, and 4 of 6, 3 of 5, 3 of 4 or 2 of 3 recorders. One rack of three or more never does that. One of two racks can. |
+| From 20 servers, half of a shard's recorders, rounded up. | It lets a recovery election [do without the others](dead-machines.md). | It has lost a replica, and 4 of 6, 3 of 5, 3 of 4 or 2 of 3 recorders. One rack of three or more never does that. One of two racks can. |
 | A recorder must have heard the asker within 2 s, and have an answer of the last 12 s on its disk. | Warrants from a recorder that records nothing. | Its recorders' disks are full or hang, for 12 s and then the 3 s of a warrant. A recorder that restarts gives none for about a second. |
 | A third whose disk is full or hangs gives none while it misses writes. | The full etcd's bug again, with no etcd in it. | That disk's fault meets the loss of the recorders. |
 | A recorder must catch up after a reboot, and etcd's map does not count. | One old or empty disk, beside an old file or a restored etcd. | Each of its recorders has rebooted, or is new, since its third died. Draining the dead server ends that. |

@@ -1,6 +1,6 @@
 # One absent server stops the fleet
 
-This is open again, on purpose.
+This is open on purpose under 20 servers. [From 20](../dead-machines.md), a power cut does without a tenth, and the risk below is accepted.
 
 **How it showed.** After a power cut, one machine did not boot. Fifteen seconds later none of the others was ready, with 10, 30 and 100 servers alike, and none would be until an operator drained it.
 At `0be6ce6b` the same still happened if another server had a new disk, or had been added meanwhile.
@@ -22,4 +22,4 @@ The argument needs the map to go back too. It does not show that the wait is nee
 **What holds.** The status names the server to start or drain, and draining it lets every shard go on with no new epoch. In the second history that gives old values, and the status warns of it.
 Among five or more, servers whose machines have stayed up still speak for a few absent ones, except for [a recorder in a recovery election](a-dead-recorder-stops-restarted-processes.md).
 
-**Tests.** `shards_that_have_their_replicas_serve_although_a_few_servers_do_not_boot` is expected to fail. `after_a_power_cut_the_status_names_the_absent_server_and_draining_it_ends_the_wait` and `servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent` pass.
+**Tests.** `shards_that_have_their_replicas_serve_although_one_of_five_servers_does_not_boot` is expected to fail. `shards_that_have_their_replicas_serve_although_a_tenth_of_24_servers_do_not_boot`, `after_a_power_cut_the_status_names_the_absent_server_and_draining_it_ends_the_wait` and `servers_whose_machines_have_stayed_up_speak_for_a_few_that_are_absent` pass.

@@ -204,10 +204,12 @@ fn two_whole_disks_go_on_without_a_server_that_is_written_off() {
 }
 
 #[test]
-fn a_recorder_stops_an_old_disk_beside_a_server_that_is_written_off() {
-    let cluster = write_off_beside(&[0]);
-    cluster.await_problem(0, "the stewards recorded");
-    assert_stays_stopped(&cluster, [0, 1, 1], 0);
+fn a_peer_or_a_recorder_stops_old_disks_beside_a_server_that_is_written_off() {
+    for (old, reason) in [(&[0][..], "or are old copies"), (&[0, 1], "the stewards recorded")] {
+        let cluster = write_off_beside(old);
+        cluster.await_problem(1, reason);
+        assert_stays_stopped(&cluster, [0, 1, 1], 0);
+    }
 }
 
 #[test]

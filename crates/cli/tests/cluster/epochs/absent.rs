@@ -29,6 +29,10 @@ impl Story {
         ShardMap::clone(&MapSource::open(self.cluster.map.as_ref(), None).unwrap().latest())
     }
 
+    fn cluster_status(&self) -> String {
+        String::from_utf8(self.run("cluster status").stdout).unwrap()
+    }
+
     fn cut_power_for_good(&mut self, absent: &[usize]) {
         let servers = 0..self.pids.len();
         servers.clone().for_each(|server| self.stop(server, SIGKILL));
@@ -37,7 +41,7 @@ impl Story {
 
     /// Runs the command that the status prints for the absent, and returns it.
     fn take_advice(&self) -> String {
-        let status = self.status();
+        let status = self.cluster_status();
         let line = status.lines().find(|it| it.starts_with("absent: ")).expect(&status);
         assert!(line.contains("can lose writes"), "{line}");
         let command = line.split('`').nth(1).unwrap();
@@ -63,7 +67,7 @@ fn twenty_four_servers_start_without_two_and_one_command_brings_back_their_shard
     let mut story = Story::settled(&["--servers", "24", "--shards", "24", "--etcd"]);
     story.cut_power_for_good(&[0, 13]);
     let whole = "18 of 24 shards have all their replicas ready";
-    wait_until(whole, || story.status().contains(whole));
+    wait_until(whole, || story.cluster_status().contains(whole));
     assert_eq!(story.take_advice(), "cluster drain s0 s13 --no-wait");
     story.assert_all_are_read();
     story.await_emptied(&[0, 13]);
