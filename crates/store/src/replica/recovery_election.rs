@@ -79,11 +79,11 @@ impl Replica {
             return;
         }
         let is_forced = self.recovery_election.forced_quorum.is_some();
+        self.look_for_move();
         // A bare greeting may be from a life that is over, and the vote would name its successor as
         // a former disk.
         let are_alive = self.awaited_ranks().all(|rank| self.peers[rank].has_answered(self.now));
         let everyone = 1 + self.awaited_ranks().count();
-        self.look_for_move();
         let is_safe = are_alive
             && (self.awaited_newcomer().is_none() || self.does_without_newcomer(&attendance))
             && !self.has_lost_majority(&attendance)

@@ -22,6 +22,15 @@ impl Replica {
     pub(super) fn does_without(&self, rank: usize) -> bool {
         self.moving.written_off == Some(self.roster().members[rank].server)
             && self.peers[rank].present(self.now).is_none()
+            && (self.may_have_left(rank) || !self.is_anyone_joint())
+    }
+
+    /// A new roster that is not yet committed needs a stayer's acknowledgement, or that of a
+    /// newcomer which has not voted in a recovery election. So the winner of one could commit
+    /// nothing without a dead stayer, and the shard must ask for an operator instead.
+    fn is_anyone_joint(&self) -> bool {
+        let mut peers = self.peer_ranks().filter_map(|rank| self.peers[rank].present(self.now));
+        self.is_joint() || peers.any(|it| it.is_joint)
     }
 
     /// The peers that it does not do without.

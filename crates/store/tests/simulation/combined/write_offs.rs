@@ -75,16 +75,17 @@ fn outlive_a_server(world: &mut World, random: &mut StdRng) -> u64 {
     others.iter().for_each(|&index| world.start(index));
     world.run_ms(random.random_range(0..1_000));
     tell(world, Some(dead), |_| true);
-    if mover.map().1.is_some() {
+    if let Some(wish) = mover.map().1 {
         mover.call_off();
         mover.tell_all(world);
         world.run_ms(5_000);
-        // A newcomer that has just taken its seat counts as a lost disk, as beside a stand-in.
-        let is_lost = |&it: &usize| {
-            matches!(world.status(it).and_then(|it| it.problem), Some(Problem::DisksLost(_)))
+        // In a move's last step, the new roster needs both stayers or a newcomer that is ready.
+        let needs_operator = |&it: &usize| {
+            let problem = world.status(it).and_then(|it| it.problem);
+            matches!(problem, Some(Problem::DisksLost(_) | Problem::WaitingFor(_)))
         };
-        if others.iter().any(is_lost) {
-            assert!(others.contains(&(world.servers.len() - 1)), "only whole disks are left");
+        if others.iter().any(needs_operator) {
+            assert_ne!(world.servers[dead].rank, wish.rank, "both stayers are left");
             return 0;
         }
         mover.await_settled(world);
