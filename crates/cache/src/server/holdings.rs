@@ -41,6 +41,9 @@ pub(super) fn holdings<'a>(
         let rank = held.or(coming.map(|entry| entry.rank))?;
         let (shard_id, roster, wish) =
             (map.shard_id(cache, shard), map.roster(cache, shard), map.wish(cache, shard));
+        let involved = servers.iter().chain(cache.moves.get(&shard).map(|entry| &entry.to));
+        let mut involved = involved.map(|&server| &map.servers[server]);
+        let written_off = involved.find(|it| it.is_written_off && it.state.is_vacating());
         Some(Holding {
             slot: shared.find(shard_id)?,
             shard_id,
@@ -57,6 +60,7 @@ pub(super) fn holdings<'a>(
             has_copies: cache.has_read_copies(),
             format: map.format(),
             warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
+            written_off: written_off.map(|it| it.id()),
             is_from_a_copy: map.etcd.is_some(),
         })
     };
@@ -89,7 +93,7 @@ fn load(disk: &Disk, shared: &Shared, holding: Holding) -> Result<Order, Error> 
     if latest != in_map {
         replica.hear_of(latest);
     }
-    Ok(Order::Join(holding, Box::new(replica)))
+    Ok(Order::Join(Box::new(holding), Box::new(replica)))
 }
 
 /// Reads all the replicas of a start at once.

@@ -69,7 +69,7 @@ mod pruner;
 mod pulses;
 mod reclaimer;
 mod recorder;
-mod records;
+pub(crate) mod records;
 mod reservation;
 pub(crate) mod roll_call;
 mod scans;

@@ -8,6 +8,7 @@ pub(crate) mod fencing;
 mod hot;
 mod plan;
 mod strikes;
+pub(crate) mod write_offs;
 
 use rand::prelude::*;
 
@@ -15,6 +16,7 @@ use self::callers::Callers;
 use self::plan::{Cache, Plan};
 use self::strikes::{Strike, Striker};
 use crate::copies::Copies;
+use crate::moves::Mover;
 use crate::network::Speeds;
 use crate::steward::Steward;
 use crate::volatile::Trial;
@@ -32,7 +34,7 @@ struct Run {
 
 pub(crate) fn run(seed: u64) -> [u64; 10] {
     let mut run = Run::new(Plan::draw(seed));
-    run.strike_until_the_end(|_| {});
+    run.strike_until_the_end(|_, _| {});
     run.finish().0
 }
 
@@ -59,10 +61,10 @@ impl Run {
         run
     }
 
-    fn strike_until_the_end(&mut self, mut strike_outside: impl FnMut(&mut World)) {
+    fn strike_until_the_end(&mut self, mut strike_outside: impl FnMut(&mut World, &mut Mover)) {
         while self.trial.world.now.as_secs() < self.plan.seconds {
             self.striker.strike(&mut self.trial.world, &self.plan);
-            strike_outside(&mut self.trial.world);
+            strike_outside(&mut self.trial.world, &mut self.striker.mover);
             let gap_ms = self.trial.world.random.random_range(0..self.plan.gap_ms_max);
             for _ in 0..gap_ms {
                 self.callers.run_1_ms(&mut self.trial, &self.plan);
