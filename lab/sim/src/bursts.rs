@@ -1,6 +1,7 @@
 //! Lone bursts on simulated idle hosts. [`oncue_bench::bursts`] draws them, and has the oracle.
 
 use std::fmt;
+use std::time::Duration;
 
 use oncue_bench::bursts::{Burst, Costs, HostCosts, ROUND_PERIOD, ROUNDS, Round, SERVICES};
 use oncue_bench::plan::REPLICAS;
@@ -40,7 +41,9 @@ impl Trial {
         let costs = costs(&hardware);
         let burst = Burst::draw(seed, &costs);
         let options = Options { hardware, threads: Some(1), ..Options::default() };
-        let mut world = World::new(&workload(seed, &burst), options).expect("a burst fits");
+        let time = (ROUNDS as u32 + 1) * ROUND_PERIOD;
+        let workload = idle_hosts(seed, (burst.leaves, burst.leaf_cores), time);
+        let mut world = World::new(&workload, options).expect("a burst fits");
         (world.burst, world.epoch_ns) = (Some(burst.clone()), 0);
         let caller = world.builders.start;
         let mut fleet = Fleet::new(world).expect("it starts no threads");
@@ -87,8 +90,8 @@ fn costs(hardware: &Hardware) -> Costs {
     }
 }
 
-/// The burst's hosts and services with the default settings, and no pages of their own.
-fn workload(seed: u64, burst: &Burst) -> Workload {
+/// Hosts and services with the default settings, and no pages of their own.
+pub(crate) fn idle_hosts(seed: u64, (leaves, cores): (usize, usize), time: Duration) -> Workload {
     let Settings { link_gbit, mtu, port_buffer_bytes, .. } = Settings::default();
     let unused = || Distribution::constant(0.0);
     let service = |name: &str| Service {
@@ -103,12 +106,12 @@ fn workload(seed: u64, burst: &Burst) -> Workload {
         about: String::new(),
         seed,
         warmup_seconds: 0.0,
-        seconds: (ROUNDS + 1) as f64 * ROUND_PERIOD.as_secs_f64(),
+        seconds: time.as_secs_f64(),
         fleet: workload::Fleet {
             // A simulated fleet has at least this many. Any beyond the leaves get no calls.
-            servers: burst.leaves.max(REPLICAS),
+            servers: leaves.max(REPLICAS),
             builders: 1,
-            cores: burst.leaf_cores,
+            cores,
             link_gbit,
             port_buffer_kb: port_buffer_bytes >> 10,
             rack_servers: 1,

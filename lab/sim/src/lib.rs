@@ -14,6 +14,7 @@
 //! | `digest` | a hash of every datagram, to compare two builds by |
 //! | `run` | one measurement: its faults, its audit and its report |
 //! | [`bursts`] | lone bursts on idle hosts, held against an ideal scheduler |
+//! | [`streams`] | pages to a few replicas, held against other ways to choose among them |
 //! | [`swarm`] | small clusters under random faults |
 //!
 //! `docs/simulator.md` says what it leaves out, and how it compares with real processes.
@@ -31,6 +32,7 @@ mod reports;
 mod routes;
 mod run;
 mod server;
+pub mod streams;
 pub mod swarm;
 mod world;
 

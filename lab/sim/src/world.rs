@@ -16,6 +16,7 @@ use rand::seq::index::sample_array;
 
 use crate::hardware::flight_ns;
 use crate::reports::Reports;
+use crate::streams::Script;
 use crate::{Balance, ComputeReplicas, NEVER, Options};
 
 /// The service that carries replication. It comes after the workload's own.
@@ -40,6 +41,8 @@ pub(crate) struct World {
     pub(crate) builders: Range<usize>,
     /// What the one builder sends, if that is not pages.
     pub(crate) burst: Option<Burst>,
+    /// What the builders send, if that is one stream.
+    pub(crate) script: Option<Script>,
     /// For each incast sender, its event and its number in that.
     pub(crate) incast_senders: Vec<(usize, usize)>,
     pub(crate) services: Vec<ServiceSpec>,
@@ -101,6 +104,7 @@ impl World {
             options,
             builders,
             burst: None,
+            script: None,
             incast_senders,
             services,
             losses,

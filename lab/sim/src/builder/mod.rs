@@ -4,6 +4,7 @@ mod burst;
 mod hot;
 mod ledger;
 mod reads;
+mod stream;
 mod writes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +18,7 @@ use slab::Slab;
 
 use self::burst::BurstCalls;
 use self::ledger::{Expected, Page, Pending};
+use self::stream::StreamCalls;
 use self::writes::{GateKey, Gates, Probe, WriteLane};
 use crate::host::{Context, Token};
 use crate::routes::{Routes, written};
@@ -39,6 +41,8 @@ pub(crate) enum Errand {
     Gate { client: usize, to: GateKey },
     /// The open call of a lone burst with this key.
     Burst(usize),
+    /// The open call of a stream with this key.
+    Stream(usize),
 }
 
 /// A client in the sense of the store's promises, with an identity of its own on the network.
@@ -65,6 +69,7 @@ pub(crate) struct Builder {
     /// When the source is next due, in the plan's time.
     source_due_ns: Option<u64>,
     pub(crate) burst: BurstCalls,
+    pub(crate) stream: StreamCalls,
     probes: Vec<Probe>,
     probes_due_ns: u64,
     /// All pauses are as long, so these are in order.
@@ -100,11 +105,14 @@ impl Builder {
         };
         let clients = if world.is_crowd(host) { plan.workload.fleet.builders.max(1) } else { 1 };
         let (probes, probes_due_ns) = Probe::share_of(host, world);
+        let stream =
+            world.script.as_ref().map(|it| StreamCalls::new(it, host - world.builders.start));
         Self {
             epoch_ns: world.epoch_ns,
             source,
             source_due_ns,
             burst: world.burst.as_ref().map(BurstCalls::new).unwrap_or_default(),
+            stream: stream.unwrap_or_default(),
             probes,
             probes_due_ns,
             pauses: VecDeque::new(),
@@ -121,7 +129,8 @@ impl Builder {
     pub(crate) fn due_ns(&self) -> u64 {
         let source_ns = self.source_due_ns.map_or(NEVER, |due_ns| self.epoch_ns + due_ns);
         let pause_ns = self.pauses.front().map_or(NEVER, |&(until_ns, _)| until_ns);
-        source_ns.min(pause_ns).min(self.probes_due_ns).min(self.burst.due_ns())
+        let scripted_ns = self.burst.due_ns().min(self.stream.due_ns());
+        source_ns.min(pause_ns).min(self.probes_due_ns).min(scripted_ns)
     }
 
     pub(crate) fn start_due_calls(&mut self, context: &mut Context) {
@@ -133,11 +142,14 @@ impl Builder {
                     self.review_writes(client, shard_id, context)
                 }
                 Errand::Gate { client, to } => self.review_gate(client, to, context),
-                Errand::Burst(_) => unreachable!("a burst's calls never pause"),
+                Errand::Burst(_) | Errand::Stream(_) => unreachable!("such calls never pause"),
             }
         }
         if let Some(burst) = &context.world.burst {
             self.start_burst_calls(burst, context);
+        }
+        if let Some(script) = &context.world.script {
+            self.start_stream_page(script, context);
         }
         if self.probes_due_ns <= context.now_ns {
             self.probe(context);
@@ -242,6 +254,7 @@ impl Builder {
         match errand {
             Errand::Read(key) => self.hear_read(key, ending, context),
             Errand::HeldWrites { .. } | Errand::Gate { .. } => unreachable!("it is only a timer"),
+            Errand::Stream(key) => self.hear_stream_call(key, ending, context),
             Errand::Burst(key) => self.hear_burst_call(key, ending, context),
             Errand::Write { client, shard_id } => {
                 self.hear_write(client, shard_id, ending, context)

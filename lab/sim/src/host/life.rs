@@ -20,6 +20,7 @@ use crate::server::Server;
 use crate::world::World;
 
 const INCAST_SENDER_CORES: usize = 2;
+const STREAM_CALLER_CORES: usize = 4;
 
 /// What the real slice leaves for its builders on a machine of 32, and the load that they carry.
 const CROWD_CORES: usize = 13;
@@ -73,6 +74,7 @@ impl Host {
             // It stands for thousands of hosts, each with a link of its own.
             _ if world.is_crowd(index) => (crowd_cores(world), 1000),
             _ if index < world.builders.start => (fleet.cores, 1),
+            _ if world.script.is_some() => (STREAM_CALLER_CORES, 1),
             _ if index < world.builders.end => {
                 (world.burst.as_ref().map_or(fleet.cores, |burst| burst.caller_cores), 1)
             }
