@@ -76,6 +76,10 @@ macro_rules! with_counters {
             resends,
             /// Extra attempts started while an earlier one was still open.
             hedges,
+            /// Long reads announced at a further replica, in case that had a core free first.
+            standbys,
+            /// Those of them that did, and took the call over.
+            standbys_granted,
             /// Attempts started after an earlier one was refused.
             retries,
             /// Sessions given up because the server had restarted.

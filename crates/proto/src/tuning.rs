@@ -142,6 +142,16 @@ pub(crate) const MOVED_SHARE_MAX: f32 = 0.125;
 /// A replica's chance of being chosen is (1 - load) to this power.
 pub(crate) const STEERING_POWER: i32 = 8;
 
+/// A call that holds a core for this long is *long*. It is worth the messages that let a read wait
+/// at several replicas. Servers go by this, and tell their callers.
+pub(crate) const LONG_CALL: Duration = Duration::from_micros(250);
+
+/// A read has one standby for each this much of its cost, since each takes its caller two sends.
+pub(crate) const COST_A_STANDBY: Duration = Duration::from_micros(150);
+
+/// Its standbys are announced if word that it has a core is this much later than the round trip.
+pub(crate) const STANDBY_MARGIN: Duration = Duration::from_micros(50);
+
 /// The most of a page's calls to one server that go by one lane: as cache reads, about 100 µs of
 /// a core.
 pub(crate) const STRIPE_CALLS: u32 = 20;

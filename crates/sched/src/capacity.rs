@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use oncue_proto::{Commitment, Time};
 
+use crate::long_claims::LongWork;
 use crate::tuning::{AVAILABILITY_MEMORY, HALF_WAIT, SHORT_AT_ONE_IN, STALL_MAX, USAGE_MEMORY};
 use crate::{Lending, Presence, Scheduler};
 
@@ -64,8 +65,10 @@ impl Reviewer {
         for service in 0..scheduler.shares.len() {
             let cores = presences.clone().zip(&self.availability);
             let gone = cores.filter(|&(_, &available)| available == 0.0);
-            let stuck_ns = gone.map(|(core, _)| i64::from(core.stuck_ns(now, service))).sum();
-            scheduler.ledger.set_stuck(service, stuck_ns);
+            let stuck_ns = gone.map(|(core, _)| core.stuck_ns(now, service));
+            scheduler.ledger.set_stuck(service, stuck_ns.clone().map(i64::from).sum());
+            let add = |all: LongWork, ns: u32| all.plus(1, LongWork::of(1, ns.into()));
+            scheduler.long_claims[service].set_stuck(stuck_ns.fold(LongWork::default(), add));
         }
         let overdue = presences.clone().filter(|core| core.is_overdue(now)).count();
         // One core alone is more likely in a long handler.

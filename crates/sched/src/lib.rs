@@ -11,6 +11,7 @@ mod directory;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod ledger;
+mod long_claims;
 mod long_turns;
 mod overhead;
 mod picker;

@@ -12,6 +12,7 @@ use crate::Lending;
 use crate::cost::{Cost, Course};
 use crate::directory::{Describe, Directory};
 use crate::ledger::{COMMITMENTS, Ledger};
+use crate::long_claims::LongClaims;
 use crate::long_turns::LongTurns;
 use crate::shares::{fixed_pools, shares};
 use crate::tuning::MERGE_WINDOW;
@@ -81,6 +82,7 @@ pub struct Scheduler {
     /// For each core, the services that it may run.
     pub(crate) pools: Vec<Vec<usize>>,
     pub(crate) ledger: Ledger,
+    pub(crate) long_claims: Vec<LongClaims>,
     pub(crate) long_turns: LongTurns,
     /// The longest that a request may wait for a core.
     pub(crate) wait_max: Duration,
@@ -129,6 +131,7 @@ impl Scheduler {
             shares,
             pools,
             ledger,
+            long_claims: services.iter().map(|_| LongClaims::default()).collect(),
             long_turns,
             wait_max,
             cores,
@@ -248,7 +251,8 @@ impl Scheduler {
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
         let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);
         let backlog_ns = ahead.map(|commitment| self.ledger.backlog_ns(service, commitment)).sum();
-        let start_ns = |work_ns, cores| start_ns(work_ns, cores, cost_ns);
+        let long = self.long_claims[service].ahead(behind);
+        let start_ns = |work_ns, cores| long.start_ns(work_ns, cores, cost_ns);
         let mut latest_ns = start_ns(backlog_ns, self.cores[service].get());
         if self.lending == Lending::Lent && latest_ns > 0.0 {
             let work_ns = backlog_ns + self.interleaved_ns(service, backlog_ns);
@@ -286,7 +290,10 @@ impl Workers for Scheduler {
     fn soonest_start_in(&self, target: Target) -> Duration {
         let backlog_ns = COMMITMENTS.iter().map(|&it| self.ledger.backlog_ns(target.service, it));
         let cost_ns = self.costs[target.method].mean_ns() as f32;
-        Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
+        let long = self.long_claims[target.service].ahead(Commitment::Deferred);
+        Duration::from_nanos(
+            long.start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64
+        )
     }
 
     fn least_wait(&self, target: Target) -> Duration {
@@ -336,18 +343,24 @@ impl Workers for Scheduler {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
         self.count_deferred((target, commitment), 0, 1);
-        Claim { lane, target, commitment, requests: 1, cost_ns }
+        let claim = Claim { lane, target, commitment, requests: 1, cost_ns };
+        self.long_claims[target.service].count(&claim, 1);
+        claim
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
+        let long_claims = &self.long_claims[claim.target.service];
+        long_claims.count(claim, -1);
         let before = std::mem::replace(&mut claim.requests, requests);
         self.count_deferred((claim.target, claim.commitment), before, requests);
         let cost_ns = self.costs[claim.target.method].mean_ns() * u64::from(requests);
         let change_ns = cost_ns as i64 - std::mem::replace(&mut claim.cost_ns, cost_ns) as i64;
         self.ledger.add(claim.lane, claim.target.service, claim.commitment, change_ns);
+        long_claims.count(claim, 1);
     }
 
     fn release(&self, claim: Claim) {
+        self.long_claims[claim.target.service].count(&claim, -1);
         self.count_deferred((claim.target, claim.commitment), claim.requests, 0);
         self.ledger.add(
             claim.lane,
@@ -356,9 +369,4 @@ impl Workers for Scheduler {
             -(claim.cost_ns as i64),
         );
     }
-}
-
-/// A request starts when one core is free, not when all are.
-fn start_ns(work_ns: f32, cores: f32, cost_ns: f32) -> f32 {
-    (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores
 }

@@ -50,6 +50,22 @@ fn queue(scheduler: &Scheduler, target: Target, commitment: Commitment, count: u
 }
 
 #[test]
+fn long_calls_leave_a_core_free_whatever_has_become_of_their_mean_cost() {
+    let (scheduler, [big, _]) = untrained(Lending::Lent);
+    let learn = |millis| {
+        let took = Duration::from_millis(millis);
+        (0..200)
+            .for_each(|_| scheduler.settle(scheduler.claim(0, big, Commitment::Committed), took));
+    };
+    learn(12);
+    queue(&scheduler, big, Commitment::Committed, 5);
+    learn(8);
+    assert_eq!(scheduler.start_in(big, Commitment::Committed), Duration::ZERO);
+    queue(&scheduler, big, Commitment::Committed, 1);
+    assert!(scheduler.start_in(big, Commitment::Committed) > WAIT_MAX);
+}
+
+#[test]
 fn a_request_starts_when_one_core_is_free() {
     let (scheduler, [_, small]) = scheduler(Lending::Lent);
     let start_us = |behind| scheduler.start_in(small, behind).as_secs_f64() * 1e6;

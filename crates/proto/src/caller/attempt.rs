@@ -10,7 +10,9 @@ use super::{Call, Caller};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
-use crate::tuning::{LOAD_MEMORY, PING_EVERY, REFUSAL_MARGIN_PARTS, RESPONSE_LEASE, TEND_EVERY};
+use crate::tuning::{
+    LOAD_MEMORY, PING_EVERY, REFUSAL_MARGIN_PARTS, RESPONSE_LEASE, STANDBY_MARGIN, TEND_EVERY,
+};
 use crate::wire::{Announce, Kind, short_micros};
 use crate::{Buffer, MESSAGE_BYTES_MAX, Settings, Status, Time};
 
@@ -34,6 +36,8 @@ pub(super) struct Terms {
     pub(super) reserved_bytes: u32,
     /// Whether its server has said that it keeps no record of it.
     pub(super) is_final: bool,
+    /// Whether it is a long read that may wait at other replicas too.
+    pub(super) binds_late: bool,
     /// How long it may make no progress before it is overdue.
     pub(super) timeout: Duration,
     /// The part of that which is the round trip.
@@ -77,6 +81,10 @@ pub(super) struct Attempt {
     pub(super) terms: Terms,
     /// An earlier attempt may yet answer, so this one asks only for spare capacity.
     pub(super) is_hedge: bool,
+    /// It is among its call's [standbys](super::standby), and not its attempts.
+    pub(super) is_standby: bool,
+    /// How long its method holds a core, if its server has said.
+    pub(super) cost: Duration,
     pub(super) tail: Tail,
 
     pub(super) request: Outbound,
@@ -154,9 +162,12 @@ impl Attempt {
 
 impl<T> Caller<T> {
     pub(super) fn open_attempt(&mut self, now: Time, call_key: usize, replica: usize) {
-        let terms = self.settle_terms(now, call_key, replica);
-        if !self.join_batch(now, call_key, &terms) {
+        let terms = self.settle_terms(now, call_key, replica, false);
+        if terms.binds_late || !self.join_batch(now, call_key, &terms) {
             let key = self.record_attempt(now, call_key, terms);
+            if terms.binds_late && !self.attempts[key].is_hedge {
+                self.calls[call_key].standby_at = now + terms.path + STANDBY_MARGIN;
+            }
             self.send_or_throttle(now, key);
             self.set_timer(call_key);
             if self.calls[call_key].call.payload.len() > terms.prefix_bytes as usize {
@@ -165,7 +176,24 @@ impl<T> Caller<T> {
         }
     }
 
-    fn settle_terms(&mut self, now: Time, call_key: usize, replica: usize) -> Terms {
+    /// It takes no credit, since most get no answer.
+    pub(super) fn open_standby(&mut self, now: Time, call_key: usize, replica: usize) {
+        let terms = self.settle_terms(now, call_key, replica, true);
+        let key = self.record_attempt(now, call_key, terms);
+        let (attempt, open) = (&mut self.attempts[key], &mut self.calls[call_key]);
+        (attempt.is_standby, attempt.is_hedge) = (true, false);
+        open.standbys.extend(open.attempts.pop());
+        self.counters.standbys += 1;
+        self.send(key);
+    }
+
+    fn settle_terms(
+        &mut self,
+        now: Time,
+        call_key: usize,
+        replica: usize,
+        is_standby: bool,
+    ) -> Terms {
         let open = &mut self.calls[call_key];
         let (call, origin) = (&open.call, &open.call.replicas.origin);
         let from = (origin, self.lane);
@@ -185,6 +213,7 @@ impl<T> Caller<T> {
 
         let is_again = open.tail_place != TailPlace::Never && open.attempts_made == 0;
         let (prefix_bytes, patience) = match open.tail_place {
+            _ if is_standby => (0, Duration::ZERO),
             TailPlace::Granted if is_again => {
                 (call.payload.len() as u32, patience(&self.settings, time_left))
             }
@@ -197,25 +226,39 @@ impl<T> Caller<T> {
         let reserve = |bytes| estimate.reserve(bytes, round_trip, &self.settings);
         let (first_grant_bytes, reserved_bytes) = match expected_bytes {
             bytes if bytes <= packet_bytes => (first_grant_bytes, 0),
-            bytes if bytes <= first_grant_bytes && reserve(bytes) => (first_grant_bytes, bytes),
+            bytes if bytes <= first_grant_bytes && !is_standby && reserve(bytes) => {
+                (first_grant_bytes, bytes)
+            }
             _ => (packet_bytes, 0),
         };
         let timeout = path + estimate.quiet_max(time_left).max(patience);
-        (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
+        if !is_standby {
+            (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
+        }
         // In a large fleet a caller knows nothing recent of any one server, so it is the server
         // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
         let may_move = !call.is_write
             && call.may_retry
             && call.replicas.has_untried(now, call.service_and_priority(), open.tried);
+        let binds_late = self.settings.grants.waits_for_cores()
+            && !call.is_write
+            && call.may_retry
+            && call.replicas.routes.len() > 1
+            && !estimate.cost().is_zero();
         let moves_after = may_move.then(|| estimate.moves_after(round_trip)).flatten();
         session.next_attempt += 1;
         Terms {
             replica,
             session: session_key,
             number: session.next_attempt - 1,
-            moves_after_us: moves_after
-                .map_or(u16::MAX, |it| short_micros(it * open.attempts_made)),
+            moves_after_us: match moves_after {
+                _ if is_standby => Announce::STANDBY,
+                _ if binds_late => Announce::BINDS_LATE,
+                Some(wait) => short_micros(wait * open.attempts_made),
+                None => u16::MAX,
+            },
             kind: match (call.is_write, is_again) {
+                _ if is_standby => Kind::Hedge,
                 (true, _) => Kind::Write,
                 (false, true) => Kind::Again,
                 (false, false) => Kind::Read,
@@ -224,6 +267,7 @@ impl<T> Caller<T> {
             first_grant_bytes,
             reserved_bytes,
             is_final: false,
+            binds_late,
             timeout,
             path,
         }
@@ -236,6 +280,8 @@ impl<T> Caller<T> {
             call: call_key,
             terms,
             is_hedge: !open.attempts.is_empty(),
+            is_standby: false,
+            cost: Duration::ZERO,
             tail: Tail::default(),
             request: Outbound::new(open.call.payload.len() as u32, terms.prefix_bytes),
             clearance: Clearance::Unasked,
@@ -270,6 +316,7 @@ impl<T> Caller<T> {
         let mut attempt = self.attempts.remove(key);
         let open = &mut self.calls[attempt.call];
         open.attempts.retain(|other| *other != key);
+        open.standbys.retain(|other| *other != key);
         let estimate = open.call.replicas.origin.estimate(open.call.method);
         estimate.release(&mut attempt.terms.reserved_bytes);
         self.sessions[attempt.session].attempts.remove(attempt.number);
@@ -314,7 +361,7 @@ impl<T> Caller<T> {
             self.sessions[attempt.session].cancel(attempt.number);
             if !is_past_deadline {
                 let session = &mut self.sessions[attempt.session];
-                session.credit.earn(u32::from(!session.route.is_silent()));
+                session.credit.earn(u32::from(!session.route.is_silent() && !attempt.is_standby));
                 self.sessions.ready.join(attempt.session);
             }
         }
@@ -383,7 +430,7 @@ impl<T> Caller<T> {
     /// by its number, so a probe never makes it run anything twice.
     pub(super) fn probe(&mut self, now: Time, key: usize) {
         let attempt = &mut self.attempts[key];
-        if attempt.is_throttled {
+        if attempt.is_throttled || attempt.is_standby {
             return;
         }
         // An attempt's credit covers its first probe. Without credit a probe may still go as a

@@ -297,7 +297,9 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[terms.session];
         session.newest_heard = session.newest_heard.max(terms.number);
         session.credit.earn(2);
-        session.origin.estimate(method).release(&mut terms.reserved_bytes);
+        let estimate = session.origin.estimate(method);
+        estimate.release(&mut terms.reserved_bytes);
+        estimate.learn_cost(Duration::ZERO);
         let terms = *terms;
         self.sessions.measure(now, terms.session, report);
         self.note_report(now, terms.session, method, report);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use rand::Rng;
+use smallvec::SmallVec;
 
 use super::attempt::{Attempt, Terms};
 use super::origin::Booking;
@@ -31,13 +32,16 @@ pub(super) struct OpenCall<T> {
     /// The eldest first. A silent one may only be late, so it stays. Each is at another replica,
     /// but for one [detour](super::detour), which a call makes only while it has no second.
     pub(super) attempts: ArrayVec<usize, { REPLICAS_MAX + 1 }>,
+    /// Its [standbys](super::standby), and when it is to announce some.
+    pub(super) standbys: SmallVec<[usize; 2]>,
+    pub(super) standby_at: Time,
     pub(super) attempts_made: u32,
     /// How many of those were declined.
     pub(super) declines: u32,
     /// One bit for each replica.
     pub(super) tried: u8,
     /// Those of them that refused it, and did not just send it on.
-    refused: u8,
+    pub(super) refused: u8,
     /// Those of these that have no such method.
     strangers: u8,
     /// The latest of their reasons.
@@ -48,7 +52,7 @@ pub(super) struct OpenCall<T> {
     pub(super) is_vouched_for: bool,
     /// The time on this host's link that is kept for its response.
     pub(super) booking: Booking,
-    retry_at: Time,
+    pub(super) retry_at: Time,
 }
 
 impl Call {
@@ -114,6 +118,8 @@ impl<T> Caller<T> {
             batched: None,
             tail_place: TailPlace::Never,
             attempts: ArrayVec::new(),
+            standbys: SmallVec::new(),
+            standby_at: Time::NEVER,
             attempts_made: 0,
             declines: 0,
             tried: 0,
@@ -166,6 +172,7 @@ impl<T> Caller<T> {
 
     pub(super) fn end(&mut self, key: usize, ending: Ending) {
         self.promote(key);
+        self.close_standbys(key);
         while let Some(&attempt) = self.calls[key].attempts.last() {
             self.abandon_attempt(attempt, false);
         }
@@ -188,7 +195,8 @@ impl<T> Caller<T> {
         let open = &self.calls[key];
         let attempts = open.attempts.iter().map(|&attempt| &self.attempts[attempt]);
         let probes = attempts.map(|attempt| attempt.probe_at.min(attempt.lease_ends_at));
-        self.timers.set(key, probes.fold(open.ends_at().min(open.retry_at), Time::min));
+        let own = open.ends_at().min(open.retry_at).min(open.standby_at);
+        self.timers.set(key, probes.fold(own, Time::min));
     }
 
     pub(super) fn on_call_timer(&mut self, now: Time, key: usize) {
@@ -201,7 +209,10 @@ impl<T> Caller<T> {
             let replica = self.next_replica(now, key);
             return self.open_attempt(now, key, replica);
         }
-        for attempt in open.attempts.clone() {
+        if open.standby_at <= now {
+            self.open_standbys(now, key);
+        }
+        for attempt in self.calls[key].attempts.clone() {
             if self.attempts[attempt].lease_ends_at <= now {
                 self.on_lease_timer(now, attempt);
             }
@@ -357,12 +368,13 @@ impl<T> Caller<T> {
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.
     fn hedge(&mut self, now: Time, key: usize, slow: usize, is_unanswered: bool) -> bool {
         let rounds = self.attempts[slow].rounds;
-        let OpenCall { call, attempts, .. } = &self.calls[key];
+        let OpenCall { call, attempts, standbys, .. } = &self.calls[key];
         // One that waits in the grant queue has already been found better off there, unless its
         // server has died.
         let estimate = call.replicas.origin.estimate(call.method);
         let is_urgent = call.may_be_hedged_cheaply()
             && self.attempts[slow].delayed_until.is_none()
+            && standbys.is_empty()
             && estimate.can_afford_a_hedge();
         // A second copy only feeds a full network.
         let is_dead = rounds > 2 && call.replicas.routes[self.attempts[slow].replica].is_silent();
@@ -394,18 +406,18 @@ impl<T> Caller<T> {
         let Some(left_out) = left_out.filter(|_| counted < ATTEMPTS_MAX) else {
             return false;
         };
-        let replica = call.replicas.choose_untried(
-            now,
-            call.service_and_priority(),
-            self.random.random(),
-            left_out,
-        );
+        let replica = self.untried_replica(now, key, left_out);
+        replica.inspect(|&it| self.open_attempt(now, key, it)).is_some()
+    }
+
+    /// Draws a replica that answers and would take the call, of those that are not `left_out`.
+    pub(super) fn untried_replica(&mut self, now: Time, key: usize, left_out: u8) -> Option<usize> {
+        let call = &self.calls[key].call;
+        let (replicas, traffic) = (&call.replicas, call.service_and_priority());
+        replicas.has_untried(now, traffic, left_out).then_some(())?;
+        let replica = replicas.choose_untried(now, traffic, self.random.random(), left_out);
         // Another lane may have found the last one silent since we looked.
-        if left_out & 1 << replica != 0 {
-            return false;
-        }
-        self.open_attempt(now, key, replica);
-        true
+        (left_out & 1 << replica == 0).then_some(replica)
     }
 
     pub(super) fn on_refusal(&mut self, now: Time, attempt: usize, why: Reason, report: Report) {
@@ -444,10 +456,11 @@ impl<T> Caller<T> {
         let may_move = match why {
             // A hedge that is deflected goes on, since the attempt beside it is still stuck.
             Reason::Deflected => true,
-            // After a burst another replica may have room. In an overload it would only be fed.
+            // After a burst another replica may have room. In an overload it would only be fed. But
+            // a few long calls are enough to load one slow replica.
             Reason::Busy | Reason::Full => {
                 attempts.is_empty()
-                    && report.load() <= RETRY_LOAD_MAX
+                    && (report.load() <= RETRY_LOAD_MAX || terms.binds_late)
                     && now - call.started_at < call.deadline - now
             }
             Reason::Declined | Reason::Forgotten | Reason::Overloaded => attempts.is_empty(),
@@ -488,7 +501,7 @@ impl<T> Caller<T> {
         let keys: Vec<_> = self.sessions[session].attempts.keys().collect();
         let closed: Vec<_> = keys.into_iter().map(|key| self.close_attempt(key)).collect();
         self.sessions.close(session);
-        for attempt in closed {
+        for attempt in closed.into_iter().filter(|it| !it.is_standby) {
             // A shard that names one server twice can have two attempts of a call on one session.
             let Some(open) = self.calls.get(attempt.call) else { continue };
             let may_have_run = open.call.is_write && attempt.may_have_run();

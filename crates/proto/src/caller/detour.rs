@@ -28,6 +28,7 @@ impl<T> Caller<T> {
             let (open, call, replica) =
                 (&self.calls[attempt.call], attempt.call, attempt.terms.replica);
             let is_wanted = open.call.may_be_hedged_cheaply()
+                && !attempt.is_standby
                 && attempt.response.is_none()
                 && open.attempts.len() == 1
                 && open.attempts_made < ATTEMPTS_MAX;

@@ -15,6 +15,7 @@
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
 //! | `cutoffs`, `congestion` | refusing what an overload, or a full network, has no room for |
+//! | `standby` | letting a long read wait at several replicas |
 //! | `detour` | getting reads past a stalled lane of their server |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
@@ -41,6 +42,7 @@ mod receive;
 mod replicas;
 mod route;
 mod session;
+mod standby;
 mod tail;
 mod transmit;
 mod unasked;

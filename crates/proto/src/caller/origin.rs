@@ -14,7 +14,7 @@ use super::lessons::Lesson;
 use crate::credit::Overload;
 use crate::support::{Dated, Gauge, Table};
 use crate::tuning::{
-    CREDIT_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX,
+    CREDIT_MAX, FIRST_GRANT_MEANS, LONG_CALL, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX,
     RESPONSES_A_LATE_ONE, RETRANSMISSION_MARGIN,
 };
 use crate::{Downlink, MESSAGE_BYTES_MAX, MethodId, Settings, Time};
@@ -38,6 +38,8 @@ pub(super) struct Estimate {
     reserved_bytes: CachePadded<AtomicU32>,
     /// The mean wait for a core, in seconds.
     wait: Gauge,
+    /// How long a call holds a core, in seconds, if its servers say that it is long.
+    cost: Gauge,
     /// How long a healthy server can stay quiet about a call, beyond the round trip, in seconds.
     quiet: Gauge,
     /// How many responses must still be on time to make up for hedges and late ones.
@@ -190,7 +192,21 @@ impl Estimate {
     /// How long an attempt may make no progress, beyond the round trip, before its caller probes or
     /// hedges. However slow the method is, a call with `time_left` has time to ask again.
     pub(super) fn quiet_max(&self, time_left: Duration) -> Duration {
-        self.quiet.seconds().min(time_left / 3).max(RETRANSMISSION_MARGIN)
+        // A server whose cores are all in long handlers cannot speak until one ends.
+        self.quiet.seconds().max(2 * self.cost()).min(time_left / 3).max(RETRANSMISSION_MARGIN)
+    }
+
+    /// Zero unless its calls are long.
+    pub(super) fn cost(&self) -> Duration {
+        // A method that is long on only some of its servers, or only now and then, has a lower mean.
+        Some(self.cost.seconds()).filter(|&it| it >= LONG_CALL * 3 / 4).unwrap_or_default()
+    }
+
+    /// Takes what a server has said of it with a response, which is zero if it said nothing.
+    pub(super) fn learn_cost(&self, cost: Duration) {
+        if !cost.is_zero() || self.cost.get() > 0.0 {
+            self.cost.blend(cost.as_secs_f32(), 4.0 / MEAN_RESPONSES);
+        }
     }
 
     /// The wait at which another replica is the better bet. That one's wait is unknown, and is

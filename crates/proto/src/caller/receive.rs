@@ -184,11 +184,15 @@ impl<T> Caller<T> {
     }
 
     fn on_frame(&mut self, now: Time, key: usize, frame: Frame, bytes: &[u8]) {
+        if self.attempts[key].is_standby && !self.on_standby_frame(now, key, frame) {
+            return;
+        }
         let attempt = &mut self.attempts[key];
         let (session, method) = (attempt.session, self.calls[attempt.call].call.method);
         attempt.was_heard |= attempt.was_announced;
         if matches!(frame, Frame::Grant { .. } | Frame::Running { .. } | Frame::Reply { .. }) {
             self.release_tail(key, TailPlace::Granted);
+            self.close_standbys(self.attempts[key].call);
         }
         let attempt = &mut self.attempts[key];
         match frame {
@@ -215,6 +219,12 @@ impl<T> Caller<T> {
                     Some((now + by).min(open.call.deadline - open.call.margin()));
                 // The server may die, so it is looked at again while there is time to go elsewhere.
                 self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
+                if self.attempts[key].binds_late && !self.attempts[key].is_hedge {
+                    self.open_standbys(now, self.attempts[key].call);
+                }
+            }
+            Frame::Cost { cost, .. } => {
+                attempt.cost = cost;
             }
             Frame::Barred { round, .. } => {
                 // Its bytes have been dropped, so its gaps begin at the start again.
@@ -259,7 +269,10 @@ impl<T> Caller<T> {
         let is_cut = 8 * u32::from(report.prefix_bytes) < 7 * self.settings.standing_prefix_bytes();
         let prefix_bytes = if is_cut { report.prefix_bytes } else { 0 };
         if report != Report::NONE {
-            let report = Report { prefix_bytes, ..report };
+            // Standbys share long calls out, and each of those makes a queue that says little.
+            let is_long = !self.sessions[session].origin.estimate(method).cost().is_zero();
+            let load = if is_long { 0 } else { report.load };
+            let report = Report { prefix_bytes, load, ..report };
             self.sessions[session].route.note_report(now, method.service, report);
         }
     }
@@ -299,11 +312,12 @@ impl<T> Caller<T> {
     }
 
     fn on_reply(&mut self, now: Time, key: usize, (status, size): (Status, u32), report: Report) {
-        let Attempt { call, terms, progress_at, may_be_repaired, .. } = self.attempts[key];
+        let Attempt { call, terms, progress_at, may_be_repaired, cost, .. } = self.attempts[key];
         let (method, silence) = (self.calls[call].call.method, now - progress_at);
         let silence = (!may_be_repaired).then_some(silence);
         self.learn_from_reply(now, (&terms, method), (size, report), silence);
         let (attempt, origin) = (&mut self.attempts[key], &self.sessions[terms.session].origin);
+        origin.estimate(method).learn_cost(cost);
         origin.estimate(method).release(&mut attempt.terms.reserved_bytes);
         let first = unscheduled_bytes(size, terms.first_grant_bytes);
         let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));

@@ -1,14 +1,15 @@
 //! What a host's lanes share about each of its services, and the cutoffs that it tells callers of.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_sync::atomic::AtomicU64;
 
-use super::Downlink;
 use super::meter::{Reading, Sample};
 use super::overload::{Overload, cutoff_at};
+use super::{Downlink, Rank};
 use crate::support::Gauge;
 use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, LEVEL_MAX, NEWS_MEMORY};
 use crate::{Target, Time};
@@ -40,9 +41,10 @@ pub(crate) struct ServiceState {
     news_until_ns: AtomicU64,
     /// When the service's cores would have started all that was granted, had it come at once.
     granted_until_ns: AtomicU64,
-    /// When the eldest deferred request of all lanes was announced, and when its lane last said so.
-    eldest_ns: AtomicU64,
-    eldest_seen_at_ns: AtomicU64,
+    /// For each lane, the rank of its eldest deferred request. It is made when one first has any.
+    eldest: OnceLock<Box<[AtomicU64]>>,
+    /// Since when a lane has held a grant back for another's elder request. Zero if none has.
+    held_back_since_ns: AtomicU64,
     /// Until when its queue may hold a batch's tail that was granted.
     granted_tail_until_ns: AtomicU64,
 }
@@ -110,16 +112,30 @@ impl ServiceState {
         Time::from_nanos(self.granted_until_ns.load(Relaxed)) - now
     }
 
-    /// Whether a lane's first deferred request, announced `at` that time, is the eldest of any lane
-    /// that has lately asked. Otherwise the lane that happened to look first would always win.
-    pub(crate) fn is_eldest(&self, now: Time, at: Time) -> bool {
-        let is_stale = now - Time::from_nanos(self.eldest_seen_at_ns.load(Relaxed)) > LEASE_MARGIN;
-        let is_eldest = is_stale || at.as_nanos() <= self.eldest_ns.load(Relaxed);
-        if is_eldest {
-            self.eldest_ns.store(at.as_nanos(), Relaxed);
-            self.eldest_seen_at_ns.store(now.as_nanos(), Relaxed);
+    /// Takes the rank of the eldest deferred request of one of so many `lanes`, if it has any.
+    pub(crate) fn note_eldest(&self, (lane, lanes): (usize, usize), rank: Option<Rank>) {
+        let new = || (0..lanes.max(1)).map(|_| AtomicU64::new(Rank::MAX)).collect();
+        let all = self.eldest.get_or_init(new);
+        let (own, rank) = (&all[lane % all.len()], rank.unwrap_or(Rank::MAX));
+        if own.load(Relaxed) != rank {
+            own.store(rank, Relaxed);
         }
-        is_eldest
+    }
+
+    /// Whether no lane has an elder deferred request than this one has. Otherwise the lane that
+    /// happened to look first would always win.
+    pub(crate) fn has_eldest(&self, lane: usize) -> bool {
+        self.eldest.get().is_none_or(|all| {
+            let own = all[lane % all.len()].load(Relaxed);
+            all.iter().all(|other| other.load(Relaxed) >= own)
+        })
+    }
+
+    /// Says that a lane could grant, but for another's elder request. Returns whether that one has
+    /// had its time, since its lane may have stalled.
+    pub(crate) fn has_held_back_enough(&self, now: Time) -> bool {
+        let since = self.held_back_since_ns.compare_exchange(0, now.as_nanos(), Relaxed, Relaxed);
+        since.is_err_and(|since_ns| now - Time::from_nanos(since_ns) > LEASE_MARGIN)
     }
 
     pub(crate) fn note_granted_tail(&self, until: Time) {
@@ -130,9 +146,9 @@ impl ServiceState {
         now.as_nanos() < self.granted_tail_until_ns.load(Relaxed)
     }
 
-    pub(crate) fn note_grant(&self, now: Time, announced_at: Time, interval: Duration) {
-        if announced_at.as_nanos() == self.eldest_ns.load(Relaxed) {
-            self.eldest_ns.store(u64::MAX, Relaxed);
+    pub(crate) fn note_grant(&self, now: Time, interval: Duration) {
+        if self.held_back_since_ns.load(Relaxed) != 0 {
+            self.held_back_since_ns.store(0, Relaxed);
         }
         super::book(&self.granted_until_ns, now, interval);
     }

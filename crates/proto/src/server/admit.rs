@@ -71,7 +71,9 @@ impl Server {
         let window_bytes = self.link.window_bytes_at(announce.round_trip());
         let inbound = Inbound::new(announce.size, (prefix, announce.prefix), window_bytes);
         self.requests[key].stage = Stage::Arriving(Arriving::new(inbound));
-        if needs_grant && !self.may_claim(now, key) {
+        if announce.is_standby() {
+            self.stand_by(now, key);
+        } else if needs_grant && !self.may_claim(now, key) {
             self.wait_out_probation(now, key);
         } else if !self.take_room(key) {
             self.wait_for_room(now, key);
@@ -112,6 +114,10 @@ impl Server {
             self.counters.expired += 1;
             return true;
         }
+        // A standby's call has been counted where it first came, and in an overload must stay there.
+        if announce.is_standby() {
+            return self.backlog.is_present(now) || self.link.service(target).overload.is_present();
+        }
         // A hedge runs only on capacity that nobody else is waiting for. So no number of callers
         // can turn a stall into an overload.
         let wait = || self.queue_wait(now, target, announce);
@@ -123,6 +129,13 @@ impl Server {
         }
         self.note_arrival(now, target, announce);
         false
+    }
+
+    /// A standby has its place among the deferred requests, but counts in no forecast, since most
+    /// are cancelled. Its caller hears nothing of it but a grant.
+    fn stand_by(&mut self, now: Time, key: usize) {
+        self.start_afresh(key);
+        self.enqueue(now, key, Class::Deferred, self.requests[key].announced_at);
     }
 
     fn await_grant(&mut self, now: Time, key: usize, target: Target) {
@@ -159,6 +172,11 @@ impl Server {
         self.enter(key, Stage::Running { has_handler: true });
         let claim = self.workers.claim(self.lane, target, Commitment::Committed);
         self.jobs.push_back(Job { claim, requests: [ready].into() });
+        self.look_ahead(now, target);
+        // Its caller would otherwise announce standbys, and one of those might run it again.
+        if announce.binds_late() && !self.requests[key].was_granted {
+            self.send(key, Urgency::Now);
+        }
     }
 
     /// The most that a caller with these settings would send unasked. A longer prefix is asked for

@@ -45,6 +45,10 @@ impl Server {
         let (priority, target) =
             (self.requests[key].announce.priority, self.requests[key].target());
         let reason = match verdict {
+            Verdict::Refuse(_) if self.requests[key].announce.is_standby() => {
+                self.discard(key, Reason::Forgotten);
+                return true;
+            }
             Verdict::Redirect { .. } => Reason::Deflected,
             Verdict::Refuse(Reason::Overloaded) => {
                 self.shedder.note_shed(now, target, priority, self.is_brief(key));
@@ -64,7 +68,8 @@ impl Server {
     }
 
     fn count_as_lost(&mut self, now: Time, key: usize) {
-        if !std::mem::replace(&mut self.requests[key].is_lost, true) {
+        let request = &mut self.requests[key];
+        if !request.announce.is_standby() && !std::mem::replace(&mut request.is_lost, true) {
             self.shedder.note_loss(
                 now,
                 self.requests[key].target(),

@@ -35,6 +35,10 @@ impl Server {
         admission::is_batched(announce, || self.link.window_bytes())
     }
 
+    pub(super) fn is_long(&self, target: Target) -> bool {
+        admission::is_long(self.workers.cost(target))
+    }
+
     /// See [`admission::redirect_after`].
     pub(super) fn redirect_after(&self, now: Time, key: usize) -> Option<Duration> {
         let request = &self.requests[key];
@@ -99,14 +103,17 @@ impl Forecast for LiveForecast<'_> {
         self.service().has_granted_tail(self.now)
     }
 
-    /// Lanes find that out by asking, so the question itself tells the others of this request.
-    fn is_eldest(&self, announced_at: Time) -> bool {
-        self.service().is_eldest(self.now, announced_at)
+    fn is_eldest(&self) -> bool {
+        self.service().has_eldest(self.server.lane)
     }
 
-    #[inline]
-    fn starving_priority(&self) -> Option<u8> {
-        self.server.grant_queue.starving_priority(self.now, self.target.service)
+    /// The first such question starts the clock.
+    fn is_eldest_overdue(&self) -> bool {
+        self.service().has_held_back_enough(self.now)
+    }
+
+    fn deferred_priority(&self) -> Option<u8> {
+        self.server.grant_queue.deferred_priority(self.now, self.target.service)
     }
 
     #[inline]

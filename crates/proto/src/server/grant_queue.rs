@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Claim;
-use crate::Time;
 use crate::credit::{Class, Rank};
 use crate::tuning::RECONSIDER_AFTER;
+use crate::{PageClass, Time};
 
 /// A request's place in the grant order, and its slab key.
 pub(super) type Place = (Rank, usize);
@@ -100,6 +100,24 @@ impl GrantQueue {
         self.services.iter().any(|it| !it.deferred.is_empty())
     }
 
+    pub(super) fn has_any(&self, service: usize) -> bool {
+        self.services
+            .get(service)
+            .is_some_and(|it| !it.deferred.is_empty() || !it.prompt.is_empty())
+    }
+
+    /// The rank and the priority of a service's eldest deferred request.
+    pub(super) fn eldest(&self, service: usize) -> Option<(Rank, u8)> {
+        let (&(rank, _), &(_, priority)) =
+            self.services.get(service)?.deferred.first_key_value()?;
+        Some((rank, priority))
+    }
+
+    /// Has the prompt requests looked at again.
+    pub(super) fn reconsider(&mut self, now: Time) {
+        self.reconsider_at = now;
+    }
+
     /// Whether it is time to look at the prompt requests.
     pub(super) fn is_due(&self, now: Time) -> bool {
         now >= self.reconsider_at
@@ -134,9 +152,10 @@ impl GrantQueue {
         })
     }
 
-    /// The priority of the starving request that a service would grant first, if it has one.
-    pub(super) fn starving_priority(&self, now: Time, service: usize) -> Option<u8> {
-        self.services.get(service)?.first_starving(now).map(|(_, priority)| priority)
+    /// The priority of the deferred request that a service would grant first, if it has one.
+    pub(super) fn deferred_priority(&self, now: Time, service: usize) -> Option<u8> {
+        let starving = self.services.get(service)?.first_starving(now);
+        starving.map(|(_, it)| it).or_else(|| self.eldest(service).map(|(_, it)| it))
     }
 
     /// Keeps the credit of `calls` that a session has been granted.
@@ -166,12 +185,14 @@ impl GrantQueue {
 }
 
 impl ServiceQueue {
-    /// The key and priority of the eldest if that is starving, or else of the first to starve.
+    /// The key and priority of the eldest if that is starving, or else of the first to starve,
+    /// unless the eldest is of a higher class.
     fn first_starving(&self, now: Time) -> Option<(usize, u8)> {
         let (&(first_at, neediest), &needy_priority) = self.by_need.first_key_value()?;
         let (&(_, eldest), &(eldest_at, priority)) = self.deferred.first_key_value()?;
         match now > eldest_at {
             true => Some((eldest, priority)),
+            false if PageClass::of(priority) > PageClass::of(needy_priority) => None,
             false => (now > first_at).then_some((neediest, needy_priority)),
         }
     }
@@ -194,13 +215,13 @@ mod tests {
         }
         let first = |queue: &GrantQueue, now, may_pass| {
             let places = Vec::from_iter(queue.first_deferred(at(now), |_| may_pass));
-            (places, queue.starving_priority(at(now), 1))
+            (places, queue.deferred_priority(at(now), 1))
         };
-        assert_eq!(first(&queue, 500, true), (vec![(10, 0)], None));
+        assert_eq!(first(&queue, 500, true), (vec![(10, 0)], Some(70)));
         assert_eq!(first(&queue, 501, true), (vec![(10, 1)], Some(80)));
         assert_eq!(first(&queue, 501, false).0, [(10, 0)]);
         assert_eq!(first(&queue, 901, true), (vec![(10, 0)], Some(70)));
         queue.remove(1, Class::Deferred, (20, 1));
-        assert_eq!(first(&queue, 501, true), (vec![(10, 0)], None));
+        assert_eq!(first(&queue, 501, true), (vec![(10, 0)], Some(70)));
     }
 }

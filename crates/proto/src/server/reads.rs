@@ -178,6 +178,7 @@ impl Server {
         self.reads.is_on
             && self.reads.open.len() < OPEN_MAX
             && read.announce.kind != Kind::Write
+            && !(read.announce.is_standby() || read.announce.binds_late())
             && !read.target.is_write
             && self.drain != Drain::Closed
             // Under heavy loss the watermark might pass a lost attempt.
@@ -202,7 +203,8 @@ impl Server {
         });
         if !fits_last_run {
             self.fit_claims();
-            if !self.workers.is_plain(target) {
+            // A long read's answer must tell of its cost.
+            if !self.workers.is_plain(target) || self.is_long(target) {
                 return None;
             }
         }
@@ -259,6 +261,7 @@ impl Server {
                 let claim = self.workers.claim(self.lane, target, Commitment::Committed);
                 self.jobs.push_back(Job { claim, requests });
                 self.reads.last_run = Some(run);
+                self.look_ahead(now, target);
             }
         }
         let run = self.reads.last_run.filter(|_| !matches!(place, Place::Inline));

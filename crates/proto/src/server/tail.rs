@@ -171,11 +171,7 @@ impl Server {
         self.link.book(now, bytes);
         self.link.exchange(0, bytes);
         self.link.service(target).note_granted_tail(now + self.settings.core_wait_max);
-        self.link.service(target).note_grant(
-            now,
-            announced_at,
-            self.workers.interval(target) * calls,
-        );
+        self.link.service(target).note_grant(now, self.workers.interval(target) * calls);
         let ends_at = now + 2 * announce.round_trip() + LEASE_MARGIN;
         self.grant_queue.lease(session, calls, Credit { claim, bytes, granted_at: now }, ends_at);
         let expected = &mut self.sessions[session].granted_tail;

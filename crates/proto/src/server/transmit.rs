@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::outbox::Urgency;
 use super::request::{Request, Stage};
 use super::turned_away::TurnedAway;
-use super::{Drain, Server};
+use super::{Drain, Server, admission};
 use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
 use crate::wire::{Frame, Packer, Reason, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
@@ -129,6 +129,12 @@ impl Server {
                         self.timers.set(key, request.forget_at.min(review_at));
                     }
                     continue;
+                }
+                if answered.owes_reply
+                    && let Some(cost) = request.target.map(|it| self.workers.cost(it))
+                    && admission::is_long(cost)
+                {
+                    packer.frame(Frame::Cost { attempt, cost });
                 }
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;

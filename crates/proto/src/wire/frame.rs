@@ -86,6 +86,21 @@ pub(crate) struct Announce {
 }
 
 impl Announce {
+    /// The values of `moves_after_us` that stand for more than a time. A server that takes them for
+    /// times treats the first as any hedge, and all but never redirects the second.
+    pub(crate) const STANDBY: u16 = 0;
+    pub(crate) const BINDS_LATE: u16 = u16::MAX - 1;
+
+    /// Whether its call waits at another replica, and comes here only if this one grants it first.
+    pub(crate) fn is_standby(&self) -> bool {
+        self.kind == Kind::Hedge && self.moves_after_us == Self::STANDBY
+    }
+
+    /// Whether its caller will announce standbys, unless it soon hears that this one has a core.
+    pub(crate) fn binds_late(&self) -> bool {
+        self.moves_after_us == Self::BINDS_LATE
+    }
+
     pub(crate) fn round_trip(&self) -> Duration {
         Duration::from_micros(self.round_trip_us.into())
     }
@@ -204,6 +219,7 @@ frames! {
     130 => MtuEcho { round: u32 },
     131 => Lost { datagrams: u32 },
     132 => MaxVersion { version: u8 },
+    140 => Cost { attempt: u64, cost: Duration },
 }
 
 impl Frame {
@@ -223,6 +239,7 @@ impl Frame {
             | Self::Running { attempt }
             | Self::Followers { attempt, .. }
             | Self::Delayed { attempt, .. }
+            | Self::Cost { attempt, .. }
             | Self::Barred { attempt, .. }
             | Self::Unbar { attempt, .. }
             | Self::Cancel { attempt } => Some(attempt),

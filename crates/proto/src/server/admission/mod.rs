@@ -21,7 +21,7 @@ use std::time::Duration;
 use super::Commitment;
 use crate::credit::Class;
 use crate::support::scale;
-use crate::tuning::REFUSAL_MARGIN_PARTS;
+use crate::tuning::{LONG_CALL, REFUSAL_MARGIN_PARTS};
 use crate::wire::{Announce, Kind, Reason};
 use crate::{Grants, PageClass, Settings, Time};
 
@@ -130,10 +130,12 @@ pub(super) trait Forecast {
     fn granted_ahead(&self) -> Duration;
     /// Whether the service's queue may hold a batch's tail that was granted.
     fn has_granted_tail(&self) -> bool;
-    /// Whether no lane has a deferred request that is older than this.
-    fn is_eldest(&self, announced_at: Time) -> bool;
-    /// That of the request which this lane would grant first, of those past [`starves_at`].
-    fn starving_priority(&self) -> Option<u8>;
+    /// Whether no lane has an older deferred request than this one has.
+    fn is_eldest(&self) -> bool;
+    /// Whether the lane that has the oldest has left a free core unused for too long.
+    fn is_eldest_overdue(&self) -> bool;
+    /// That of the deferred request which this lane would grant first.
+    fn deferred_priority(&self) -> Option<u8>;
 
     /// Whether an overload excludes such a request.
     fn sheds(&self, announce: &Announce) -> bool;
@@ -344,14 +346,17 @@ impl<F: Forecast> Case<'_, F> {
     fn must_yield(&self) -> bool {
         let &Self { bounds, forecast, batch: Batch { head, was_granted, .. }, .. } = self;
         // A core looks at its grant queue only between handlers. If one or two new requests fill
-        // its own queue each time, no deferred one is ever due.
-        let would_starve = |other| {
-            head.priority < u8::MAX
-                && PageClass::of(head.priority) <= PageClass::of(other)
-                && forecast.interval() > bounds.long_interval
-                && !forecast.keeps_losing()
+        // its own queue each time, no deferred one is ever due. And a long call that passes others
+        // makes their pages much later, for little gain to its own.
+        let is_in_order = || is_long(forecast.cost()) || forecast.interval() > bounds.long_interval;
+        // Other lanes' requests are taken to be normal ones.
+        let ahead = || forecast.deferred_priority().map_or(PageClass::Normal, PageClass::of);
+        let may_pass = || {
+            head.priority == u8::MAX
+                || PageClass::of(head.priority) > ahead()
+                || forecast.keeps_losing()
         };
-        !was_granted && forecast.starving_priority().is_some_and(would_starve) || self.is_shed()
+        !was_granted && is_in_order() && !may_pass() || self.is_shed()
     }
 
     #[inline(always)]
@@ -376,22 +381,29 @@ impl<F: Forecast> Case<'_, F> {
         // Callers that wait for their answers would pass a deferred request for ever. But if calls
         // are being lost all the same, each that is let in only makes a prompt one late.
         let is_starving = || now > starves_at(head, announced_at) && !forecast.keeps_losing();
-        let (behind, queue) = match class {
+        let (behind, queue, is_next) = match class {
             _ if !bounds.grants.waits_for_cores() => return true,
             Class::Continuing => return true,
-            Class::Prompt => (Commitment::Granted, bounds.prompt_grant),
-            Class::Deferred if is_starving() => (Commitment::Granted, bounds.needy_grant),
-            Class::Deferred if forecast.is_eldest(announced_at) => {
-                (Commitment::Announced, bounds.eldest_grant)
+            Class::Prompt => (Commitment::Granted, bounds.prompt_grant, true),
+            Class::Deferred if is_starving() => (Commitment::Granted, bounds.needy_grant, true),
+            Class::Deferred if forecast.is_eldest() => {
+                (Commitment::Announced, bounds.eldest_grant, true)
             }
-            Class::Deferred => (Commitment::Announced, bounds.deferred_grant),
+            Class::Deferred => (Commitment::Announced, bounds.deferred_grant, false),
         };
+        let (flight, cost) =
+            (head.round_trip() + forecast.transfer_time(missing_bytes), forecast.cost());
+        // A core looks at its grant queue only between handlers. So it asks for the next request as
+        // it starts one, unless that would keep the next waiting beyond the limit.
+        let queue =
+            if cost <= flight + bounds.limit { queue.max(forecast.interval()) } else { queue };
         // On a long path a round trip's worth of grants would otherwise all land at once. On a
         // short one they fit the queue, and pacing by too high a cost would only idle the cores.
-        let is_paced =
-            head.round_trip() <= queue || forecast.granted_ahead() <= queue + forecast.cost();
-        let flight = head.round_trip() + forecast.transfer_time(missing_bytes);
-        is_paced && forecast.start_in(behind) <= flight + queue
+        let is_paced = head.round_trip() <= queue || forecast.granted_ahead() <= queue + cost;
+        // One long call takes a core from none to more than any of those queues, so they cannot
+        // keep such calls in order.
+        let has_its_turn = || is_next || !is_long(cost) || forecast.is_eldest_overdue();
+        is_paced && forecast.start_in(behind) <= flight + queue && has_its_turn()
     }
 
     /// How many of the tail, and then the head, the cores and the link have room for.
@@ -467,7 +479,14 @@ impl<F: Forecast> Case<'_, F> {
 pub(super) fn is_batched(read: &Announce, window_bytes: impl FnOnce() -> u32) -> bool {
     read.siblings >= SIBLINGS_MIN
         && matches!(read.kind, Kind::Read | Kind::Again)
+        && !read.binds_late()
         && read.size <= window_bytes() / BATCHED_WINDOW_PARTS
+}
+
+/// Whether calls of this cost are long.
+#[inline]
+pub(super) fn is_long(cost: Duration) -> bool {
+    cost >= LONG_CALL
 }
 
 /// How long a request will have waited when it starts, if it takes its turn `behind` that work. The
@@ -494,7 +513,9 @@ pub(super) fn redirect_after(
     forecast: &impl Forecast,
     head: &Announce,
 ) -> Option<Duration> {
-    let is_invited = head.moves_after_us != u16::MAX && head.siblings != u8::MAX;
+    let is_invited = head.moves_after_us < Announce::BINDS_LATE
+        && !head.is_standby()
+        && head.siblings != u8::MAX;
     (is_invited && bounds.grants.admits_early()).then(|| {
         let own_queue = u32::from(head.siblings) * forecast.interval();
         Duration::from_micros(head.moves_after_us.into()) + own_queue

@@ -29,7 +29,8 @@ struct Scene {
     granted_ahead: u64,
     has_granted_tail: bool,
     is_eldest: bool,
-    starving_priority: Option<u8>,
+    is_eldest_overdue: bool,
+    deferred_priority: Option<u8>,
     sheds: bool,
     keeps_losing: bool,
     link_has_room: bool,
@@ -65,7 +66,8 @@ fn behind(queue: u64) -> Scene {
         granted_ahead: 0,
         has_granted_tail: false,
         is_eldest: true,
-        starving_priority: None,
+        is_eldest_overdue: false,
+        deferred_priority: None,
         sheds: false,
         keeps_losing: false,
         link_has_room: true,
@@ -87,8 +89,9 @@ impl Forecast for Scene {
     fn runs_inline(&self) -> bool { self.is_brief() }
     fn granted_ahead(&self) -> Duration { us(self.granted_ahead) }
     fn has_granted_tail(&self) -> bool { self.has_granted_tail }
-    fn is_eldest(&self, _: Time) -> bool { self.is_eldest }
-    fn starving_priority(&self) -> Option<u8> { self.starving_priority }
+    fn is_eldest(&self) -> bool { self.is_eldest }
+    fn is_eldest_overdue(&self) -> bool { self.is_eldest_overdue }
+    fn deferred_priority(&self) -> Option<u8> { self.deferred_priority }
     fn sheds(&self, _: &Announce) -> bool { self.sheds }
     fn keeps_losing(&self) -> bool { self.keeps_losing }
     fn pressure(&self) -> f32 { 1.0 }
@@ -213,20 +216,42 @@ fn a_tail_is_granted_as_far_as_the_cores_the_link_and_the_deadline_allow() {
 }
 
 #[test]
-fn a_new_request_yields_to_a_starving_one_only_if_starts_are_far_apart() {
+fn a_new_request_yields_to_deferred_ones_only_if_it_is_long_or_starts_are_far_apart() {
     let scene = behind(0).with(|it| {
-        (it.starts, it.starving_priority, it.interval) = ([5000, 0, 0, 0], Some(100), 282);
+        (it.starts, it.deferred_priority, it.interval) = ([5000, 0, 0, 0], Some(100), 282);
     });
-    assert_eq!((scene.decide(WHOLE), scene.decide(State::Announced)), (DEFER, DEFER));
-    let changes: [fn(&mut Scene); 4] = [
+    let long =
+        scene.clone().with(|it| (it.cost, it.interval, it.deferred_priority) = (250, 16, None));
+    for scene in [&scene, &long] {
+        assert_eq!((scene.decide(WHOLE), scene.decide(State::Announced)), (DEFER, DEFER));
+    }
+    let changes: [fn(&mut Scene); 5] = [
         |it| it.interval = 281,
         |it| it.head.priority = 240,
+        |it| it.deferred_priority = Some(63),
         |it| it.was_granted = true,
         |it| it.keeps_losing = true,
     ];
     for change in changes {
         assert!(matches!(scene.clone().with(change).decide(WHOLE), Verdict::Queue { .. }));
     }
+}
+
+#[test]
+fn the_next_request_is_granted_as_one_starts_if_it_will_not_wait_beyond_the_limit() {
+    let on_one_core =
+        |cost| longest_queue(first(Class::Deferred), |it| (it.cost, it.interval) = (cost, cost));
+    assert_eq!([600, 1050, 1051].map(on_one_core), [50 + 600, 50 + 1050, 50 + 250].map(Some));
+}
+
+#[test]
+fn a_long_request_waits_for_another_lanes_elder_one_until_that_is_overdue() {
+    let younger = behind(0).with(|it| (it.cost, it.is_eldest) = (3000, false));
+    assert_eq!(younger.decide(first(Class::Deferred)), DEFER);
+    assert_eq!(
+        younger.with(|it| it.is_eldest_overdue = true).decide(first(Class::Deferred)),
+        GRANT
+    );
 }
 
 #[test]
