@@ -8,13 +8,14 @@ fn of(micros: u64) -> Stream {
     Stream::of(Duration::from_micros(micros))
 }
 
-/// Fails if a page has a hole, a request waited too long for its core, or many ran twice.
+/// Fails if a page has a hole, a request waited too long for its core, or many ran twice. Those
+/// on a far slower replica are hedged, and do.
 fn simulate(stream: &Stream) -> Latencies {
     let outcome = stream.simulate();
     let (calls, runs) = ((stream.pages * stream.calls) as u64, outcome.totals["calls_answered"]);
     assert_eq!(outcome.latencies.holes, 0, "{stream:?}");
     assert!(outcome.core_wait_max <= Duration::from_millis(1), "{stream:?}");
-    assert!(runs <= calls + calls / 50, "{runs} runs for {calls} calls of {stream:?}");
+    assert!(runs <= calls + calls / 20, "{runs} runs for {calls} calls of {stream:?}");
     outcome.latencies
 }
 
