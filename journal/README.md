@@ -19,6 +19,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [storms](storms.md): a stall of 2 ms that cost 10, and when not to answer.
 - [shedding](shedding.md): losing whole pages instead of a part of each.
 - [herding](herding.md): choosing a replica on stale news.
+- [slow-calls](slow-calls.md): calls of milliseconds wait at several replicas, and in order.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.
 - [at-most-once](at-most-once.md): running a write once, with bounded memory.
 - [encryption](encryption.md): one key, no handshake, and no repeated nonce.

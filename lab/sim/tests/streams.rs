@@ -72,7 +72,7 @@ fn calls_of_uneven_cost_do_better_than_with_the_fewest_open_calls() {
 }
 
 #[test]
-#[ignore = "known bug: short-calls-on-few-cores-trail-an-ideal-scheduler"]
+#[ignore = "known bug: short-calls-trail-an-ideal-scheduler"]
 fn pages_of_short_calls_at_random_times_are_within_a_tenth_of_the_ideal() {
     [50, 200, 500, 1500].into_iter().for_each(|it| assert_near_the_ideal(of(it), 1.1));
 }

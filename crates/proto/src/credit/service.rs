@@ -43,7 +43,8 @@ pub(crate) struct ServiceState {
     granted_until_ns: AtomicU64,
     /// For each lane, the rank of its eldest deferred request. It is made when one first has any.
     eldest: OnceLock<Box<[AtomicU64]>>,
-    /// Since when a lane has held a grant back for another's elder request. Zero if none has.
+    /// The rank of the last request for which another lane held a grant back, and since when.
+    held_back_for: AtomicU64,
     held_back_since_ns: AtomicU64,
     /// Until when its queue may hold a batch's tail that was granted.
     granted_tail_until_ns: AtomicU64,
@@ -122,20 +123,27 @@ impl ServiceState {
         }
     }
 
+    fn eldest_of_all(&self) -> Rank {
+        let ranks = self.eldest.get().into_iter().flatten().map(|it| it.load(Relaxed));
+        ranks.min().unwrap_or(Rank::MAX)
+    }
+
     /// Whether no lane has an elder deferred request than this one has. Otherwise the lane that
     /// happened to look first would always win.
     pub(crate) fn has_eldest(&self, lane: usize) -> bool {
-        self.eldest.get().is_none_or(|all| {
-            let own = all[lane % all.len()].load(Relaxed);
-            all.iter().all(|other| other.load(Relaxed) >= own)
-        })
+        let own = self.eldest.get().map(|all| all[lane % all.len()].load(Relaxed));
+        own.is_none_or(|own| own <= self.eldest_of_all())
     }
 
     /// Says that a lane could grant, but for another's elder request. Returns whether that one has
-    /// had its time, since its lane may have stalled.
+    /// had its time. Its lane may be stalled or behind, and must not set the pace for all.
     pub(crate) fn has_held_back_enough(&self, now: Time) -> bool {
-        let since = self.held_back_since_ns.compare_exchange(0, now.as_nanos(), Relaxed, Relaxed);
-        since.is_err_and(|since_ns| now - Time::from_nanos(since_ns) > LEASE_MARGIN)
+        let eldest = self.eldest_of_all();
+        if self.held_back_for.load(Relaxed) != eldest {
+            self.held_back_since_ns.store(now.as_nanos(), Relaxed);
+            self.held_back_for.store(eldest, Relaxed);
+        }
+        now - Time::from_nanos(self.held_back_since_ns.load(Relaxed)) > LEASE_MARGIN
     }
 
     pub(crate) fn note_granted_tail(&self, until: Time) {
@@ -147,9 +155,26 @@ impl ServiceState {
     }
 
     pub(crate) fn note_grant(&self, now: Time, interval: Duration) {
-        if self.held_back_since_ns.load(Relaxed) != 0 {
-            self.held_back_since_ns.store(0, Relaxed);
-        }
         super::book(&self.granted_until_ns, now, interval);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_lanes_wait_once_for_each_eldest_request() {
+        let (service, at) =
+            (ServiceState::default(), |micros: u64| Time::from_nanos(1000 * micros));
+        service.note_eldest((0, 2), Some(20));
+        service.note_eldest((1, 2), Some(10));
+        assert_eq!([0, 1].map(|lane| service.has_eldest(lane)), [false, true]);
+        let have_waited = |times: [u64; 3]| times.map(|it| service.has_held_back_enough(at(it)));
+        assert_eq!(have_waited([1000, 1401, 1402]), [false, true, true]);
+        service.note_eldest((1, 2), Some(11));
+        assert_eq!(have_waited([1500, 1900, 1901]), [false, false, true]);
+        service.note_eldest((1, 2), None);
+        assert!(service.has_eldest(0));
     }
 }
