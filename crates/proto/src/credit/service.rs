@@ -146,6 +146,13 @@ impl ServiceState {
         now - Time::from_nanos(self.held_back_since_ns.load(Relaxed)) > LEASE_MARGIN
     }
 
+    /// Says that a lane is about to grant. If it has the eldest, it is keeping up.
+    pub(crate) fn note_turn_taken(&self, lane: usize) {
+        if self.held_back_for.load(Relaxed) != Rank::MAX && self.has_eldest(lane) {
+            self.held_back_for.store(Rank::MAX, Relaxed);
+        }
+    }
+
     pub(crate) fn note_granted_tail(&self, until: Time) {
         self.granted_tail_until_ns.store(until.as_nanos(), Relaxed);
     }
@@ -164,7 +171,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn other_lanes_wait_once_for_each_eldest_request() {
+    fn other_lanes_wait_only_once_for_a_lane_that_does_not_take_its_turn() {
         let (service, at) =
             (ServiceState::default(), |micros: u64| Time::from_nanos(1000 * micros));
         service.note_eldest((0, 2), Some(20));
@@ -172,7 +179,9 @@ mod tests {
         assert_eq!([0, 1].map(|lane| service.has_eldest(lane)), [false, true]);
         let have_waited = |times: [u64; 3]| times.map(|it| service.has_held_back_enough(at(it)));
         assert_eq!(have_waited([1000, 1401, 1402]), [false, true, true]);
-        service.note_eldest((1, 2), Some(11));
+        service.note_turn_taken(0);
+        assert!(service.has_held_back_enough(at(1403)));
+        service.note_turn_taken(1);
         assert_eq!(have_waited([1500, 1900, 1901]), [false, false, true]);
         service.note_eldest((1, 2), None);
         assert!(service.has_eldest(0));
