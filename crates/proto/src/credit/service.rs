@@ -1,14 +1,15 @@
 //! What a host's lanes share about each of its services, and the cutoffs that it tells callers of.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use oncue_sync::atomic::AtomicU64;
 
-use super::Downlink;
 use super::meter::{Reading, Sample};
 use super::overload::{Overload, cutoff_at};
+use super::{Downlink, Rank};
 use crate::support::Gauge;
 use crate::tuning::{CUTOFF_LAG, FULL, LEASE_MARGIN, LEVEL_MAX, NEWS_MEMORY};
 use crate::{Target, Time};
@@ -40,9 +41,11 @@ pub(crate) struct ServiceState {
     news_until_ns: AtomicU64,
     /// When the service's cores would have started all that was granted, had it come at once.
     granted_until_ns: AtomicU64,
-    /// When the eldest deferred request of all lanes was announced, and when its lane last said so.
-    eldest_ns: AtomicU64,
-    eldest_seen_at_ns: AtomicU64,
+    /// For each lane, the rank of its eldest deferred request. It is made when one first has any.
+    eldest: OnceLock<Box<[AtomicU64]>>,
+    /// The rank of the last request for which another lane held a grant back, and since when.
+    held_back_for: AtomicU64,
+    held_back_since_ns: AtomicU64,
     /// Until when its queue may hold a batch's tail that was granted.
     granted_tail_until_ns: AtomicU64,
 }
@@ -110,16 +113,44 @@ impl ServiceState {
         Time::from_nanos(self.granted_until_ns.load(Relaxed)) - now
     }
 
-    /// Whether a lane's first deferred request, announced `at` that time, is the eldest of any lane
-    /// that has lately asked. Otherwise the lane that happened to look first would always win.
-    pub(crate) fn is_eldest(&self, now: Time, at: Time) -> bool {
-        let is_stale = now - Time::from_nanos(self.eldest_seen_at_ns.load(Relaxed)) > LEASE_MARGIN;
-        let is_eldest = is_stale || at.as_nanos() <= self.eldest_ns.load(Relaxed);
-        if is_eldest {
-            self.eldest_ns.store(at.as_nanos(), Relaxed);
-            self.eldest_seen_at_ns.store(now.as_nanos(), Relaxed);
+    /// Takes the rank of the eldest deferred request of one of so many `lanes`, if it has any.
+    pub(crate) fn note_eldest(&self, (lane, lanes): (usize, usize), rank: Option<Rank>) {
+        let new = || (0..lanes.max(1)).map(|_| AtomicU64::new(Rank::MAX)).collect();
+        let all = self.eldest.get_or_init(new);
+        let (own, rank) = (&all[lane % all.len()], rank.unwrap_or(Rank::MAX));
+        if own.load(Relaxed) != rank {
+            own.store(rank, Relaxed);
         }
-        is_eldest
+    }
+
+    fn eldest_of_all(&self) -> Rank {
+        let ranks = self.eldest.get().into_iter().flatten().map(|it| it.load(Relaxed));
+        ranks.min().unwrap_or(Rank::MAX)
+    }
+
+    /// Whether no lane has an elder deferred request than this one has. Otherwise the lane that
+    /// happened to look first would always win.
+    pub(crate) fn has_eldest(&self, lane: usize) -> bool {
+        let own = self.eldest.get().map(|all| all[lane % all.len()].load(Relaxed));
+        own.is_none_or(|own| own <= self.eldest_of_all())
+    }
+
+    /// Says that a lane could grant, but for another's elder request. Returns whether that one has
+    /// had its time. Its lane may be stalled or behind, and must not set the pace for all.
+    pub(crate) fn has_held_back_enough(&self, now: Time) -> bool {
+        let eldest = self.eldest_of_all();
+        if self.held_back_for.load(Relaxed) != eldest {
+            self.held_back_since_ns.store(now.as_nanos(), Relaxed);
+            self.held_back_for.store(eldest, Relaxed);
+        }
+        now - Time::from_nanos(self.held_back_since_ns.load(Relaxed)) > LEASE_MARGIN
+    }
+
+    /// Says that a lane is about to grant. If it has the eldest, it is keeping up.
+    pub(crate) fn note_turn_taken(&self, lane: usize) {
+        if self.held_back_for.load(Relaxed) != Rank::MAX && self.has_eldest(lane) {
+            self.held_back_for.store(Rank::MAX, Relaxed);
+        }
     }
 
     pub(crate) fn note_granted_tail(&self, until: Time) {
@@ -130,10 +161,29 @@ impl ServiceState {
         now.as_nanos() < self.granted_tail_until_ns.load(Relaxed)
     }
 
-    pub(crate) fn note_grant(&self, now: Time, announced_at: Time, interval: Duration) {
-        if announced_at.as_nanos() == self.eldest_ns.load(Relaxed) {
-            self.eldest_ns.store(u64::MAX, Relaxed);
-        }
+    pub(crate) fn note_grant(&self, now: Time, interval: Duration) {
         super::book(&self.granted_until_ns, now, interval);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_lanes_wait_only_once_for_a_lane_that_does_not_take_its_turn() {
+        let (service, at) =
+            (ServiceState::default(), |micros: u64| Time::from_nanos(1000 * micros));
+        service.note_eldest((0, 2), Some(20));
+        service.note_eldest((1, 2), Some(10));
+        assert_eq!([0, 1].map(|lane| service.has_eldest(lane)), [false, true]);
+        let have_waited = |times: [u64; 3]| times.map(|it| service.has_held_back_enough(at(it)));
+        assert_eq!(have_waited([1000, 1401, 1402]), [false, true, true]);
+        service.note_turn_taken(0);
+        assert!(service.has_held_back_enough(at(1403)));
+        service.note_turn_taken(1);
+        assert_eq!(have_waited([1500, 1900, 1901]), [false, false, true]);
+        service.note_eldest((1, 2), None);
+        assert!(service.has_eldest(0));
     }
 }
