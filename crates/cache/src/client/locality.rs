@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_caller_reads_one_large_cell_or_several_small_ones_and_can_turn_to_every_voter() {
-        for (servers, copies, near, reach) in [(960, 16, 1, 60), (192, 12, 2, 32), (8, 8, 4, 4)] {
+        for (servers, copies, near, reach) in [(960, 15, 1, 64), (192, 12, 2, 32), (8, 8, 4, 4)] {
             let (map, readers) = readers(servers, copies, None);
             assert_eq!(near_servers(&readers).len(), reach);
             for (it, voters) in readers.iter().zip(&map.caches[0].shards) {
