@@ -54,6 +54,18 @@ A Monte Carlo model drew each hop's time from the medians and 90th percentiles i
 The first estimate followed the fastest flushes, and so gave up on a noisy guest, where waiting still pays. Rounds with stamps also spread further than rounds without, which kept a shard from going back, so they are now allowed two fifths more.
 The model shows a cost too: a write whose third log is late waits for the grace, a round trip and a stamp, so the p99 can rise while the median falls.
 
+## What it gained
+
+`peak --on cluster --servers 8 --scale 0.5` ran for 5 s, three times in turn, on a 32-vCPU guest, before and after this rule alone. Replicas then still timed their own saves. In the first pair 0.7% and 1.2% of the time were stolen, and in the others none.
+
+| | two stamps | three logs |
+|---|---|---|
+| median write, µs | 2,415; 1,911; 1,743 | 2,319; 1,431; 1,391 |
+| its p99 | 7,295; 4,735; 3,903 | 9,023; 3,743; 3,455 |
+| all calls within 2 ms, % | 99.77; 99.89; 99.92 | 99.66; 99.95; 99.94 |
+
+On a slice at 2,000 pages a second, with its CPUs 84 to 92% busy, the same runs showed no gain: the median write took 6,271, 3,663 and 2,431 µs before, and 5,247, 4,383 and 3,247 after.
+
 ## Wrong guesses
 
 - A save that only stamps first carried the current promises, which the host does not write. The replica then took marks for flushed that were not, and a leader sends by those. It now repeats the last promises.
@@ -64,5 +76,5 @@ The model shows a cost too: a write whose third log is late waits for the grace,
 
 ## Tests
 
-The store's simulation holds every commit of every search to three logs or two stamps. Its disks can undo what they have not stamped, which the combined search does in power cuts, and `random_power_cuts_with_two_bad_disks_lose_no_write_unnoticed` does beside a second bad disk.
+With the library left to commit at two logs, 21 of the combined search's first 40 seeds fail. The store's simulation holds every commit of every search to three logs or two stamps. Its disks can undo what they have not stamped, which the combined search does in power cuts, and `random_power_cuts_with_two_bad_disks_lose_no_write_unnoticed` does beside a second bad disk.
 On real files, `an_undone_flush_beside_an_empty_disk_stops_the_shard` is the case that undid the first single flush.

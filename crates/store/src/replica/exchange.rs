@@ -75,14 +75,27 @@ impl Replica {
             self.settle_stop(from, &sender, addressee);
         }
         self.doubt_span(sender.span_in_doubt);
+        self.handle_body((from, &sender), body, echo.unwrap_or(0), arrived_at);
+        self.tend_stamps();
+        self.hear_clock(from, &sender, time);
+        self.offer_log_to(rank, &sender, verdict);
+    }
+
+    fn handle_body(
+        &mut self,
+        (from, sender): (usize, &Standing),
+        body: Body,
+        echo: u64,
+        arrived_at: Time,
+    ) {
         match body {
             Body::Hello => {}
             // These pass only where one of the two has been overruled.
             Body::JoinRequest { .. } | Body::IsPrefix { .. } => {}
             Body::EntriesRequest { .. } | Body::Entries(_) => {}
             Body::Raft(message) => {
-                let latest_date = self.send_times.latest_date(echo.unwrap_or(0));
-                self.handle_raft(from, message, &sender, arrived_at, latest_date)
+                let latest_date = self.send_times.latest_date(echo);
+                self.handle_raft(from, message, sender, arrived_at, latest_date)
             }
             Body::RecoveryVoteRequest { is_forced: false, .. } if self.doubts_roster() => {}
             Body::RecoveryVoteRequest { is_forced: true, .. } if self.declines_renewal(from) => {}
@@ -96,14 +109,11 @@ impl Replica {
             Body::Usage(report) => self.handle_usage(from, &report),
             Body::TurnedAway => self.handle_turned_away(from),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
-            Body::Chunk(chunk) => self.handle_chunk(from, &sender, chunk),
+            Body::Chunk(chunk) => self.handle_chunk(from, sender, chunk),
             Body::ChunkTaken { transfer, next, wants } => {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
-        self.tend_stamps();
-        self.hear_clock(from, &sender, time);
-        self.offer_log_to(rank, &sender, verdict);
     }
 
     /// Returns whether the sender is taken for the rank's living incarnation. Of two, that is the
