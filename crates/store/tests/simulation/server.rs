@@ -289,7 +289,12 @@ impl Server {
             self.rival_snapshot_to.iter().for_each(|_| replica.defer_snapshots_to(&[]));
             assert!(replica.wake_at() > clock, "the host would spin");
         }
-        while let Some(output) = replica.poll_output() {
+        self.pass_on_outputs(now, network, random);
+    }
+
+    fn pass_on_outputs(&mut self, now: Time, network: &mut Network, random: &mut StdRng) {
+        let process = self.process.as_mut().expect("it has just taken a step");
+        while let Some(output) = process.replica.poll_output() {
             let from = self.rank;
             match output {
                 Output::Send(to, envelope) => {
