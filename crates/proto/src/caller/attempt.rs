@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
+use super::call::OpenCall;
 use super::origin::Estimate;
 use super::session::Session;
 use super::tail::{Tail, TailPlace, patience};
@@ -235,28 +236,21 @@ impl<T> Caller<T> {
         if !is_standby {
             (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         }
-        // In a large fleet a caller knows nothing recent of any one server, so it is the server
-        // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
-        let may_move = !call.is_write
-            && call.may_retry
-            && call.replicas.has_untried(now, call.service_and_priority(), open.tried);
-        let binds_late = self.settings.grants.waits_for_cores()
-            && !call.is_write
-            && call.may_retry
-            && call.replicas.routes.len() > 1
-            && !estimate.cost().is_zero();
-        let moves_after = may_move.then(|| estimate.moves_after(round_trip)).flatten();
+        let binds_late =
+            self.settings.grants.waits_for_cores() && open.call.may_bind_late(estimate);
+        let moves_after_us = match (is_standby, binds_late) {
+            (true, _) => Announce::STANDBY,
+            (false, true) => Announce::BINDS_LATE,
+            (false, false) => {
+                moves_after(now, open, estimate, round_trip).map_or(u16::MAX, short_micros)
+            }
+        };
         session.next_attempt += 1;
         Terms {
             replica,
             session: session_key,
             number: session.next_attempt - 1,
-            moves_after_us: match moves_after {
-                _ if is_standby => Announce::STANDBY,
-                _ if binds_late => Announce::BINDS_LATE,
-                Some(wait) => short_micros(wait * open.attempts_made),
-                None => u16::MAX,
-            },
+            moves_after_us,
             kind: match (call.is_write, is_again) {
                 _ if is_standby => Kind::Hedge,
                 (true, _) => Kind::Write,
@@ -475,6 +469,21 @@ impl<T> Caller<T> {
             }
         }
     }
+}
+
+/// In a large fleet a caller knows nothing recent of any one server, so it is the server that tells
+/// a read to look further. Each move leaves fewer replicas, and so less to gain.
+fn moves_after<T>(
+    now: Time,
+    open: &OpenCall<T>,
+    estimate: &Estimate,
+    round_trip: Duration,
+) -> Option<Duration> {
+    let call = &open.call;
+    let may_move = !call.is_write
+        && call.may_retry
+        && call.replicas.has_untried(now, call.service_and_priority(), open.tried);
+    may_move.then(|| estimate.moves_after(round_trip)).flatten().map(|it| it * open.attempts_made)
 }
 
 /// How much of a request goes without a grant.

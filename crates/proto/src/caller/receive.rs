@@ -211,21 +211,8 @@ impl<T> Caller<T> {
             }
             // The request was there before the probe was.
             Frame::Running { .. } => (attempt.may_be_repaired, attempt.is_running) = (false, true),
-            // It has its place in a queue there, and neither a probe nor a hedge would help.
-            Frame::Delayed { by, .. } => {
-                let open = &self.calls[attempt.call];
-                let time_left = open.call.deadline - now;
-                attempt.delayed_until =
-                    Some((now + by).min(open.call.deadline - open.call.margin()));
-                // The server may die, so it is looked at again while there is time to go elsewhere.
-                self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
-                if self.attempts[key].binds_late && !self.attempts[key].is_hedge {
-                    self.open_standbys(now, self.attempts[key].call);
-                }
-            }
-            Frame::Cost { cost, .. } => {
-                attempt.cost = cost;
-            }
+            Frame::Delayed { by, .. } => self.on_delayed(now, key, by),
+            Frame::Cost { cost, .. } => attempt.cost = cost,
             Frame::Barred { round, .. } => {
                 // Its bytes have been dropped, so its gaps begin at the start again.
                 attempt.first_gap = None;
@@ -261,6 +248,20 @@ impl<T> Caller<T> {
                 self.on_refusal(now, key, reason, report);
             }
             _ => {}
+        }
+    }
+
+    /// The attempt has its place in a queue there, and neither a probe nor a hedge would help.
+    fn on_delayed(&mut self, now: Time, key: usize, by: Duration) {
+        let attempt = &mut self.attempts[key];
+        let (call, open) = (attempt.call, &self.calls[attempt.call]);
+        let time_left = open.call.deadline - now;
+        attempt.delayed_until = Some((now + by).min(open.call.deadline - open.call.margin()));
+        let wants_standbys = attempt.binds_late && !attempt.is_hedge;
+        // The server may die, so it is looked at again while there is time to go elsewhere.
+        self.note_progress(now + by.min(time_left / 2).min(TEND_EVERY), key);
+        if wants_standbys {
+            self.open_standbys(now, call);
         }
     }
 

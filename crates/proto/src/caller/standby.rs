@@ -8,14 +8,26 @@
 //!
 //! A standby is never probed or hedged. Its loss costs only the chance of an earlier start.
 
-use super::Caller;
 use super::call::OpenCall;
+use super::origin::Estimate;
+use super::{Call, Caller};
 use crate::Time;
 use crate::tuning::{COST_A_STANDBY, CREDIT_MAX};
 use crate::wire::Frame;
 
 /// A session that has this many open gets no more standbys. Its server has no core to spare.
 const OPEN_ATTEMPTS_MAX: usize = CREDIT_MAX as usize;
+
+impl Call {
+    /// Whether it is a long read that could run elsewhere, by this `estimate` of its method.
+    #[inline]
+    pub(super) fn may_bind_late(&self, estimate: &Estimate) -> bool {
+        !estimate.cost().is_zero()
+            && !self.is_write
+            && self.may_retry
+            && self.replicas.routes.len() > 1
+    }
+}
 
 impl<T> Caller<T> {
     /// Announces a call at as many other replicas as its cost is worth. If it cannot have them all

@@ -70,6 +70,8 @@ impl<T> Caller<T> {
             let Some(number) = head.checked_add(place.into()) else { return };
             let Some(key) = self.take_back(now, session, number) else { continue };
             self.sessions[session].credit.earn(1);
+            // A call in a tail has no attempt that a standby could replace.
+            self.close_standbys(key);
             let open = &mut self.calls[key];
             // It will wait for a grant, so its attempts so far need not count against it.
             (open.attempts_made, open.declines, open.tail_place) = (0, 0, TailPlace::Left);

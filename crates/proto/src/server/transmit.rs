@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::outbox::Urgency;
 use super::request::{Request, Stage};
 use super::turned_away::TurnedAway;
-use super::{Drain, Server, admission};
+use super::{Drain, Server, Workers, admission};
 use crate::credit::{Clearance, Cutoffs, Event, Message, prefix_budget};
 use crate::wire::{Frame, Packer, Reason, Report, short_micros};
 use crate::{Downlink, Settings, Time, Transmit};
@@ -130,12 +130,7 @@ impl Server {
                     }
                     continue;
                 }
-                if answered.owes_reply
-                    && let Some(cost) = request.target.map(|it| self.workers.cost(it))
-                    && admission::is_long(cost)
-                {
-                    packer.frame(Frame::Cost { attempt, cost });
-                }
+                pack_cost(request, &*self.workers, &mut packer);
                 if !std::mem::replace(&mut request.is_timed, true) {
                     let latency = now - request.announced_at;
                     if let Some(target) = request.target {
@@ -178,6 +173,16 @@ fn pack_cutoffs(packer: &mut Packer<'_>, cutoffs: impl Iterator<Item = (u32, Cut
         if !packer.is_empty() && packer.has_room() {
             packer.frame(Frame::Cutoff { service, calls, partial_pages });
         }
+    }
+}
+
+/// The reply to a long call says what its method costs.
+fn pack_cost(request: &Request, workers: &dyn Workers, packer: &mut Packer<'_>) {
+    if matches!(&request.stage, Stage::Answered(answered) if answered.owes_reply)
+        && let Some(cost) = request.target.map(|it| workers.cost(it))
+        && admission::is_long(cost)
+    {
+        packer.frame(Frame::Cost { attempt: request.announce.attempt, cost });
     }
 }
 
