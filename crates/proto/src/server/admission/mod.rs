@@ -356,7 +356,7 @@ impl<F: Forecast> Case<'_, F> {
                 || PageClass::of(head.priority) > ahead()
                 || forecast.keeps_losing()
         };
-        !was_granted && is_in_order() && !may_pass() || self.is_shed()
+        !was_granted && !forecast.is_brief() && is_in_order() && !may_pass() || self.is_shed()
     }
 
     #[inline(always)]
