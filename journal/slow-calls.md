@@ -3,7 +3,7 @@
 Pages of sixteen 3 ms calls at 60% load took twice as long on two replicas as on tonic with round robin. Pinned cores, small requests and a longer limit did not help.
 The aim was to be within a tenth of an ideal scheduler from 50 µs to 100 ms a call, and to have half of round robin's p99 with a slow replica or uneven costs.
 
-**That is met for calls of 10 ms and more on like replicas, and from 200 µs when pages come at even gaps. It is missed below 3 ms when pages come at random, and for uneven costs, where not even the ideal has half.**
+**That is met for pages of like calls on like replicas from 10 ms, and from 200 µs when they come at even gaps. It is also met with a slow replica, from 200 µs, unless that is ten times slower. It is missed below that when pages come at random, narrowly at 3 ms, and for uneven costs, where not even the ideal has half.**
 
 ## The measure
 
@@ -77,9 +77,9 @@ The rule that new requests yield only to *starving* ones is gone, since yielding
 - **A lease as before.** It ran out while the granted bytes lay behind a handler, for three calls in four at 1 ms. Adding the method's cost to every lease then cost a sixth of the answers under heavy loss, 5,939 against 7,035, since a lost grant idled the core for longer. Adding only the work ahead gives 6,939.
 - **Waiting for the eldest lane at each grant** would have let one stalled lane pace the host. Waiting once for each eldest rank lost the order again (1.16, 1.29), since a page's calls share a rank. The wait now starts afresh whenever that lane grants.
 - **Granting ahead closed the gap through which critical calls passed.** An existing test caught it. They now rank ahead of the other deferred long calls.
-- **Keeping short calls in order too.** On one core it took the p99 of 50 µs calls from 3.59 to 1.53. But on `hot-cpu` one service fell from 97.3% in time to 87.9%.
+- **Keeping short calls in order too.** On one core it took the p99 of 50 µs calls from 3.59 to 1.53. But on `hot-cpu` one service fell from 97.3% in time to 87.9% with one seed, and from 98.3 to 94.1% with another.
 - **Gentler weights,** `(1 − load) / (1 + 7 × load)`. Eight callers' pages of 200 µs calls went from 2.18 to 1.52 at the median. On `herd`, pages whole within 5 ms went from 99.73 to 99.67%, over eight seeds. That may be noise, but the large fleet comes first.
-- **Standbys from 150 µs** took 200 µs calls from 1.57 to 1.20. That is the mean cost of the rankers in `steady`, whose builders have no sends to spare, so the line is at 250.
+- **Standbys from 150 µs** took 200 µs calls from 1.57 to 1.20. That is about the mean cost of the rankers in `steady`, whose builders have no sends to spare, so the line is at 250.
 - **No gain:** standbys at silent replicas, and timeouts of four or eight times the cost. Standbys after 30 µs gained single calls of 500 µs a tenth, and cost pages beside a slow replica a third.
 
 ## Where it stands

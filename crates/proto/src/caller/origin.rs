@@ -198,7 +198,7 @@ impl Estimate {
 
     /// Zero unless its calls are long.
     pub(super) fn cost(&self) -> Duration {
-        // A method that is long on only some of its servers, or only now and then, has a lower mean.
+        // A method that is long on only some servers, or only now and then, has a lower mean.
         Some(self.cost.seconds()).filter(|&it| it >= LONG_CALL * 3 / 4).unwrap_or_default()
     }
 

@@ -114,7 +114,7 @@ impl Server {
             self.counters.expired += 1;
             return true;
         }
-        // A standby's call has been counted where it first came, and in an overload must stay there.
+        // A standby's call was counted where it first came, and in an overload must stay there.
         if announce.is_standby() {
             return self.backlog.is_present(now) || self.link.service(target).overload.is_present();
         }
