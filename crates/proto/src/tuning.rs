@@ -118,12 +118,38 @@ pub(crate) const RETEST_SLOWNESS: u32 = 10;
 /// calls from one caller to one server of a large fleet.
 pub(crate) const NEWS_MEMORY: Duration = Duration::from_millis(250);
 
-/// The network is full once the first of these shares of datagrams is lost in its queues. Each
-/// further one of the second sheds as much as a level of 1 does.
-pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.0125, 0.02);
+// A full network. `journal/congestion-control.md` has the measurements.
 
-/// How far back that loss counts: many pages, since those that come together lose far more.
-pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_millis(100);
+/// A round trip that is longer than its path's least by under this shows no queue. The hosts' own
+/// links add about as much to a page's calls.
+pub(crate) const QUEUE_NOISE: Duration = Duration::from_micros(100);
+
+/// The least round trip of a path is that of the last one or two periods of this length.
+pub(crate) const BASE_DELAY_MEMORY: Duration = Duration::from_secs(10);
+
+/// A path's queue stands once it has lasted this long, which no burst does.
+pub(crate) const STANDING_FOR: Duration = Duration::from_millis(10);
+
+/// A queue that loses nothing is still too long at one part in this many of a call's timeout.
+pub(crate) const BLOAT_PARTS: u32 = 4;
+
+/// The losses, for each datagram that comes, beyond which a network is full: those behind a queue
+/// that stands, and those in runs. A full network loses several times as many.
+pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.03, 0.15);
+
+/// The queue that callers then aim for is one part in this many of the one that overflowed, and at
+/// least that time.
+pub(crate) const TARGET_PARTS: f32 = 3.0;
+pub(crate) const TARGET_MIN: Duration = Duration::from_micros(150);
+
+/// While nothing is lost, the target grows e-fold in this time.
+pub(crate) const TARGET_DRIFT: Duration = Duration::from_secs(1);
+
+/// The time in which the level follows the queue: about ten pages of one builder.
+pub(crate) const CONGESTION_LAG: Duration = Duration::from_millis(20);
+
+/// The level at which the loop begins, and the highest, which leaves a ninth of the normal pages.
+pub(crate) const CONGESTION_LEVELS: (f32, f32) = (0.15, 2.2);
 
 // Choosing a replica.
 

@@ -181,6 +181,7 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[session_key];
         if !open.was_sent {
             session.burst.add(call);
+            session.delay.note_timeout(time_left);
         }
 
         let is_again = open.tail_place != TailPlace::Never && open.attempts_made == 0;
@@ -371,8 +372,9 @@ impl<T> Caller<T> {
         if is_stalled && now - session.heard_at >= PING_EVERY {
             session.note_stall(now);
         }
-        let lost = session.lost();
-        session.mtu.note_overdue(now, lost);
+        if session.mtu.has_unchecked(session.lost()) && self.watch.may_check_mtu(now, session) {
+            session.mtu.note_overdue(now);
+        }
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(attempt.session);
         }

@@ -299,7 +299,7 @@ impl<T> Caller<T> {
         session.credit.earn(2);
         session.origin.estimate(method).release(&mut terms.reserved_bytes);
         let terms = *terms;
-        self.sessions.measure(now, terms.session, report);
+        self.measure(now, terms.session, report);
         self.note_report(now, terms.session, method, report);
         self.learn_from_reply(now, (&terms, method), (size, report), Some(quiet));
     }

@@ -125,7 +125,7 @@ impl<T> Caller<T> {
             booking: Booking::default(),
             retry_at: Time::NEVER,
         });
-        self.hold.fresh.push(key);
+        self.hold_new(now, key);
     }
 
     /// The replica that was chosen for it will do, unless that has a cutoff above the call.
@@ -176,7 +176,7 @@ impl<T> Caller<T> {
     }
 
     /// For a call that has no attempt, and waits nowhere.
-    fn end_unopened(&mut self, key: usize, ending: Ending) {
+    pub(super) fn end_unopened(&mut self, key: usize, ending: Ending) {
         self.timers.cancel(key);
         let open = self.calls.remove(key);
         let is_lost = matches!(ending, Ending::Timeout | Ending::Busy(Refusal::CallerOverloaded));
@@ -206,8 +206,8 @@ impl<T> Caller<T> {
                 self.on_lease_timer(now, attempt);
             }
             if self.attempts[attempt].probe_at <= now {
-                if self.is_lost_to_an_overload(now, key, attempt) {
-                    return self.end(key, Ending::Busy(Refusal::Overloaded));
+                if let Some(why) = self.lost_to_an_overload(now, key, attempt) {
+                    return self.end(key, Ending::Busy(why));
                 }
                 self.on_overdue(now, key, attempt);
             }
@@ -370,7 +370,7 @@ impl<T> Caller<T> {
             && call.may_hedge
             && attempts.last() == Some(&slow)
             && (is_urgent || is_unanswered)
-            && (is_dead || call.replicas.origin.network_cutoff(now) == 0);
+            && (is_dead || !call.meets_congestion(now));
         let has_hedged = is_useful && self.try_elsewhere(now, key);
         if has_hedged {
             let call = &self.calls[key].call;

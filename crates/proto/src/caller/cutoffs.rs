@@ -63,7 +63,7 @@ impl Call {
     fn cutoffs(&self, now: Time) -> Option<(Cutoffs, Refusal)> {
         self.may_meet_a_cutoff(now).then_some(())?;
         let theirs = self.replicas.cutoffs(now, self.method.service);
-        let calls = self.overload().cutoff(now).max(self.replicas.origin.network_cutoff(now));
+        let calls = self.overload().cutoff(now).max(self.network_cutoff(now));
         if calls == 0 {
             return theirs.map(|it| (it, Refusal::Overloaded));
         }
@@ -106,16 +106,22 @@ impl Call {
 }
 
 impl<T> Caller<T> {
-    /// Whether a read is overdue again with no word of it, and would not be sent now. An overload
-    /// loses many as it begins, and to ask for them again would only feed it. A write may have run,
-    /// so only its server can refuse it.
-    pub(super) fn is_lost_to_an_overload(&self, now: Time, key: usize, overdue: usize) -> bool {
+    /// Why an overdue read is given up, if it would not be sent now. An overload loses many as it
+    /// begins, and to ask for them again would only feed it. A server's is believed once the read
+    /// is overdue again with no word of it. A write may have run, so only its server can refuse it.
+    pub(super) fn lost_to_an_overload(
+        &self,
+        now: Time,
+        key: usize,
+        overdue: usize,
+    ) -> Option<Refusal> {
         let open = &self.calls[key];
-        !open.call.is_write
+        let why = open.call.is_cut_off(now).filter(|_| !open.call.is_write)?;
+        let is_unheard = why == Refusal::Overloaded
             && self.attempts[overdue].rounds > 0
-            && open.attempts.iter().all(|&it| !self.attempts[it].was_heard)
-            && open.call.is_cut_off(now) == Some(Refusal::Overloaded)
-            && !self.has_reason_to_wait(now, overdue)
+            && open.attempts.iter().all(|&it| !self.attempts[it].was_heard);
+        let is_lost = is_unheard || open.call.priority < open.call.network_cutoff(now);
+        (is_lost && !self.has_reason_to_wait(now, overdue)).then_some(why)
     }
 }
 

@@ -4,13 +4,15 @@
 //! that start together book the link together, and learn from that when they may leave. That is one
 //! write to what all lanes share, it serves the lanes in order, and the calls for one server stay
 //! in one batch.
+//!
+//! Patient calls for which a full network has no room wait here too.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::Caller;
+use super::{Caller, Ending, Refusal};
 use crate::Time;
-use crate::tuning::RECONSIDER_AFTER;
+use crate::tuning::{PING_EVERY, RECONSIDER_AFTER};
 
 /// Calls book in lumps of up to this part of what grants may run ahead of the link.
 const LUMP_PARTS: u32 = 4;
@@ -19,12 +21,14 @@ const LUMP_PARTS: u32 = 4;
 #[derive(Default)]
 pub(super) struct Hold {
     /// Started since the last look.
-    pub(super) fresh: Vec<usize>,
+    fresh: Vec<usize>,
     /// Each with the time at which it may leave.
     booked: VecDeque<(Time, usize)>,
     /// The link is booked too far ahead to say when.
     unbooked: VecDeque<usize>,
     retry_at: Time,
+    /// Each with the time at which to see whether the network has room for it.
+    paused: VecDeque<(Time, usize)>,
 }
 
 impl Hold {
@@ -33,7 +37,8 @@ impl Hold {
             return Time::ZERO;
         }
         let retry_at = if self.unbooked.is_empty() { Time::NEVER } else { self.retry_at };
-        self.booked.front().map_or(Time::NEVER, |&(at, _)| at).min(retry_at)
+        let first = |calls: &VecDeque<_>| calls.front().map_or(Time::NEVER, |&(at, _)| at);
+        first(&self.booked).min(first(&self.paused)).min(retry_at)
     }
 
     /// Lets a call that has booked before leave at once.
@@ -48,6 +53,8 @@ impl Hold {
             self.fresh.remove(position);
         } else if let Some(position) = self.booked.iter().position(|&(_, other)| other == key) {
             self.booked.remove(position);
+        } else if let Some(position) = self.paused.iter().position(|&(_, other)| other == key) {
+            self.paused.remove(position);
         } else {
             let position = self.unbooked.iter().position(|&other| other == key);
             self.unbooked.remove(position.expect("a call with no attempt yet is held"));
@@ -56,10 +63,29 @@ impl Hold {
 }
 
 impl<T> Caller<T> {
+    /// Takes a call that has not booked. A lane with nothing under way sends it whatever the
+    /// network's state, as a window of one would, so that no link idles while calls wait.
+    pub(super) fn hold_new(&mut self, now: Time, key: usize) {
+        let call = &self.calls[key].call;
+        if !call.waits_for_the_network(now) || self.calls.len() == self.hold.paused.len() + 1 {
+            return self.hold.fresh.push(key);
+        }
+        if now - call.started_at < call.deadline - now {
+            self.hold.paused.push_back((now + PING_EVERY, key));
+            self.set_timer(key);
+        } else {
+            self.counters.shed += 1;
+            self.end_unopened(key, Ending::Busy(Refusal::CallerOverloaded));
+        }
+    }
+
     /// Makes the first attempts of the calls that may leave.
     pub(super) fn open_held(&mut self, now: Time) {
         if now < self.hold.due_at() {
             return;
+        }
+        while let Some((_, key)) = self.hold.paused.pop_front_if(|&mut (at, _)| at <= now) {
+            self.hold_new(now, key);
         }
         while let Some((_, key)) = self.hold.booked.pop_front_if(|&mut (at, _)| at <= now) {
             self.open_first_attempt(now, key);

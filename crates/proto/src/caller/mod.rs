@@ -14,7 +14,7 @@
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
-//! | `cutoffs`, `congestion` | refusing what an overload, or a full network, has no room for |
+//! | `cutoffs`, `congestion` | holding back what an overload, or a full network, has no room for |
 //! | `detour` | getting reads past a stalled lane of their server |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
@@ -56,7 +56,7 @@ use self::attempt::Attempt;
 use self::batch::Batches;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
-use self::congestion::Lump;
+use self::congestion::Watch;
 pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::GrantQueue;
@@ -149,7 +149,7 @@ pub enum Refusal {
     Declined,
     /// It was never sent, or not all of it, because its servers have not been answering.
     Unreachable,
-    /// It was never sent, because the network, or this host's cores, link or tables, are full.
+    /// The network, or this host's cores, link or tables, are full. A write was never sent.
     CallerOverloaded,
     /// It was never sent, because this host has stopped.
     Stopped,
@@ -194,7 +194,7 @@ pub struct Caller<T> {
     unbooked_sent: Unbooked,
     unbooked_received: Unbooked,
     lessons: Lessons,
-    lump: Lump,
+    watch: Watch,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -222,7 +222,7 @@ impl<T> Caller<T> {
             unbooked_sent: Unbooked::default(),
             unbooked_received: Unbooked::default(),
             lessons: Lessons::default(),
-            lump: Lump::default(),
+            watch: Watch::default(),
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,

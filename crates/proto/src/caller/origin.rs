@@ -9,10 +9,11 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 
 use super::Call;
+use super::congestion::Control;
 use super::cutoffs::LaterRounds;
 use super::lessons::Lesson;
 use crate::credit::Overload;
-use crate::support::{Dated, Gauge, Table};
+use crate::support::{Gauge, Table};
 use crate::tuning::{
     CREDIT_MAX, FIRST_GRANT_MEANS, MEAN_RESPONSES, MOVE_MARGIN, MOVED_SHARE_MAX,
     RESPONSES_A_LATE_ONE, RETRANSMISSION_MARGIN,
@@ -65,8 +66,7 @@ pub struct Origin {
     /// When the link would have carried the responses to all calls so far.
     expected_until_ns: CachePadded<AtomicU64>,
     estimates: Table<Estimate, 32>,
-    /// The share of datagrams that have lately been lost in a queue of the network.
-    pub(super) congestion: CachePadded<Dated>,
+    pub(super) congestion: Control,
     /// By the methods that a page's first round calls.
     pub(super) later_rounds: Table<LaterRounds, 16>,
 }
@@ -83,7 +83,7 @@ impl Origin {
             expected_until_ns: CachePadded::default(),
             later_rounds: Table::default(),
             estimates: Table::default(),
-            congestion: CachePadded::default(),
+            congestion: Control::default(),
         }
     }
 

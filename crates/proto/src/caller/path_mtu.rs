@@ -138,20 +138,21 @@ impl PathMtu {
         self.check(now, if is_new { PING_EVERY } else { MTU_URGENT_CHECK_GAP_MAX });
     }
 
-    /// An attempt is overdue, and this many datagrams are known to have been `lost` in all. Grants
-    /// count as its progress, so it may never [stall](Self::note_stall).
-    pub(super) fn note_overdue(&mut self, now: Time, lost: u32) {
-        if lost != self.lost {
-            self.check(now, if self.is_lossy { MTU_URGENT_CHECK_GAP_MAX } else { PING_EVERY });
-        }
+    /// Whether some of the datagrams that have been `lost` in all are new since the last echo.
+    pub(super) fn has_unchecked(&self, lost: u32) -> bool {
+        lost != self.lost
     }
 
-    /// A datagram has come, and this many are known to have been `lost` in all.
-    pub(super) fn note_lost(&mut self, now: Time, lost: u32) {
-        if lost != self.lost {
-            // The server has just been heard, so a check that is still open was lost itself.
-            self.check(now, if self.is_check_open { PING_EVERY } else { MTU_CHECK_GAP_MAX });
-        }
+    /// An attempt is overdue after such a loss. Grants count as its progress, so it may never
+    /// [stall](Self::note_stall).
+    pub(super) fn note_overdue(&mut self, now: Time) {
+        self.check(now, if self.is_lossy { MTU_URGENT_CHECK_GAP_MAX } else { PING_EVERY });
+    }
+
+    /// A datagram has come after such a loss.
+    pub(super) fn note_lost(&mut self, now: Time) {
+        // The server has just been heard, so a check that is still open was lost itself.
+        self.check(now, if self.is_check_open { PING_EVERY } else { MTU_CHECK_GAP_MAX });
     }
 
     fn check(&mut self, now: Time, gap_max: Duration) {

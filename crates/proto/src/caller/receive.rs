@@ -43,7 +43,7 @@ impl<T> Caller<T> {
             self.on_reset(now, key);
             return Some(());
         }
-        let lost_before = session.lost();
+        let (lost_before, was_absent) = (session.lost(), session.was_absent(now));
         if !session.seen.is_first(header.number) {
             self.counters.replayed += 1;
             return Some(());
@@ -82,7 +82,7 @@ impl<T> Caller<T> {
             }
         }
         self.note_losses(now, key, lost_before);
-        self.note_datagram(now, key, lost_before);
+        self.note_datagram(now, key, (!was_absent).then_some(lost_before));
         self.release_parked(now, key);
         self.release_throttled(now, key);
         Some(())
@@ -95,7 +95,9 @@ impl<T> Caller<T> {
             // That may have been about any attempt, so none can be thought to wait for its turn.
             session.newest_heard = session.next_attempt.saturating_sub(1);
         }
-        session.mtu.note_lost(now, lost);
+        if session.mtu.has_unchecked(lost) && self.watch.may_check_mtu(now, session) {
+            session.mtu.note_lost(now);
+        }
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
@@ -144,7 +146,7 @@ impl<T> Caller<T> {
             _ => {}
         }
         if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame {
-            self.sessions.measure(now, key, report);
+            self.measure(now, key, report);
         }
     }
 

@@ -36,6 +36,8 @@ pub struct Route {
     /// Only for the services that have been overloaded.
     cutoffs: OnceLock<Box<Table<[Cutoff; 2], 64>>>,
     pub(super) address: SocketAddr,
+    /// Until when the way to it counts as having a queue.
+    queued_until_ns: AtomicU64,
     services: Table<LastReport, 8>,
 }
 
@@ -72,6 +74,7 @@ impl Route {
             loaded_until_ns,
             cutoffs,
             address,
+            queued_until_ns: AtomicU64::new(0),
             services,
         }
     }
@@ -167,6 +170,17 @@ impl Route {
         let weight = (4.0 * gap.div_duration_f32(NEWS_MEMORY)).min(1.0);
         last.load.set(now, load + weight * (report.load() - load));
         last.prefix_bytes.set(now, report.prefix_bytes.into());
+    }
+
+    /// Says that the way to it has a queue. Pages read that, so it is written only now and then.
+    pub(super) fn note_queue(&self, now: Time) {
+        if !self.is_behind_a_queue(now + NEWS_MEMORY / 2) {
+            self.queued_until_ns.store((now + NEWS_MEMORY).as_nanos(), Relaxed);
+        }
+    }
+
+    pub(super) fn is_behind_a_queue(&self, now: Time) -> bool {
+        now.as_nanos() < self.queued_until_ns.load(Relaxed)
     }
 
     pub(super) fn note_cutoffs(&self, now: Time, service: u32, cutoffs: Cutoffs) {

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::burst::Burst;
-use super::congestion::UsualQueueing;
+use super::congestion::PathDelay;
 use super::path_mtu::PathMtu;
 use super::unasked::Credit;
 use super::{Origin, Route};
@@ -81,12 +81,10 @@ pub(super) struct Session {
     pub(super) seen: Seen,
     /// How many datagrams its server has said that it missed.
     pub(super) lost_on_the_way_out: u32,
-    pub(super) usual_queueing: UsualQueueing,
+    pub(super) delay: PathDelay,
     pub(super) mtu: PathMtu,
     /// `None` until it has been measured.
     round_trip: Option<Duration>,
-    /// The least of its samples, and the latest.
-    samples: (Duration, Duration),
     /// The echo that it was last measured by.
     last_echo: Option<u16>,
     pub(super) probation: Probation,
@@ -99,11 +97,6 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// How much of the latest round trip was spent in queues.
-    pub(super) fn queueing(&self) -> Duration {
-        self.samples.1.saturating_sub(self.samples.0)
-    }
-
     pub(super) fn is_bound(&self) -> bool {
         self.header.server != 0
     }
@@ -224,13 +217,12 @@ impl Sessions {
         self.round_trip.is_some()
     }
 
-    /// The answers of a batch have one echo, which counts once.
-    pub(super) fn measure(&mut self, now: Time, key: usize, report: Report) {
+    /// The answers of a batch have one echo, which counts once. Returns the sample, if it counts.
+    pub(super) fn measure(&mut self, now: Time, key: usize, report: Report) -> Option<Duration> {
         if report == Report::NONE || self[key].last_echo.replace(report.echo) == Some(report.echo) {
-            return;
+            return None;
         }
         let sample = now.since_stamp(report.echo);
-        self[key].samples = (self[key].samples.0.min(sample), sample);
         // A stall at either end makes one long sample, and says nothing of the path. So the mean
         // falls faster than it rises, and a sample counts for no more than a doubling.
         let blend = |mean: Duration| match sample < mean {
@@ -239,6 +231,7 @@ impl Sessions {
         };
         let all = *self.round_trip.insert(self.round_trip.map_or(sample.min(PING_EVERY), blend));
         self[key].round_trip = Some(blend(self[key].round_trip.unwrap_or(all)));
+        Some(sample)
     }
 
     pub(super) fn find_or_open(
@@ -284,10 +277,9 @@ impl Sessions {
                 unprobed: Window::default(),
                 seen: Seen::default(),
                 lost_on_the_way_out: 0,
-                usual_queueing: UsualQueueing::default(),
+                delay: PathDelay::default(),
                 mtu: PathMtu::new(now, known_bytes, settings.datagram_bytes(route.address)),
                 round_trip: None,
-                samples: (Duration::MAX, Duration::ZERO),
                 last_echo: None,
                 probation: Probation::default(),
                 granted_at: Time::ZERO,

@@ -1,0 +1,129 @@
+//! The loop that sets how much of an origin's demand the network is given.
+//!
+//! ```text
+//! error        =  (queue − target) / (6.7 × target)
+//! d level / dt =  (error + 0.3 × excess − 0.1 × level) / 20 ms
+//! share taken  =  exp(−level − error − 3 × excess)
+//! ```
+//!
+//! It rests until there is an *excess* of loss. From then on it steers by delay, to keep the queue
+//! well short of where it overflowed. The leak brings callers that began apart to the same level.
+
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+
+use crate::Time;
+use crate::support::{Dated, Gauge};
+use crate::tuning::{
+    CONGESTION_LAG, CONGESTION_LEVELS, CONGESTION_LOSS, NEWS_MEMORY, PING_EVERY, QUEUE_NOISE,
+    TARGET_DRIFT, TARGET_MIN, TARGET_PARTS,
+};
+
+/// The means are of about this many datagrams: a quarter of a page.
+const MEAN_DATAGRAMS: f32 = 128.0;
+
+/// A queue that is this many targets too long sheds as much as a level of 1 does.
+const UNIT_TARGETS: f32 = 6.7;
+
+/// The most of an excess that counts, and its weights in the level's growth and in the share.
+const EXCESS_MAX: f32 = 0.3;
+const EXCESS_GAINS: (f32, f32) = (0.3, 3.0);
+
+const LEAK: f32 = 0.1;
+
+/// What some datagrams have shown. One that was only overtaken takes its loss back.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Signs {
+    pub(super) datagrams: u16,
+    /// Those lost on paths whose queue stands, and those that came through a bloated one.
+    pub(super) dropped: i16,
+    /// Those lost in runs, less those lost singly. A full buffer loses runs, and a bad cable few.
+    pub(super) in_runs: i16,
+    pub(super) samples: u16,
+    /// The sum of the samples' times in queues.
+    pub(super) queues: Duration,
+}
+
+/// Lanes share it without a lock. While the network is sound they only read it.
+#[derive(Default)]
+pub(in crate::caller) struct Control {
+    /// The whole exponent, or zero at rest.
+    shedding: CachePadded<Dated>,
+    state: CachePadded<State>,
+}
+
+/// Times are in seconds, and losses are for each datagram that came.
+#[derive(Default)]
+struct State {
+    /// It is dated by the last step.
+    level: Dated,
+    target: Gauge,
+    queue: Gauge,
+    dropped: Gauge,
+    in_runs: Gauge,
+}
+
+impl Control {
+    /// The share of pages taken is `exp` of minus this. It fades if nothing is heard.
+    pub(super) fn shedding(&self, now: Time) -> f32 {
+        self.shedding.faded(now, NEWS_MEMORY)
+    }
+
+    /// Whether the network has lately overflowed, even if nothing is shed just now.
+    pub(super) fn is_steering(&self, now: Time) -> bool {
+        self.state.level.faded(now, NEWS_MEMORY) > 0.0
+    }
+
+    pub(super) fn step(&self, now: Time, signs: Signs) {
+        let state = &*self.state;
+        let (level, age) = state.level.get(now);
+        let is_fresh = age < NEWS_MEMORY;
+        let has_memory = level > 0.0 || state.dropped.get().max(state.in_runs.get()) > 0.01;
+        if signs.dropped <= 0 && signs.in_runs <= 0 && !(is_fresh && has_memory) {
+            return;
+        }
+        let (queue, excess) = state.learn(signs, is_fresh);
+        let mut level = if age > PING_EVERY { state.level.faded(now, NEWS_MEMORY) } else { level };
+        let (time, mut target) = (age.min(PING_EVERY).as_secs_f32(), state.target.get());
+        let wanted = (queue / TARGET_PARTS).max(TARGET_MIN.as_secs_f32());
+        if level == 0.0 {
+            if excess == 0.0 || queue < QUEUE_NOISE.as_secs_f32() / 2.0 {
+                return state.level.set(now, 0.0);
+            }
+            (level, target) = (CONGESTION_LEVELS.0, wanted);
+        } else if excess > 0.0 {
+            target += (wanted - target) * 2.0 * time / CONGESTION_LAG.as_secs_f32();
+        } else {
+            // The queue may be another's, such as TCP's, which would take all that we gave up.
+            target += target * time / TARGET_DRIFT.as_secs_f32();
+        }
+        // A longer queue takes longer to answer, so the loop is slower too.
+        let unit = UNIT_TARGETS * target;
+        let (error, lag) = ((queue - target) / unit, CONGESTION_LAG.as_secs_f32().max(4.0 * unit));
+        level += (error + EXCESS_GAINS.0 * excess - LEAK * level) * time / lag;
+        let level = level.clamp(0.0, CONGESTION_LEVELS.1);
+        state.target.set(target);
+        state.level.set(now, level);
+        let shedding = if level > 0.0 { level + error + EXCESS_GAINS.1 * excess } else { 0.0 };
+        self.shedding.set(now, shedding.max(0.0));
+    }
+}
+
+impl State {
+    /// Returns the mean queue, and how far the loss is beyond what a sound network may have.
+    fn learn(&self, signs: Signs, is_fresh: bool) -> (f32, f32) {
+        let datagrams = f32::from(signs.datagrams);
+        let weight = datagrams / MEAN_DATAGRAMS;
+        if !is_fresh {
+            [&self.queue, &self.dropped, &self.in_runs].into_iter().for_each(|it| it.set(0.0));
+        }
+        if signs.samples > 0 {
+            self.queue.blend(signs.queues.as_secs_f32() / f32::from(signs.samples), weight);
+        }
+        let dropped = self.dropped.blend(f32::from(signs.dropped) / datagrams, weight);
+        let in_runs = self.in_runs.blend(f32::from(signs.in_runs) / datagrams, weight);
+        let excess = (dropped - CONGESTION_LOSS.0).max(in_runs - CONGESTION_LOSS.1);
+        (self.queue.get(), excess.clamp(0.0, EXCESS_MAX))
+    }
+}

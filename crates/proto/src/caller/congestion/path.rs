@@ -1,0 +1,132 @@
+//! What one session's round trips say of the queues between its two hosts.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::tuning::{BASE_DELAY_MEMORY, BLOAT_PARTS, QUEUE_NOISE, STANDING_FOR};
+
+/// A queue is *present* after this many samples in a row, and can *stand* after the second number.
+const STREAK_SAMPLES: (u8, u8) = (3, 5);
+
+/// A path that has become longer rises once, and its jitter sets a few records more.
+const BLOAT_RISES: u8 = 8;
+
+/// Takes round trips from which both hosts have taken the time that they held the datagrams.
+pub(in crate::caller) struct PathDelay {
+    /// The least of this period and of the last, so that a path that has become longer is learned.
+    least: [Duration; 2],
+    period_ends_at: Time,
+    /// How far the latest was over those.
+    queue: Duration,
+    streak: Streak,
+    /// That of the session's latest call.
+    timeout: Duration,
+}
+
+/// Samples in a row, each of which was over half of the highest. Jitter soon ends one, and so does
+/// the end of a burst or a stall.
+#[derive(Default)]
+struct Streak {
+    began_at: Time,
+    length: Duration,
+    highest: Duration,
+    samples: u8,
+    /// How many of them were clearly higher than all before.
+    rises: u8,
+}
+
+impl Default for PathDelay {
+    fn default() -> Self {
+        Self {
+            least: [Duration::MAX; 2],
+            period_ends_at: Time::ZERO,
+            queue: Duration::ZERO,
+            streak: Streak::default(),
+            timeout: Duration::MAX,
+        }
+    }
+}
+
+impl PathDelay {
+    pub(in crate::caller) fn note_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+    }
+
+    /// Returns how much of the round trip was spent in queues.
+    pub(super) fn add(&mut self, now: Time, round_trip: Duration) -> Duration {
+        if now >= self.period_ends_at {
+            (self.least, self.period_ends_at) =
+                ([Duration::MAX, self.least[0]], now + BASE_DELAY_MEMORY);
+        }
+        self.least[0] = self.least[0].min(round_trip);
+        self.queue = round_trip - self.least[0].min(self.least[1]);
+        let streak = &mut self.streak;
+        if self.queue < QUEUE_NOISE || self.queue < streak.highest / 2 {
+            *streak = Streak::default();
+            return self.queue;
+        }
+        if streak.samples == 0 {
+            streak.began_at = now;
+        }
+        if self.queue > streak.highest + QUEUE_NOISE {
+            (streak.highest, streak.rises) = (self.queue, streak.rises.saturating_add(1));
+        }
+        (streak.length, streak.samples) = (now - streak.began_at, streak.samples.saturating_add(1));
+        self.queue
+    }
+
+    pub(super) fn has_queue(&self) -> bool {
+        self.streak.samples >= STREAK_SAMPLES.0
+    }
+
+    /// Whether its queue has been as long and as steady as a full buffer is.
+    pub(super) fn queue_stands(&self) -> bool {
+        self.streak.samples >= STREAK_SAMPLES.1 && self.streak.length >= STANDING_FOR
+    }
+
+    /// Whether its queue has grown until it endangers deadlines. A deep buffer loses nothing first.
+    pub(super) fn is_bloated(&self) -> bool {
+        self.streak.rises >= BLOAT_RISES
+            && self.queue_stands()
+            && self.queue > self.timeout / BLOAT_PARTS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether its queue ever stood, and was ever bloated, in 100 ms of ten samples a millisecond.
+    fn judge(round_trip_us: impl Fn(u64) -> u64) -> (bool, bool) {
+        let mut path = PathDelay::default();
+        path.note_timeout(Duration::from_millis(20));
+        (0..1000).fold((false, false), |(stood, was_bloated), it| {
+            path.add(Time::from_nanos(it * 100_000), Duration::from_micros(round_trip_us(it)));
+            (stood || path.queue_stands(), was_bloated || path.is_bloated())
+        })
+    }
+
+    #[test]
+    fn a_full_buffer_stands_and_a_deep_one_is_bloated() {
+        assert_eq!(judge(|it| 50 + (10 * it).min(500)), (true, false));
+        assert_eq!(judge(|it| 50 + 10 * it), (true, true));
+    }
+
+    #[test]
+    fn a_long_path_jitter_and_a_stall_are_no_queue() {
+        assert_eq!(judge(|_| 30_000), (false, false));
+        assert_eq!(judge(|it| 50 + it * 7919 % 800), (false, false));
+        let stall = |it: u64| if it < 100 { 50 } else { 50 + 15_000_u64.saturating_sub(50 * it) };
+        assert_eq!(judge(stall), (false, false));
+    }
+
+    #[test]
+    fn a_path_that_becomes_longer_is_not_bloated_and_is_learned() {
+        assert!(!judge(|it| if it < 100 { 50 } else { 10_000 + it * 7919 % 300 }).1);
+        let mut path = PathDelay::default();
+        let mut add = |periods, millis| {
+            path.add(Time::ZERO + BASE_DELAY_MEMORY * periods, Duration::from_millis(millis))
+        };
+        assert_eq!([add(0, 1), add(1, 5), add(2, 5)].map(|it| it.as_millis()), [0, 4, 0]);
+    }
+}
