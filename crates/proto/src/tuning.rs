@@ -140,13 +140,13 @@ pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.03, 0.15);
 /// The queue that callers then aim for is one part in this many of the one that overflowed, and at
 /// least that time.
 pub(crate) const TARGET_PARTS: f32 = 3.0;
-pub(crate) const TARGET_MIN: Duration = Duration::from_micros(150);
+pub(crate) const TARGET_MIN: Duration = Duration::from_micros(110);
 
 /// While nothing is lost, the target grows e-fold in this time.
 pub(crate) const TARGET_DRIFT: Duration = Duration::from_secs(1);
 
 /// The time in which the level follows the queue: about ten pages of one builder.
-pub(crate) const CONGESTION_LAG: Duration = Duration::from_millis(20);
+pub(crate) const CONGESTION_LAG: Duration = Duration::from_millis(15);
 
 /// The level at which the loop begins, and the highest, which leaves a ninth of the normal pages.
 pub(crate) const CONGESTION_LEVELS: (f32, f32) = (0.15, 2.2);

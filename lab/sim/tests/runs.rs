@@ -118,7 +118,6 @@ fn uplinks_with_their_usual_buffers_do_not_collapse() {
 }
 
 #[test]
-#[ignore = "known bug, at times: full-uplinks-collapse"]
 fn uplinks_with_their_usual_buffers_shed_what_they_cannot_carry() {
     let report = run_past_uplinks_with_their_usual_buffers();
     assert!(report.calls.within_slo > 0.4 && report.calls.pages_whole_5ms > 0.3, "{report}");

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::time::Duration;
 
+use super::fence::Flight;
 use super::origin::Estimate;
 use super::session::Session;
 use super::tail::{Tail, TailPlace, patience};
@@ -114,6 +115,8 @@ pub(super) struct Attempt {
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     pub(super) first_gap: Option<u32>,
+    /// `None` until its request, or then its response, has had a grant.
+    pub(super) flight: Option<Flight>,
 }
 
 impl Deref for Attempt {
@@ -259,6 +262,7 @@ impl<T> Caller<T> {
             is_running: false,
             rounds: 0,
             first_gap: None,
+            flight: None,
         });
         self.sessions[terms.session].attempts.insert(terms.number, key);
         open.attempts.push(key);
@@ -282,6 +286,7 @@ impl<T> Caller<T> {
         }
         self.sessions[attempt.session].parked.remove_if_present(attempt.number);
         self.sessions[attempt.session].unprobed.remove_if_present(attempt.number);
+        self.sessions[attempt.session].fenced.remove_if_present(attempt.number);
         if attempt.is_queued {
             self.grant_queue.keys.retain(|&other| other != key);
         }
@@ -393,11 +398,15 @@ impl<T> Caller<T> {
         let is_paid_for = attempt.response.is_none() && !attempt.may_be_repaired;
         let session = &mut self.sessions[attempt.session];
         session.unprobed.remove_if_present(attempt.number);
+        if attempt.response.is_some() && attempt.may_have_bytes_on_their_way(session) {
+            return self.wait_for_fence(now, key);
+        }
         if !(is_paid_for || session.credit.spend() || session.route.take_ping(now)) {
             session.unprobed.insert(attempt.number, key);
             return self.ask_for_credit(now, self.attempts[key].session);
         }
         self.counters.probes += 1;
+        session.owes_ping |= attempt.response.is_none() && attempt.flight.is_some();
         match &mut attempt.response {
             Some((_, inbound)) => {
                 inbound.ask_again();
@@ -409,7 +418,8 @@ impl<T> Caller<T> {
                 let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
                 // A request that is known to be deferred waits for its grant.
                 if !attempt.bar.is_down() {
-                    attempt.request.resend(0..bytes);
+                    // A server that is granting it asks for whatever it lacks.
+                    attempt.request.resend(0..if attempt.flight.is_some() { 0 } else { bytes });
                     attempt.owes_unbar = true;
                 }
                 self.send(key);

@@ -351,7 +351,8 @@ impl<T> Caller<T> {
         // The server is at work on other attempts, and has not come to this one.
         let is_in_turn = (session.newest_heard < this.number || Some(now) < this.delayed_until)
             && now < session.heard_at + this.short_timeout();
-        is_ours || is_in_turn || this.is_throttled && !session.route.is_silent()
+        let is_slow = this.is_behind_a_slow_link(now, session, &self.calls[this.call].call);
+        is_ours || is_in_turn || is_slow || this.is_throttled && !session.route.is_silent()
     }
 
     /// Starts a read again on another replica, beside its `slow` attempt. Says whether it did.

@@ -16,6 +16,7 @@
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
 //! | `cutoffs`, `congestion` | holding back what an overload, or a full network, has no room for |
 //! | `detour` | getting reads past a stalled lane of their server |
+//! | `fence` | sending nothing again that a slow link still holds |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
 //! | `proxy` | telling others which calls they may end as `Busy` |
@@ -30,6 +31,7 @@ mod congestion;
 mod cover;
 mod cutoffs;
 mod detour;
+mod fence;
 mod grant;
 mod hold;
 mod lessons;

@@ -117,7 +117,7 @@ impl<T> Caller<T> {
                 session.origin.note_cutoff(now);
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
-            Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
+            Frame::Pong { echo } => self.on_pong(now, key, echo),
             Frame::MaxDatagram { bytes } => session.mtu.limit_to(bytes),
             Frame::Lost { datagrams } => session.lost_on_the_way_out = datagrams,
             Frame::MtuEcho { round } => {
@@ -224,7 +224,9 @@ impl<T> Caller<T> {
                 self.on_barred(key, round);
             }
             Frame::Resend { start, end, .. } => {
-                attempt.request.resend(start..end);
+                if !attempt.has_outrun_its_probe(now, &self.sessions[session]) {
+                    attempt.request.resend(start..end);
+                }
                 self.note_gap(now, key, start);
                 self.send(key);
             }
@@ -310,7 +312,7 @@ impl<T> Caller<T> {
         let first = unscheduled_bytes(size, terms.first_grant_bytes);
         let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));
         let window = link.window_bytes_at(round_trip);
-        attempt.replied_at = now;
+        (attempt.replied_at, attempt.flight) = (now, None);
         // The handler has ended, so its time explains no further silence.
         attempt.terms.timeout = terms.short_timeout();
         let mut inbound = Inbound::new(size, (first, first), window);

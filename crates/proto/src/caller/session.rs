@@ -13,6 +13,7 @@ use slab::Slab;
 
 use super::burst::Burst;
 use super::congestion::PathDelay;
+use super::fence::Fence;
 use super::path_mtu::PathMtu;
 use super::unasked::Credit;
 use super::{Origin, Route};
@@ -94,6 +95,9 @@ pub(super) struct Session {
     pub(super) unanswered_grant_at: Time,
     /// Those of its attempts whose responses get no grant until it is.
     pub(super) parked: Window,
+    pub(super) fence: Fence,
+    /// Those of its attempts whose responses are overdue, and may only be slow.
+    pub(super) fenced: Window,
 }
 
 impl Session {
@@ -285,6 +289,8 @@ impl Sessions {
                 granted_at: Time::ZERO,
                 unanswered_grant_at: Time::NEVER,
                 parked: Window::default(),
+                fence: Fence::default(),
+                fenced: Window::default(),
             });
             self.key_of_incarnation.insert(header.caller, key);
             self.expiries.set(key, now + IDLE_MAX);

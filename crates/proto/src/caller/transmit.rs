@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::attempt::Attempt;
 use super::call::OpenCall;
+use super::fence::Flight;
 use super::{Call, Caller};
 use crate::credit::{Clearance, Message};
 use crate::wire::{DATAGRAM_BYTES_DEFAULT, Frame, Kind, Packer, short_micros};
@@ -104,7 +105,7 @@ impl<T> Caller<T> {
         let own_wait = self.own_wait(now);
         let session = &mut self.sessions[key];
         let (is_bound, floor, path) = (session.is_bound(), session.floor(), session.path);
-        let unsure_from = session.unsure_from();
+        let (unsure_from, lost) = (session.unsure_from(), session.lost());
         session.burst.limit_to(session.next_attempt - floor);
         let newest = self.settings.versions.newest;
         let offers_newer = !is_bound && session.header.version < newest;
@@ -153,6 +154,10 @@ impl<T> Caller<T> {
             }
             note_sent(open);
             has_slow_request |= attempt.is_slow_for(&open.call) && attempt.response.is_none();
+            if attempt.response.is_some() || attempt.request.has_granted_bytes(attempt.prefix_bytes)
+            {
+                attempt.flight = Some(Flight { began_at: now, lost });
+            }
             let resends = &mut self.counters.resends;
             if !pack_attempt((now, round_trip_us), attempt, &open.call, &mut packer, resends) {
                 attempt.is_sending = true;

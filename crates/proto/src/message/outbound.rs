@@ -29,6 +29,11 @@ impl Outbound {
         self.granted - self.sent + self.resends.iter().map(|it| it.end - it.start).sum::<u32>()
     }
 
+    /// Whether some of that lies beyond its `prefix`.
+    pub(crate) fn has_granted_bytes(&self, prefix: u32) -> bool {
+        self.granted > self.sent.max(prefix) || self.resends.iter().any(|it| it.end > prefix)
+    }
+
     pub(crate) fn note_all_sent(&mut self) {
         self.sent = self.size;
     }

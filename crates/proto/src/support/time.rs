@@ -25,9 +25,14 @@ impl Time {
         self.0
     }
 
+    /// In the units of a stamp, without wrapping.
+    pub(crate) fn in_stamps(self) -> u64 {
+        self.0 / STAMP_NS
+    }
+
     /// A stamp for the wire, in units of 16 µs. It wraps about once a second.
     pub(crate) fn stamp(self) -> u16 {
-        (self.0 / STAMP_NS) as u16
+        self.in_stamps() as u16
     }
 
     /// The time since such a stamp. Rounding can put an echoed one a unit ahead.

@@ -129,7 +129,6 @@ fn responses_that_fill_a_fifth_of_a_long_path_need_no_grants() {
 
 /// The link carries 10 Mbit/s, so they need under 2 s of their 10.
 #[test]
-#[ignore = "known bug: a-slow-link-wastes-itself"]
 fn large_writes_cross_a_link_that_is_far_slower_than_its_setting() {
     let mut world = World::new(1, Settings::default(), 1);
     world.byte_time = Duration::from_nanos(800);

@@ -726,7 +726,6 @@ fn loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
 }
 
 #[test]
-#[ignore = "known bug: lossy-paths-pass-for-a-full-network"]
 fn heavy_loss_and_jitter_on_the_paths_to_two_servers_shed_no_page() {
     assert_eq!(calls_shed_for_two_bad_paths(1, 0.1), 0);
 }

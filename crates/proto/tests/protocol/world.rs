@@ -86,9 +86,12 @@ pub(crate) struct World {
     /// Whether a call may be denied.
     is_revoked: bool,
     pub(crate) one_way: Duration,
-    /// How long a byte takes on the link to the server, which queues up to 400 ms of them.
+    /// How long a byte takes on the link to the server, and on the one from it.
     pub(crate) byte_time: Duration,
-    link_free_at: Time,
+    pub(crate) answer_byte_time: Duration,
+    /// How much of that each link queues.
+    pub(crate) queue_max: Duration,
+    links_free_at: [Time; 2],
     /// How long a handler takes when there are any number of cores.
     pub(crate) handler_time: Duration,
     pub(crate) clients: Vec<Client>,
@@ -182,7 +185,9 @@ impl World {
             is_revoked: false,
             one_way: ONE_WAY,
             byte_time: Duration::ZERO,
-            link_free_at: Time::ZERO,
+            answer_byte_time: Duration::ZERO,
+            queue_max: micros(400_000),
+            links_free_at: [Time::ZERO; 2],
             handler_time: HANDLER,
             records: Vec::new(),
             sent: Default::default(),
@@ -551,14 +556,13 @@ impl World {
             if datagram.len() + 28 > self.path_mtus[direction] {
                 continue;
             }
-            let mut sent_at = self.now;
-            if direction == 0 {
-                if self.link_free_at > self.now + micros(400_000) {
-                    continue;
-                }
-                sent_at = self.link_free_at.max(self.now) + self.byte_time * datagram.len() as u32;
-                self.link_free_at = sent_at;
+            let free_at = &mut self.links_free_at[direction];
+            if *free_at > self.now + self.queue_max {
+                continue;
             }
+            let byte_time = [self.byte_time, self.answer_byte_time][direction];
+            let sent_at = self.now.max(*free_at) + byte_time * datagram.len() as u32;
+            *free_at = sent_at;
             let Weather { loss, duplicate, delay, .. } = self.weather;
             for _ in 0..1 + usize::from(self.random.random_bool(duplicate)) {
                 let longest_us = if self.random.random_bool(0.1) { 200_000 } else { 2_000 };

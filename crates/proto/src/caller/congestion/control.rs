@@ -1,8 +1,8 @@
 //! The loop that sets how much of an origin's demand the network is given.
 //!
 //! ```text
-//! error        =  (queue − target) / (6.7 × target)
-//! d level / dt =  (error + 0.3 × excess − 0.1 × level) / 20 ms
+//! error        =  (queue − target) / max(1 ms, 6.7 × target)
+//! d level / dt =  (error + 0.8 × excess − 0.1 × level) / 15 ms
 //! share taken  =  exp(−level − error − 3 × excess)
 //! ```
 //!
@@ -17,20 +17,24 @@ use crate::Time;
 use crate::support::{Dated, Gauge};
 use crate::tuning::{
     CONGESTION_LAG, CONGESTION_LEVELS, CONGESTION_LOSS, NEWS_MEMORY, PING_EVERY, QUEUE_NOISE,
-    TARGET_DRIFT, TARGET_MIN, TARGET_PARTS,
+    QUEUE_UNIT, TARGET_DRIFT, TARGET_MIN, TARGET_PARTS,
 };
 
 /// The means are of about this many datagrams: a quarter of a page.
 const MEAN_DATAGRAMS: f32 = 128.0;
 
-/// A queue that is this many targets too long sheds as much as a level of 1 does.
+/// A queue that is this many targets too long sheds as much as a level of 1 does, if that is over
+/// [`QUEUE_UNIT`].
 const UNIT_TARGETS: f32 = 6.7;
 
 /// The most of an excess that counts, and its weights in the level's growth and in the share.
 const EXCESS_MAX: f32 = 0.3;
-const EXCESS_GAINS: (f32, f32) = (0.3, 3.0);
+const EXCESS_GAINS: (f32, f32) = (0.8, 3.0);
 
 const LEAK: f32 = 0.1;
+
+/// Once the network is known to be full, this share of the loss that proved it is an excess.
+const STEERING_TOLERANCE: f32 = 0.2;
 
 /// What some datagrams have shown. One that was only overtaken takes its loss back.
 #[derive(Clone, Copy, Default)]
@@ -79,11 +83,12 @@ impl Control {
         let state = &*self.state;
         let (level, age) = state.level.get(now);
         let is_fresh = age < NEWS_MEMORY;
-        let has_memory = level > 0.0 || state.dropped.get().max(state.in_runs.get()) > 0.01;
-        if signs.dropped <= 0 && signs.in_runs <= 0 && !(is_fresh && has_memory) {
+        let has_memory = level > 0.0 || state.dropped.get().max(state.in_runs.get().abs()) > 0.01;
+        if signs.dropped == 0 && signs.in_runs == 0 && !(is_fresh && has_memory) {
             return;
         }
-        let (queue, excess) = state.learn(signs, is_fresh);
+        let (queue, excess) =
+            state.learn(signs, is_fresh, if level > 0.0 { STEERING_TOLERANCE } else { 1.0 });
         let mut level = if age > PING_EVERY { state.level.faded(now, NEWS_MEMORY) } else { level };
         let (time, mut target) = (age.min(PING_EVERY).as_secs_f32(), state.target.get());
         let wanted = (queue / TARGET_PARTS).max(TARGET_MIN.as_secs_f32());
@@ -99,7 +104,7 @@ impl Control {
             target += target * time / TARGET_DRIFT.as_secs_f32();
         }
         // A longer queue takes longer to answer, so the loop is slower too.
-        let unit = UNIT_TARGETS * target;
+        let unit = (UNIT_TARGETS * target).max(QUEUE_UNIT.as_secs_f32());
         let (error, lag) = ((queue - target) / unit, CONGESTION_LAG.as_secs_f32().max(4.0 * unit));
         level += (error + EXCESS_GAINS.0 * excess - LEAK * level) * time / lag;
         let level = level.clamp(0.0, CONGESTION_LEVELS.1);
@@ -112,7 +117,7 @@ impl Control {
 
 impl State {
     /// Returns the mean queue, and how far the loss is beyond what a sound network may have.
-    fn learn(&self, signs: Signs, is_fresh: bool) -> (f32, f32) {
+    fn learn(&self, signs: Signs, is_fresh: bool, tolerance: f32) -> (f32, f32) {
         let datagrams = f32::from(signs.datagrams);
         let weight = datagrams / MEAN_DATAGRAMS;
         if !is_fresh {
@@ -123,7 +128,10 @@ impl State {
         }
         let dropped = self.dropped.blend(f32::from(signs.dropped) / datagrams, weight);
         let in_runs = self.in_runs.blend(f32::from(signs.in_runs) / datagrams, weight);
-        let excess = (dropped - CONGESTION_LOSS.0).max(in_runs - CONGESTION_LOSS.1);
+        // A path that loses runs with little delay may be faulty, so it has to lose more.
+        let is_long = self.queue.seconds() > 2 * QUEUE_NOISE;
+        let runs_max = CONGESTION_LOSS.1 / if is_long { 2.0 } else { 1.0 };
+        let excess = (dropped - tolerance * CONGESTION_LOSS.0).max(in_runs - tolerance * runs_max);
         (self.queue.get(), excess.clamp(0.0, EXCESS_MAX))
     }
 }

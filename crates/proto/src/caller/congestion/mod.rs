@@ -10,6 +10,7 @@
 mod control;
 mod path;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 pub(super) use self::control::Control;
@@ -36,6 +37,8 @@ const GAP_MAX: i32 = 8;
 pub(super) struct Watch {
     signs: Signs,
     tell_at: Time,
+    /// The server of the latest loss.
+    loser: Option<SocketAddr>,
     mtu_check_at: Time,
 }
 
@@ -67,9 +70,10 @@ impl Call {
         present.peek().is_some() && present.all(|route| route.is_behind_a_queue(now))
     }
 
-    /// Whether every way that it could take has a queue, in a network that has lately overflowed.
+    /// Whether a way that it could take has a queue, in a network that has lately overflowed.
     pub(super) fn meets_congestion(&self, now: Time) -> bool {
-        self.replicas.origin.congestion.is_steering(now) && self.is_behind_queues(now)
+        self.replicas.origin.congestion.is_steering(now)
+            && self.replicas.routes.iter().any(|it| it.is_behind_a_queue(now))
     }
 
     /// The lowest priority that the network has room for. It is never above all normal pages.
@@ -128,7 +132,10 @@ impl<T> Caller<T> {
         if lost != 0 {
             let lost = lost.clamp(-GAP_MAX, GAP_MAX) as i16;
             signs.in_runs += if lost.abs() == 1 { -lost } else { lost };
-            signs.dropped += if delay.queue_stands() { lost } else { 0 };
+            // One path that is both longer and lossy looks the same, unless its queue has grown.
+            let is_another = self.watch.loser.replace(route.address) != Some(route.address);
+            let is_full = delay.queue_stands() && (delay.queue_has_grown() || is_another);
+            signs.dropped += if is_full { lost } else { 0 };
         }
         if lost > 1 || delay.has_queue() && origin.congestion.is_steering(now) {
             route.note_queue(now);

@@ -84,6 +84,11 @@ impl PathDelay {
         self.streak.samples >= STREAK_SAMPLES.1 && self.streak.length >= STANDING_FOR
     }
 
+    /// Whether it was seen to fill. If not, the path may only have become longer.
+    pub(super) fn queue_has_grown(&self) -> bool {
+        self.streak.rises > 1
+    }
+
     /// Whether its queue has grown until it endangers deadlines. A deep buffer loses nothing first.
     pub(super) fn is_bloated(&self) -> bool {
         self.streak.rises >= BLOAT_RISES
@@ -116,7 +121,7 @@ mod tests {
     fn a_long_path_jitter_and_a_stall_are_no_queue() {
         assert_eq!(judge(|_| 30_000), (false, false));
         assert_eq!(judge(|it| 50 + it * 7919 % 800), (false, false));
-        let stall = |it: u64| if it < 100 { 50 } else { 50 + 15_000_u64.saturating_sub(50 * it) };
+        let stall = |it: u64| if it < 100 { 50 } else { 50 + 25_000_u64.saturating_sub(100 * it) };
         assert_eq!(judge(stall), (false, false));
     }
 

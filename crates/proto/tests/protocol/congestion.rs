@@ -1,0 +1,129 @@
+//! A link between the hosts that carries less than is offered, of which neither has been told.
+
+use std::time::Duration;
+
+use oncue_proto::{Call, Ending, PageClass, Refusal, Settings};
+use rand::Rng;
+
+use crate::workers::{READ, WRITE};
+use crate::world::{TIMEOUT, World, micros};
+
+const CALLERS: usize = 4;
+
+/// A response of 4,000 bytes takes about 100 µs of the link.
+fn behind_a_link(queue_max: Duration) -> World {
+    let mut world = World::new(1, Settings::default(), CALLERS);
+    (world.answer_byte_time, world.queue_max) = (Duration::from_nanos(24), queue_max);
+    world.warm_up();
+    world
+}
+
+fn read(world: &mut World, client: usize, bytes: usize, timeout: Duration) -> usize {
+    let (priority, deadline) =
+        (PageClass::Normal.priority(world.random.random()), world.now + timeout);
+    world.call_with(client, READ, (50, bytes), |call| Call { priority, deadline, ..call })
+}
+
+/// Offers `percent` of what that link carries, which is ten calls a millisecond.
+fn offer(world: &mut World, percent: u64, millis: u64) -> Vec<usize> {
+    let call = |number| {
+        world.run_for(micros(10_000 / percent));
+        read(world, number as usize % CALLERS, 4000, TIMEOUT)
+    };
+    (0..millis * percent / 10).map(call).collect()
+}
+
+fn count(calls: &[usize], has: impl Fn(usize) -> bool) -> usize {
+    calls.iter().filter(|&&call| has(call)).count()
+}
+
+fn is_shed(world: &World, call: usize) -> bool {
+    matches!(world.records[call].ending, Some((_, Ending::Busy(Refusal::CallerOverloaded))))
+}
+
+#[test]
+fn a_full_link_stays_busy_with_calls_that_are_in_time_and_the_rest_are_refused() {
+    for (queue_us, in_time_us) in [(500, 2000), (2000, 3000), (400_000, 10_000)] {
+        for percent in [112, 150, 300] {
+            let mut world = behind_a_link(micros(queue_us));
+            offer(&mut world, percent, 300);
+            let calls = offer(&mut world, percent, 2000);
+            offer(&mut world, 50, 600);
+            let after = offer(&mut world, 80, 100);
+            world.assert_drains();
+            let is_in_time = |it| world.is_answered(it) && world.latency(it) < micros(in_time_us);
+            let in_time = count(&calls, is_in_time);
+            let lost = count(&calls, |it| !world.is_answered(it) && !is_shed(&world, it));
+            let case = format!("{in_time} of 20,000, {lost} lost, at {percent}% of {queue_us} µs");
+            println!("{case}");
+            assert!(in_time >= 17_000 && lost * 1000 <= calls.len(), "{case}");
+            assert!(after.iter().all(|&call| world.is_answered(call)), "{case}");
+        }
+    }
+}
+
+#[test]
+fn loss_stalls_and_a_path_that_becomes_longer_shed_nothing() {
+    let troubles: [fn(&mut World); 4] = [
+        |world| world.weather.loss = 0.05,
+        |world| world.stall_server(micros(8000)),
+        |world| world.clients[0].is_cut_off ^= true,
+        |world| world.one_way = micros(3000),
+    ];
+    for (number, trouble) in troubles.into_iter().enumerate() {
+        let mut world = behind_a_link(micros(400_000));
+        let mut calls = Vec::new();
+        for _ in 0..10 {
+            calls.extend(offer(&mut world, 30, 50));
+            trouble(&mut world);
+        }
+        world.run_for(TIMEOUT);
+        let is_sent = |it: usize| !world.records[it].runs.is_empty() || number == 2;
+        assert_eq!(count(&calls, |it| !is_sent(it) && is_shed(&world, it)), 0, "trouble {number}");
+    }
+}
+
+/// Each caller keeps 16 open, which the link's buffer cannot hold.
+#[test]
+fn patient_calls_wait_for_a_full_link_and_none_is_refused() {
+    let mut world = behind_a_link(micros(1000));
+    let start =
+        |world: &mut World, it: usize| read(world, it % CALLERS, 40_000, micros(10_000_000));
+    let mut open = Vec::from_iter((0..16 * CALLERS).map(|it| start(&mut world, it)));
+    let mut answered = 0;
+    for _ in 0..30_000 {
+        world.run_for(micros(100));
+        for (place, call) in open.iter_mut().enumerate() {
+            if world.records[*call].ending.is_some() {
+                assert!(world.is_answered(*call), "{:?}", world.records[*call].ending);
+                (*call, answered) = (start(&mut world, place), answered + 1);
+            }
+        }
+    }
+    println!("{answered} patient");
+    assert!(answered >= 2400, "{answered} of 3,000");
+}
+
+/// The link carries 10 or 100 Mbit/s, and has a deep buffer or one of half a window.
+#[test]
+fn large_messages_use_most_of_a_slow_link_in_either_direction() {
+    for (byte_ns, queue_us) in [(800, 400_000), (80, 400_000), (80, 2500)] {
+        for (method, sizes) in [(WRITE, (1_000_000, 8)), (READ, (8, 1_000_000))] {
+            let mut world = World::new(1, Settings::default(), 1);
+            world.byte_time = Duration::from_nanos(byte_ns);
+            (world.answer_byte_time, world.queue_max) = (world.byte_time, micros(queue_us));
+            world.warm_up();
+            let (deadline, least) = (world.now + micros(10_000_000), world.byte_time * 2_000_000);
+            let call = |()| world.call_with(0, method, sizes, |it| Call { deadline, ..it });
+            let calls = [(); 2].map(call);
+            world.run_for(micros(10_000_000));
+            let time = world.latency(calls[0]).max(world.latency(calls[1]));
+            let case = format!("{sizes:?} took {time:?} for {least:?}, queue {queue_us} µs");
+            println!("{case}");
+            assert!(
+                calls.iter().all(|&it| world.is_answered(it)) && time < least * 4 / 3,
+                "{case}"
+            );
+        }
+    }
+}
