@@ -137,8 +137,11 @@ pub(crate) const BLOAT_PARTS: u32 = 4;
 /// that stands, and those in runs. A full network loses several times as many.
 pub(crate) const CONGESTION_LOSS: (f32, f32) = (0.03, 0.15);
 
-/// The queue that callers then aim for is one part in this many of the one that overflowed, and at
-/// least that time.
+/// Such losses must last this long, which takes more than one page.
+pub(crate) const CONGESTION_ONSET: Duration = Duration::from_millis(2);
+
+/// The queue that callers then aim for is one part in this many of the one that overflowed, less
+/// [`RETRANSMISSION_MARGIN`], and at least that time.
 pub(crate) const TARGET_PARTS: f32 = 3.0;
 pub(crate) const TARGET_MIN: Duration = Duration::from_micros(110);
 

@@ -16,8 +16,9 @@ use crossbeam_utils::CachePadded;
 use crate::Time;
 use crate::support::{Dated, Gauge};
 use crate::tuning::{
-    CONGESTION_LAG, CONGESTION_LEVELS, CONGESTION_LOSS, NEWS_MEMORY, PING_EVERY, QUEUE_NOISE,
-    QUEUE_UNIT, TARGET_DRIFT, TARGET_MIN, TARGET_PARTS,
+    CONGESTION_LAG, CONGESTION_LEVELS, CONGESTION_LOSS, CONGESTION_ONSET, NEWS_MEMORY, PING_EVERY,
+    QUEUE_NOISE, QUEUE_UNIT, RETRANSMISSION_MARGIN, SAMPLE_EVERY, TARGET_DRIFT, TARGET_MIN,
+    TARGET_PARTS,
 };
 
 /// The means are of about this many datagrams: a quarter of a page.
@@ -64,6 +65,10 @@ struct State {
     level: Dated,
     target: Gauge,
     queue: Gauge,
+    /// The longest that a lane has lately told of, which is about what the buffer holds.
+    peak: Gauge,
+    /// At rest, how long an excess has lasted.
+    excess_for: Gauge,
     dropped: Gauge,
     in_runs: Gauge,
 }
@@ -91,9 +96,17 @@ impl Control {
             state.learn(signs, is_fresh, if level > 0.0 { STEERING_TOLERANCE } else { 1.0 });
         let mut level = if age > PING_EVERY { state.level.faded(now, NEWS_MEMORY) } else { level };
         let (time, mut target) = (age.min(PING_EVERY).as_secs_f32(), state.target.get());
-        let wanted = (queue / TARGET_PARTS).max(TARGET_MIN.as_secs_f32());
+        let spare = state.note_peak(signs, age) - RETRANSMISSION_MARGIN.as_secs_f32();
+        let wanted = (spare / TARGET_PARTS).max(TARGET_MIN.as_secs_f32());
         if level == 0.0 {
-            if excess == 0.0 || queue < QUEUE_NOISE.as_secs_f32() / 2.0 {
+            // One burst, as after a stall, is over before anything could be shed.
+            let is_full = excess > 0.0 && queue > QUEUE_NOISE.as_secs_f32() / 2.0;
+            state.excess_for.set(if is_full {
+                state.excess_for.get() + age.min(SAMPLE_EVERY).as_secs_f32()
+            } else {
+                0.0
+            });
+            if state.excess_for.seconds() < CONGESTION_ONSET {
                 return state.level.set(now, 0.0);
             }
             (level, target) = (CONGESTION_LEVELS.0, wanted);
@@ -116,12 +129,20 @@ impl Control {
 }
 
 impl State {
+    fn note_peak(&self, signs: Signs, age: Duration) -> f32 {
+        let faded = self.peak.get() * (1.0 - age.div_duration_f32(NEWS_MEMORY)).max(0.0);
+        self.peak.set(faded.max(signs.queues.as_secs_f32() / f32::from(signs.samples.max(1))));
+        self.peak.get()
+    }
+
     /// Returns the mean queue, and how far the loss is beyond what a sound network may have.
     fn learn(&self, signs: Signs, is_fresh: bool, tolerance: f32) -> (f32, f32) {
         let datagrams = f32::from(signs.datagrams);
         let weight = datagrams / MEAN_DATAGRAMS;
         if !is_fresh {
-            [&self.queue, &self.dropped, &self.in_runs].into_iter().for_each(|it| it.set(0.0));
+            [&self.queue, &self.dropped, &self.in_runs, &self.excess_for]
+                .into_iter()
+                .for_each(|it| it.set(0.0));
         }
         if signs.samples > 0 {
             self.queue.blend(signs.queues.as_secs_f32() / f32::from(signs.samples), weight);

@@ -59,7 +59,9 @@ impl PathDelay {
                 ([Duration::MAX, self.least[0]], now + BASE_DELAY_MEMORY);
         }
         self.least[0] = self.least[0].min(round_trip);
-        self.queue = round_trip - self.least[0].min(self.least[1]);
+        // A longer path has more jitter.
+        let least = self.least[0].min(self.least[1]);
+        self.queue = round_trip.saturating_sub(least + least / 8);
         let streak = &mut self.streak;
         if self.queue < QUEUE_NOISE || self.queue < streak.highest / 2 {
             *streak = Streak::default();
@@ -132,6 +134,6 @@ mod tests {
         let mut add = |periods, millis| {
             path.add(Time::ZERO + BASE_DELAY_MEMORY * periods, Duration::from_millis(millis))
         };
-        assert_eq!([add(0, 1), add(1, 5), add(2, 5)].map(|it| it.as_millis()), [0, 4, 0]);
+        assert_eq!([add(0, 1), add(1, 5), add(2, 5)].map(|it| it.as_millis()), [0, 3, 0]);
     }
 }
