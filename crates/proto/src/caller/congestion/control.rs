@@ -84,7 +84,8 @@ impl Control {
         self.state.level.faded(now, NEWS_MEMORY) > 0.0
     }
 
-    pub(super) fn step(&self, now: Time, signs: Signs) {
+    /// It aims for no longer a queue than `target_max`, whatever the buffer holds.
+    pub(super) fn step(&self, now: Time, signs: Signs, target_max: Duration) {
         let state = &*self.state;
         let (level, age) = state.level.get(now);
         let is_fresh = age < NEWS_MEMORY;
@@ -97,7 +98,8 @@ impl Control {
         let mut level = if age > PING_EVERY { state.level.faded(now, NEWS_MEMORY) } else { level };
         let (time, mut target) = (age.min(PING_EVERY).as_secs_f32(), state.target.get());
         let spare = state.note_peak(signs, age) - RETRANSMISSION_MARGIN.as_secs_f32();
-        let wanted = (spare / TARGET_PARTS).max(TARGET_MIN.as_secs_f32());
+        let wanted =
+            (spare / TARGET_PARTS).min(target_max.as_secs_f32()).max(TARGET_MIN.as_secs_f32());
         if level == 0.0 {
             // One burst, as after a stall, is over before anything could be shed.
             let is_full = excess > 0.0 && queue > QUEUE_NOISE.as_secs_f32() / 2.0;

@@ -142,7 +142,7 @@ impl<T> Caller<T> {
         }
         if signs.datagrams >= LUMP_DATAGRAMS || now >= self.watch.tell_at {
             self.watch.tell_at = now + SAMPLE_EVERY;
-            origin.congestion.step(now, std::mem::take(signs));
+            origin.congestion.step(now, std::mem::take(signs), delay.queue_max() / 2);
             if origin.congestion.is_steering(now) {
                 origin.note_cutoff(now);
             }

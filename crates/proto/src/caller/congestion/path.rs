@@ -93,9 +93,11 @@ impl PathDelay {
 
     /// Whether its queue has grown until it endangers deadlines. A deep buffer loses nothing first.
     pub(super) fn is_bloated(&self) -> bool {
-        self.streak.rises >= BLOAT_RISES
-            && self.queue_stands()
-            && self.queue > self.timeout / BLOAT_PARTS
+        self.streak.rises >= BLOAT_RISES && self.queue_stands() && self.queue > self.queue_max()
+    }
+
+    pub(super) fn queue_max(&self) -> Duration {
+        self.timeout / BLOAT_PARTS
     }
 }
 
