@@ -248,8 +248,8 @@ fn builders_that_fall_behind_make_calls_late_and_neither_wrong_nor_missing() {
 #[test]
 fn a_read_that_goes_from_replica_to_replica_keeps_its_first_deadline() {
     let report = run(&workload("colocated", 2.5, 0.1), &on(4));
-    // Writes have 22 ms, and reads less.
-    assert!(report.calls.timeouts > 0 && report.calls.outcome_max_us < 25_000, "{report}");
+    // Some call lasts until its deadline. Writes have 22 ms, and reads 20.
+    assert!((20_000..25_000).contains(&report.calls.outcome_max_us), "{report}");
 }
 
 #[test]

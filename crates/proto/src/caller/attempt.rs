@@ -115,7 +115,7 @@ pub(super) struct Attempt {
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     pub(super) first_gap: Option<u32>,
-    /// `None` until its request, or then its response, has had a grant.
+    /// `None` until a request of several windows, or then its response, has had a grant.
     pub(super) flight: Option<Flight>,
 }
 

@@ -154,7 +154,10 @@ impl<T> Caller<T> {
             }
             note_sent(open);
             has_slow_request |= attempt.is_slow_for(&open.call) && attempt.response.is_none();
-            if attempt.response.is_some() || attempt.request.has_granted_bytes(attempt.prefix_bytes)
+            // A request of one window has all left before its probe does, and needs no fence.
+            let is_long = open.call.payload.len() > self.settings.window_bytes() as usize;
+            if attempt.response.is_some()
+                || is_long && attempt.request.has_granted_bytes(attempt.prefix_bytes)
             {
                 attempt.flight = Some(Flight { began_at: now, lost });
             }
