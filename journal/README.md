@@ -119,6 +119,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [older-results](older-results.md): the figures of earlier commits.
 - [racks](racks.md): a rack that dies at peak, and uplinks that are oversubscribed.
+- [congestion-control](congestion-control.md): steering by delay once a network has overflowed, and links that are slower than their setting.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.
 - [sixty-four-machines](sixty-four-machines.md): why goodput fell from 4 servers to 64, beside bare UDP, and a power cut under load.

@@ -51,6 +51,8 @@ Past their rate the fleet [collapsed](bugs/full-uplinks-collapse.md). No answer 
 
 ## Shedding for a full network
 
+[Congestion control](congestion-control.md) has since replaced this.
+
 These are twelve servers in three racks at 1.5 times their uplinks' rate, so 67% could be in time. A cell is the percent in time; timed out. The default buffer drains in 490 µs, and the shallow one in 60. Each cell of the trials has the best gains that we tried for it.
 
 | | default buffer | shallow |

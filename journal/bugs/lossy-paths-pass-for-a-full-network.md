@@ -1,6 +1,7 @@
 # Lossy paths can pass for a full network
 
-This is open for heavy loss, and for loss in runs.
+[Congestion control](../congestion-control.md#telling-a-full-network-from-a-bad-one) mended this: single losses now count only behind a queue that stands. Paths that lose over 7.5% of all datagrams in runs, and have 200 µs of delay besides, still look full.
+The rest of this page is of the first fix, which is gone.
 
 **How it showed.** In simulation, the paths to two servers lose 3% of their datagrams, and their delay swings by 400 µs each way. Neither is full, and their caller shed 3,874 of 10,000 calls.
 
@@ -32,4 +33,4 @@ These are the calls shed of 10,000, over six seeds, with a swing of 400 µs:
 **Cost.** A full network loses more before as much is shed. One seed at 1.5 times the uplinks' rate answered 523,419 calls against 524,611, and dropped a quarter more packets. 0.09% timed out against 0.01%, where seeds had ranged from 0.005 to 0.13%.
 That run also had [the probe behind slow requests](single-calls-fail-after-faults.md). Shallow buffers and real networks were not measured, nor were bad paths with large messages.
 
-**Test.** `loss_and_jitter_on_the_paths_to_two_servers_shed_no_page` fails without the fix. `heavy_loss_and_jitter_on_the_paths_to_two_servers_shed_no_page` still fails.
+**Test.** `loss_and_jitter_on_the_paths_to_two_servers_shed_no_page` fails without the fix. `heavy_loss_and_jitter_on_the_paths_to_two_servers_shed_no_page` failed until the second.
