@@ -12,8 +12,10 @@ use crate::Lending;
 use crate::cost::{Cost, Course};
 use crate::directory::{Describe, Directory};
 use crate::ledger::{COMMITMENTS, Ledger};
+use crate::long_claims::LongClaims;
 use crate::long_turns::LongTurns;
 use crate::shares::{fixed_pools, shares};
+use crate::slots::SlotLedger;
 use crate::tuning::MERGE_WINDOW;
 
 /// A prediction divides by the cores, so they never reach zero.
@@ -81,6 +83,7 @@ pub struct Scheduler {
     /// For each core, the services that it may run.
     pub(crate) pools: Vec<Vec<usize>>,
     pub(crate) ledger: Ledger,
+    pub(crate) long_claims: Vec<LongClaims>,
     pub(crate) long_turns: LongTurns,
     /// The longest that a request may wait for a core.
     pub(crate) wait_max: Duration,
@@ -100,6 +103,7 @@ pub struct Scheduler {
     /// For each service, how many processes have taken it over.
     versions: Vec<Option<Arc<AtomicU64>>>,
     buffer_sources: Vec<Option<BufferSource>>,
+    pub(crate) slots: Vec<Option<Arc<SlotLedger>>>,
 }
 
 impl Scheduler {
@@ -129,6 +133,7 @@ impl Scheduler {
             shares,
             pools,
             ledger,
+            long_claims: services.iter().map(|_| LongClaims::default()).collect(),
             long_turns,
             wait_max,
             cores,
@@ -143,6 +148,7 @@ impl Scheduler {
             costs,
             versions: vec![None; services.len()],
             buffer_sources: services.iter().map(|_| None).collect(),
+            slots: vec![None; services.len()],
         }
     }
 
@@ -227,7 +233,10 @@ impl Scheduler {
             backlog: Duration::from_nanos(
                 self.ledger.backlog_ns(service, Commitment::Committed) as u64
             ),
-            start_in: self.predict(service, 0.0, Commitment::Deferred),
+            start_in: self.slots[service]
+                .iter()
+                .map(|slots| slots.start_in(Commitment::Deferred))
+                .fold(self.predict(service, 0.0, Commitment::Deferred), Duration::max),
             used: Duration::from_nanos(self.ledger.used_ns(service)),
         })
     }
@@ -242,13 +251,17 @@ impl Scheduler {
         if commitment == Commitment::Deferred {
             self.deferred[target.method].fetch_add(after.wrapping_sub(before), Relaxed);
         }
+        if let Some(slots) = &self.slots[target.service] {
+            slots.claim(commitment, after.wrapping_sub(before));
+        }
     }
 
     /// When a request would start, if those before it take `cost_ns` each.
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
         let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);
         let backlog_ns = ahead.map(|commitment| self.ledger.backlog_ns(service, commitment)).sum();
-        let start_ns = |work_ns, cores| start_ns(work_ns, cores, cost_ns);
+        let long = self.long_claims[service].ahead(behind);
+        let start_ns = |work_ns, cores| long.start_ns(work_ns, cores, cost_ns);
         let mut latest_ns = start_ns(backlog_ns, self.cores[service].get());
         if self.lending == Lending::Lent && latest_ns > 0.0 {
             let work_ns = backlog_ns + self.interleaved_ns(service, backlog_ns);
@@ -280,30 +293,35 @@ impl Workers for Scheduler {
     }
 
     fn start_in(&self, target: Target, behind: Commitment) -> Duration {
-        self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind)
+        let wait = self.predict(target.service, self.costs[target.method].mean_ns() as f32, behind);
+        self.or_slots(target, wait, |slots| slots.start_in(behind))
     }
 
     fn soonest_start_in(&self, target: Target) -> Duration {
         let backlog_ns = COMMITMENTS.iter().map(|&it| self.ledger.backlog_ns(target.service, it));
         let cost_ns = self.costs[target.method].mean_ns() as f32;
-        Duration::from_nanos(start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns) as u64)
+        let long = self.long_claims[target.service].ahead(Commitment::Deferred);
+        let wait_ns = long.start_ns(backlog_ns.sum(), self.pools.len() as f32, cost_ns);
+        let wait = Duration::from_nanos(wait_ns as u64);
+        self.or_slots(target, wait, |slots| slots.start_in(Commitment::Deferred))
     }
 
     fn least_wait(&self, target: Target) -> Duration {
         let rounds = self.deferred[target.method].load(Relaxed) / self.pools.len() as u32;
-        Duration::from_nanos(self.costs[target.method].least_ns()) * rounds
+        let wait = Duration::from_nanos(self.costs[target.method].least_ns()) * rounds;
+        self.or_slots(target, wait, SlotLedger::least_wait)
     }
 
     fn cost(&self, target: Target) -> Duration {
-        Scheduler::cost(self, target)
+        self.or_slots(target, Scheduler::cost(self, target), |slots| slots.hold(target))
     }
 
     fn is_brief(&self, target: Target) -> bool {
-        self.cost(target) <= MERGE_WINDOW
+        self.cost(target) <= MERGE_WINDOW && self.slots[target.service].is_none()
     }
 
     fn is_plain(&self, target: Target) -> bool {
-        self.costs[target.method].is_plain()
+        self.costs[target.method].is_plain() && self.slots[target.service].is_none()
     }
 
     /// A fixed pool has cores of its own.
@@ -312,7 +330,8 @@ impl Workers for Scheduler {
     }
 
     fn interval(&self, target: Target) -> Duration {
-        self.cost(target).div_f32(self.cores[target.service].get())
+        let interval = self.cost(target).div_f32(self.cores[target.service].get());
+        self.or_slots(target, interval, SlotLedger::interval)
     }
 
     fn fullness(&self, target: Target) -> Option<f32> {
@@ -321,7 +340,8 @@ impl Workers for Scheduler {
             self.lending == Lending::Fixed || !self.long_turns.has_room(target.service);
         let is_full = is_confined && !self.start_in(target, Commitment::Deferred).is_zero();
         let fullness = if is_full { 1.0 } else { self.fullness[target.service].get() };
-        (!self.is_stalling.load(Relaxed)).then_some(fullness)
+        (!self.is_stalling.load(Relaxed))
+            .then(|| self.or_slots(target, fullness, SlotLedger::fullness))
     }
 
     fn version(&self, target: Target) -> u64 {
@@ -336,18 +356,24 @@ impl Workers for Scheduler {
         let cost_ns = self.costs[target.method].mean_ns();
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
         self.count_deferred((target, commitment), 0, 1);
-        Claim { lane, target, commitment, requests: 1, cost_ns }
+        let claim = Claim { lane, target, commitment, requests: 1, cost_ns };
+        self.long_claims[target.service].count(&claim, 1);
+        claim
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
+        let long_claims = &self.long_claims[claim.target.service];
+        long_claims.count(claim, -1);
         let before = std::mem::replace(&mut claim.requests, requests);
         self.count_deferred((claim.target, claim.commitment), before, requests);
         let cost_ns = self.costs[claim.target.method].mean_ns() * u64::from(requests);
         let change_ns = cost_ns as i64 - std::mem::replace(&mut claim.cost_ns, cost_ns) as i64;
         self.ledger.add(claim.lane, claim.target.service, claim.commitment, change_ns);
+        long_claims.count(claim, 1);
     }
 
     fn release(&self, claim: Claim) {
+        self.long_claims[claim.target.service].count(&claim, -1);
         self.count_deferred((claim.target, claim.commitment), claim.requests, 0);
         self.ledger.add(
             claim.lane,
@@ -356,9 +382,4 @@ impl Workers for Scheduler {
             -(claim.cost_ns as i64),
         );
     }
-}
-
-/// A request starts when one core is free, not when all are.
-fn start_ns(work_ns: f32, cores: f32, cost_ns: f32) -> f32 {
-    (work_ns - (cores.ceil() - 1.0) * cost_ns) / cores
 }

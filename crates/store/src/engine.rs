@@ -8,7 +8,7 @@ use crate::compactor::Compactor;
 use crate::link::{Arrival, Departure, Parcel, Rebuffs};
 use crate::{
     Answer, Envelope, Intake, Output, Refusal, Replica, Room, Save, Snapshot, Table, Time, Usage,
-    decode, encode,
+    decode_record, encode,
 };
 
 /// What an [`Engine`] needs from the server around it. A *slot* is the server's number for a shard.
@@ -44,6 +44,8 @@ pub struct Conditions {
     pub disk_has_room: bool,
     /// Which entries it can take.
     pub intake: Intake,
+    /// What one flush of it usually takes.
+    pub flush_time: std::time::Duration,
     /// Whether the server is about to stop, so that others should lead.
     pub is_handing_over: bool,
     /// What the replicas of its other engines take.
@@ -92,6 +94,7 @@ impl<Waiter> Resident<Waiter> {
             replica.set_headroom(all.headroom(is_volatile, limit_bytes, incoming_bytes));
             replica.set_room(Room { disk: conditions.disk_has_room, memory });
             replica.set_intake(conditions.intake);
+            replica.set_flush_time(conditions.flush_time);
             replica.set_server_catching_up(all.catching_up > 0);
             if conditions.is_handing_over {
                 replica.prepare_to_stop();
@@ -271,7 +274,7 @@ impl<Waiter> Engine<Waiter> {
         mut put_off: impl FnMut(Arrival, &[u8]),
     ) {
         for (label, bytes) in parcel.iter() {
-            match decode::<Envelope>(bytes) {
+            match decode_record::<Envelope>(bytes) {
                 Ok(envelope) if envelope.asks_for_chunks() => put_off(label, bytes),
                 Ok(envelope) => self.handle_envelope(label, envelope, now),
                 Err(_) => {}

@@ -4,7 +4,7 @@
 //! and gives back [`Output`]s: messages to send, things to flush, and answers. Reads do not go
 //! through it: they use an immutable [`View`], which any thread may hold. A [`Writer`] is a
 //! client's half of the write protocol, and a [`Reading`] of a read. An [`Engine`] runs a group
-//! of one server's replicas.
+//! of one server's replicas, and a [`copy::Holder`] its read copies.
 //!
 //! `docs/store.md` states the promises and the restart rule.
 
@@ -12,6 +12,8 @@ pub mod batch;
 mod checkpoint;
 mod codec;
 mod compactor;
+pub mod copy;
+mod copy_backoff;
 mod date;
 mod dates;
 mod edit;
@@ -35,6 +37,7 @@ mod writer;
 
 pub use checkpoint::{Checkpoint, Receipts, ReportReceipt};
 pub use codec::{Malformed, decode, decode_record, encode};
+pub use copy_backoff::CopyBackoff;
 pub use date::HostClocks;
 pub use dates::{Stamp, Waits};
 pub use edit::{Claim, Conditional, Edit, Marks, Ttl};
@@ -42,11 +45,11 @@ pub use engine::{Conditions, Engine, Surroundings};
 pub use epoch::Epoch;
 pub use history::{Holds, SPANS_MAX, Seen};
 pub use raft::eraftpb::Entry;
-pub use reading::{Heard, NextCall, PAUSE, Reading, Target};
+pub use reading::{Heard, NextCall, PAUSE, Reading, Target, is_passed_on};
 pub use replica::{
     Disk, Envelope, Estate, Glance, Headroom, Intake, Limits, NewEpoch, Output, Problem, Promises,
-    RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Status, Urgency,
-    WARRANT_WAIT, WRITE_WEIGHT_BYTES, WarrantNeed,
+    RESTORE_EXCESS_BYTES, Recovery, Replica, ReplicaChanged, Room, Save, Settings, Stamping,
+    Status, Urgency, WARRANT_WAIT, WRITE_WEIGHT_BYTES, WarrantNeed,
 };
 pub use request::{Answer, Delays, FlushWait, PROMPT_TIME, Progress, Refusal, WriteRequest};
 pub use roster::{Latest, Member, Move, Roster};
@@ -54,7 +57,7 @@ pub use state::{ScanCursor, ScanPart, Snapshot, SnapshotReader, Unsure, View};
 pub use table::{FIRST_CAS, ItemRef, KEY_OVERHEAD_BYTES_MAX, Table, key_overhead_bytes};
 pub use usage::{Footprint, Usage};
 pub use vouching::{
-    HandedEpochs, RECORDS_REST_MAX, RecordsSave, Vouching, Withheld, warrant_quorum,
+    HandedEpochs, LARGE_CLUSTER, RECORDS_REST_MAX, RecordsSave, Vouching, Withheld, warrant_quorum,
 };
 pub use write::{
     Change, InvalidWrite, KEY_BYTES_MAX, Reply, VALUE_BYTES_MAX, Value, Write, check_key,

@@ -89,6 +89,13 @@ pub(crate) fn streaming(service: &str, method: &str) -> Status {
     ))
 }
 
+pub(crate) fn unended(path: &str) -> Status {
+    Status::unimplemented(format!(
+        "{path} has not run, since its request did not end after one message, and oncue carries only \
+         unary calls. If it is one, upgrade its caller or gateway, or give its host the descriptors"
+    ))
+}
+
 /// A tower layer may answer in plain HTTP. gRPC's specification says what its clients make of that.
 pub(crate) fn of_http(status: http::StatusCode) -> Status {
     let code = match status.as_u16() {

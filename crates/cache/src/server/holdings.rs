@@ -16,7 +16,7 @@ use super::holding::Holding;
 use super::inbox::Order;
 use super::map_saver::{MapSaver, Unsaved};
 use super::shared::Shared;
-use super::{slot, workers};
+use super::{copies, slot, workers};
 use crate::unique::unique;
 use crate::wire::Methods;
 use crate::{CacheEntry, Error, ShardMap};
@@ -41,6 +41,9 @@ pub(super) fn holdings<'a>(
         let rank = held.or(coming.map(|entry| entry.rank))?;
         let (shard_id, roster, wish) =
             (map.shard_id(cache, shard), map.roster(cache, shard), map.wish(cache, shard));
+        let involved = servers.iter().chain(cache.moves.get(&shard).map(|entry| &entry.to));
+        let mut involved = involved.map(|&server| &map.servers[server]);
+        let written_off = involved.find(|it| it.is_written_off && it.state.is_vacating());
         Some(Holding {
             slot: shared.find(shard_id)?,
             shard_id,
@@ -54,8 +57,10 @@ pub(super) fn holdings<'a>(
             wish,
             epoch: cache.epoch(shard),
             quota_bytes: cache.shard_quota_bytes(),
+            has_copies: cache.has_read_copies(),
             format: map.format(),
             warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
+            written_off: written_off.map(|it| it.id()),
             is_from_a_copy: map.etcd.is_some(),
         })
     };
@@ -88,7 +93,7 @@ fn load(disk: &Disk, shared: &Shared, holding: Holding) -> Result<Order, Error> 
     if latest != in_map {
         replica.hear_of(latest);
     }
-    Ok(Order::Join(holding, Box::new(replica)))
+    Ok(Order::Join(Box::new(holding), Box::new(replica)))
 }
 
 /// Reads all the replicas of a start at once.
@@ -159,6 +164,7 @@ impl Keeper {
             shared.directory.store(Arc::new(slot::directory(map)));
         }
         let map = Arc::clone(map);
+        shared.copies.note_map(&map);
         shared.map.store(Arc::clone(&map));
         self.wanted = wanted;
         let _counted = change.departures.first().map(|_| Arc::clone(&shared.copies_to_mend));
@@ -184,6 +190,7 @@ impl Keeper {
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
         shared.end_doubt();
+        copies::follow_map(&shared);
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use oncue_store::{REPLICAS_MAX, Receipts, Vouching};
 use parking_lot::Mutex;
 
 use super::config::ServerConfig;
+use super::copies::Copies;
 use super::disk::Verdict;
 use super::driver::Driver;
 use super::holding::Holding;
@@ -32,9 +33,11 @@ pub(super) struct Shared {
     pub(super) cluster: String,
     pub(super) name: String,
     pub(super) memory_limit_bytes: u64,
+    pub(super) copy_memory_limit_bytes: u64,
     /// It has a clone for each copy in `set-aside/` that may still need what is only in memory.
     pub(super) copies_to_mend: Arc<()>,
     pub(super) slots: Slots,
+    pub(super) copies: Copies,
     pub(super) directory: ArcSwap<Directory>,
     /// The last map that the server has followed.
     pub(super) map: Arc<ArcSwap<ShardMap>>,
@@ -64,6 +67,7 @@ pub(super) struct Shared {
     pub(super) scans: Scans,
     pub(super) roll_call: RollCall,
     pub(super) disk_verdict: ArcSwap<Verdict>,
+    pub(super) flush_times: super::flush_times::FlushTimes,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
     /// Its machines are the engines, by their numbers, and then the links.
@@ -87,8 +91,10 @@ impl Shared {
             cluster: map.cluster.clone(),
             name: name.into(),
             memory_limit_bytes: config.memory_limit_bytes,
+            copy_memory_limit_bytes: config.copy_memory_limit_bytes,
             copies_to_mend: Arc::default(),
             slots: Slots::new(Arc::clone(&latest_map), name),
+            copies: Copies::new(map),
             directory: ArcSwap::from_pointee(directory(map)),
             map: latest_map,
             records: ArcSwap::default(),
@@ -108,6 +114,7 @@ impl Shared {
             scans: Scans::default(),
             roll_call: RollCall::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
+            flush_times: Default::default(),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(engines + 1),
             scrub: Mutex::default(),

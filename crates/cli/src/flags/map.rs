@@ -1,17 +1,19 @@
 //! The flags that lead to a cluster of the store: its map, and a cache in it.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
-use oncue_cache::{Cache, CacheEntry, Class, ServerEntry, Session, ShardMap};
+use oncue_cache::{Cache, CacheEntry, Class, Locality, ServerEntry, Session, ShardMap};
 use oncue_fleet::MapSource;
 
 use super::SECRET_FILE;
 use crate::node::calling_host;
+
+const MAP_ADVICE: &str = "point --map at a shard map, such as DIR/map.toml of `oncue up`";
 
 /// The one cache that `oncue up` makes.
 pub(crate) const DEFAULT_CACHE: &str = "default";
@@ -34,8 +36,16 @@ impl MapFlag {
 
     /// If the map lives in etcd, `other_copy` is used where it is later than the file.
     pub(crate) fn open(&self, other_copy: Option<&Path>) -> Result<MapSource> {
-        MapSource::open(&self.map, other_copy)
-            .context("point --map at a shard map, such as DIR/map.toml of `oncue up`")
+        MapSource::open(&self.map, other_copy).context(MAP_ADVICE)
+    }
+
+    /// The same for a server, which does not wait for a silent etcd if its folder has kept a map,
+    /// and the latest copy gives it an address of this machine.
+    pub(crate) fn open_for_server(&self, name: &str, kept_map: &Path) -> Result<MapSource> {
+        let is_here = |address: SocketAddr| UdpSocket::bind((address.ip(), 0)).is_ok();
+        let is_enough =
+            |it: &MapSource| kept_map.exists() && it.own_address(name).is_ok_and(is_here);
+        MapSource::open_promptly(&self.map, Some(kept_map), is_enough).context(MAP_ADVICE)
     }
 
     /// It keeps up with its file, so a rotation needs no restart.
@@ -53,6 +63,10 @@ pub(crate) struct CacheFlags {
     /// The cache, of those in the map.
     #[arg(long, value_name = "NAME", default_value = DEFAULT_CACHE)]
     cache: String,
+    /// The failure domain that this process is in, as the map's servers name theirs. Reads then
+    /// stay there if they can.
+    #[arg(long, value_name = "NAME", env = "ONCUE_DOMAIN")]
+    domain: Option<String>,
 }
 
 impl CacheFlags {
@@ -73,7 +87,15 @@ impl CacheFlags {
     pub(crate) fn open(&self, config: impl FnOnce(SocketAddr) -> Config) -> Result<(Host, Cache)> {
         let source = self.map.open(None)?;
         let map = source.latest();
-        let cache = Cache::new(&map, &self.cache).context("change --cache")?;
+        let locality = Locality { domain: self.domain.clone(), ..Locality::default() };
+        if let Some(domain) = &self.domain
+            && map.servers.iter().all(|server| server.domain != self.domain)
+        {
+            tracing::warn!(
+                "no server of the map is in the domain {domain:?}, so reads go anywhere"
+            );
+        }
+        let cache = Cache::near(&map, &self.cache, locality).context("change --cache")?;
         let follower = cache.clone();
         source.follow(move |map| follower.follow(map))?;
         Ok((calling_host(&map, self.map.secret()?, config)?, cache))
@@ -97,6 +119,12 @@ pub(crate) struct NewCacheFlags {
     /// The memory for one copy of its keys [default: all that its servers' limits allow].
     #[arg(long, value_name = "MIB")]
     quota_mib: Option<NonZeroU32>,
+    // Three by default. More let a page read from fewer servers, and cost memory in proportion.
+    // Raise it where pages are wide and servers are many. See journal/placement.md.
+    /// How many copies of each shard in all, up to 16. Those beyond three only serve reads
+    /// [default: 3].
+    #[arg(long, value_name = "N", value_parser = super::copies())]
+    copies: Option<u8>,
 }
 
 impl NewCacheFlags {
@@ -105,10 +133,14 @@ impl NewCacheFlags {
         self.entry_or(name, servers, holders * ShardMap::SHARDS_A_SERVER)
     }
 
-    /// A command that is run again gets the same shards, though servers have come or gone.
+    /// A command that is run again gets the same shards, though servers have come or gone, and
+    /// the copies that the cache has been given since.
     pub(crate) fn entry_in(&self, name: &str, map: &ShardMap) -> CacheEntry {
         match map.cache(name) {
-            Ok(known) => self.entry_or(name, &map.servers, known.shards.len()),
+            Ok(known) => {
+                let cache = self.entry_or(name, &map.servers, known.shards.len());
+                CacheEntry { copies: self.copies.map_or(known.copies, |_| cache.copies), ..cache }
+            }
             Err(_) => self.entry(name, &map.servers),
         }
     }
@@ -117,13 +149,16 @@ impl NewCacheFlags {
         let shards = self.shards.map_or(shards, usize::from);
         let cache = CacheEntry::spread(name, servers, shards);
         let class = if self.volatile { Class::Volatile } else { Class::Durable };
-        CacheEntry { class, quota_mib: self.quota_mib, ..cache }
+        let copies = self.copies.filter(|&it| usize::from(it) > oncue_cache::REPLICAS_MAX);
+        CacheEntry { class, quota_mib: self.quota_mib, copies, ..cache }
     }
 
     /// A new cluster's map, with this as its one cache.
     pub(crate) fn map(&self, servers: Vec<ServerEntry>) -> ShardMap {
         let caches = vec![self.entry(DEFAULT_CACHE, &servers)];
-        ShardMap { caches, ..ShardMap::spread(servers, &[], 0) }
+        let mut map = ShardMap { caches, ..ShardMap::spread(servers, &[], 0) };
+        map.record_cells();
+        map
     }
 
     /// A flag that was given, and that a cache which exists does not match, with what it has.
@@ -133,6 +168,8 @@ impl NewCacheFlags {
             Some(("--shards", format!("{shards} shards")))
         } else if self.volatile && !cache.is_volatile() {
             Some(("--volatile", "a durable cache".into()))
+        } else if self.copies.is_some_and(|it| usize::from(it) != cache.copies()) {
+            Some(("--copies", format!("{} copies", cache.copies())))
         } else {
             let differs = self.quota_mib.is_some() && self.quota_mib != cache.quota_mib;
             differs.then(|| ("--quota-mib", "a cache with another quota".into()))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use oncue_cache::{ServerState, ShardMap};
 
 use super::survey::{Ages, Survey};
-use super::{health, placing, unfounded};
+use super::{absentees, health, placing, unfounded};
 
 /// A shard agrees to a move within a second of filling the newcomer, unless the newcomer is away.
 pub(super) const MOVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -31,8 +31,11 @@ impl Deed {
 
 pub(super) fn step(map: &mut ShardMap, survey: &Survey, ages: &Ages) -> Vec<Deed> {
     let mut deeds = Vec::new();
+    // The map may have been given its copies by hand.
+    map.record_cells();
     settle_moves(map, survey, ages, &mut deeds);
     notice_absence(map, survey, ages, &mut deeds);
+    absentees::take_back_write_offs(map, survey, &mut deeds);
     unfounded::place_again(map, survey, &mut deeds);
     if !survey.skips_disks {
         placing::start_moves(map, survey, ages, &mut deeds);
@@ -98,7 +101,18 @@ pub fn is_braked(map: &ShardMap, survey: &Survey) -> bool {
     silent.count() > (holders.count() / BRAKE_RATIO).max(1)
 }
 
+/// The ids of the servers that may have read copies, and have no replica. No leader can witness
+/// their silence, and none need, since a mistake only has some copies filled again.
+fn servers_with_only_copies(map: &ShardMap) -> Vec<u32> {
+    let has_copies = map.caches.iter().any(oncue_cache::CacheEntry::has_read_copies);
+    let all = map.servers.iter().zip(map.replica_counts());
+    all.filter(|(it, count)| has_copies && it.takes_replicas() && *count == 0)
+        .map(|it| it.0.id())
+        .collect()
+}
+
 fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
+    let has_only_copies = servers_with_only_copies(map);
     let (is_braked, leaders) = (is_braked(map, survey), survey.leaders());
     let patience = map.repair_after_seconds.map(|seconds| Duration::from_secs(seconds.into()));
     for index in 0..map.servers.len() {
@@ -119,7 +133,7 @@ fn notice_absence(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut 
         } else if ages.of_stall(name).zip(patience).is_some_and(|(stall, max)| stall >= max)
             && server.state.takes_shards()
             && !is_braked
-            && (survey.hears(name) || is_missed())
+            && (survey.hears(name) || is_missed() || has_only_copies.contains(&id))
         {
             let what = if survey.hears(name) { "stays unready" } else { "is gone" };
             deeds.push(Deed::Alarming(format!("{name} {what}; its shards are copied again")));

@@ -25,7 +25,7 @@ impl Replica {
     pub fn handle_envelope(
         &mut self,
         from: usize,
-        Envelope { sender, addressee, body, time }: Envelope,
+        Envelope { sender, addressee, body, time, stamps }: Envelope,
         arrived_at: Time,
         now: Time,
     ) {
@@ -51,6 +51,8 @@ impl Replica {
         let echo = addressee.map(|it| it.echo);
         let is_noted = !is_replaced && self.note_standing(from, sender, echo.unwrap_or(0));
         if is_noted {
+            let is_latest = self.peers[from].standing.is_some_and(|it| it.number == sender.number);
+            self.hear_of_stamps(from, stamps, is_latest);
             self.note_contact(from, &sender, echo.unwrap_or(0));
             addressee
                 .into_iter()
@@ -92,12 +94,14 @@ impl Replica {
                     && self.declines_renewal(from) => {}
             Body::RecoveryVote { term } => self.handle_recovery_vote(from, term),
             Body::Usage(report) => self.handle_usage(from, &report),
+            Body::TurnedAway => self.handle_turned_away(from),
             Body::TransferLost(transfer) => self.handle_transfer_lost(from, transfer),
             Body::Chunk(chunk) => self.handle_chunk(from, &sender, chunk),
             Body::ChunkTaken { transfer, next, wants } => {
                 self.handle_chunk_taken(from, transfer, next, wants)
             }
         }
+        self.tend_stamps();
         self.hear_clock(from, &sender, time);
         self.offer_log_to(rank, &sender, verdict);
     }
@@ -169,7 +173,7 @@ impl Replica {
             return;
         }
         if kind == Kind::Append && !self.life.holds_admission() {
-            self.step_doubting_tail(message);
+            self.step_doubting_tail(message, continues.1);
         } else {
             // Its errors only say that a message was of no use.
             let _ = self.node.step(message);
@@ -271,7 +275,7 @@ impl Replica {
             return None;
         }
         if message.msg_type == MessageType::MsgSnapshot {
-            self.start_transfer(to);
+            self.peers[to].is_snapshot_due = true;
         }
         if to == LEARNER && self.is_joint() {
             self.hold_back_from_newcomer(&mut message);
@@ -304,8 +308,8 @@ impl Replica {
         if self.unsaved_identities == 0 {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
-            let time = self.clock_reading_for(&body);
-            let envelope = Envelope { sender: self.standing(), addressee, body, time };
+            let (time, stamps) = (self.clock_reading_for(&body), self.stamp_news());
+            let envelope = Envelope { sender: self.standing(), addressee, body, time, stamps };
             self.outputs.push_back(Output::Send(to, envelope));
         }
     }
@@ -369,7 +373,9 @@ impl Replica {
             room: self.own_room(),
             space: self.space(),
             stopping: self.stopping,
-            is_better_led_elsewhere: self.is_server_catching_up || self.was_disk_slow(),
+            is_better_led_elsewhere: self.is_server_catching_up
+                || self.was_disk_slow()
+                || self.abstains(),
             term: self.term(),
             log_end: self.log_end(),
             commit: self.node.raft.raft_log.committed,

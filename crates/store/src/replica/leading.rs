@@ -10,6 +10,7 @@ use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
     LOYALTY, PRESENCE, next_multiple,
 };
+use super::stamps::Laggard;
 use super::{Replica, raft_id};
 use crate::Time;
 use crate::state::Action;
@@ -48,6 +49,7 @@ pub(super) struct Leading {
     /// A commit index of the leader's, and when it was heard, or earlier if its echo was old.
     /// Applying it shows that we were up to date then.
     target: Option<(u64, Time)>,
+    pub(super) laggard: Laggard,
 }
 
 impl Leading {
@@ -124,7 +126,7 @@ impl Replica {
             StateRole::PreCandidate => BEAT / 2,
             _ => ELECTION,
         } + ELECTION_STAGGER * self.settings.rank as u32;
-        let able = self.may_campaign() && self.is_flushed();
+        let able = self.may_campaign() && self.is_log_flushed();
         let wait = if self.is_hurried() { Duration::ZERO } else { wait };
         able.then(|| self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
     }
@@ -211,6 +213,9 @@ impl Replica {
             && let Some(rank) = self.peer_ranks().find(|&rank| self.should_hand_over_to(rank))
         {
             self.leading.handover_at = self.now;
+            if self.is_only_reached_at(rank) {
+                self.abstain();
+            }
             self.node.transfer_leader(raft_id(rank));
         }
     }
@@ -249,6 +254,7 @@ impl Replica {
         let must_go = !can_wait
             || is_behind_a_queue
             || self.stopping
+            || self.is_only_reached_at(rank)
             || self.is_due_to_leave(self.settings.rank);
         // Another leader would not know how far to slow the writes for it.
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());

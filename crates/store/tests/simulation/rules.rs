@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use oncue_store::{Epoch, Glance, Replica, Save, Snapshot};
+use oncue_store::{Epoch, Glance, Replica, Save, Snapshot, Stamping};
 
 use crate::disk::Disk;
 use crate::server::Server;
@@ -15,6 +15,11 @@ use crate::server::Server;
 pub(crate) struct Ledger {
     /// By index and term.
     entries: BTreeSet<(u64, u64)>,
+    /// Those of them that the stamp does not have.
+    unstamped: BTreeSet<(u64, u64)>,
+    /// How many saves have had entries, and how many of those no stamp.
+    pub(crate) saves_of_entries: u64,
+    pub(crate) saves_unstamped: u64,
     snapshot: (Epoch, u64),
     heard_epoch: Epoch,
 }
@@ -29,7 +34,15 @@ impl Ledger {
         for (_, dropped) in dropped.filter(|_| !save.sets_aside) {
             self.entries.remove(&(dropped.index, dropped.term));
         }
-        self.entries.extend(save.entries.iter().map(|it| (it.index, it.term)));
+        let added = save.entries.iter().map(|it| (it.index, it.term));
+        if save.stamping == Stamping::Later {
+            self.unstamped.extend(added.clone());
+            self.saves_unstamped += 1;
+        } else {
+            self.unstamped.clear();
+        }
+        self.saves_of_entries += u64::from(!save.entries.is_empty());
+        self.entries.extend(added);
     }
 
     pub(crate) fn note_snapshot(&mut self, snapshot: &Snapshot) {
@@ -39,6 +52,11 @@ impl Ledger {
 
     fn has(&self, epoch: Epoch, entry: (u64, u64)) -> bool {
         (epoch, entry.0) <= self.snapshot || self.entries.contains(&entry)
+    }
+
+    fn has_stamped(&self, epoch: Epoch, entry: (u64, u64)) -> bool {
+        (epoch, entry.0) <= self.snapshot
+            || self.has(epoch, entry) && !self.unstamped.contains(&entry)
     }
 }
 
@@ -77,13 +95,14 @@ impl Rules {
         let is_superseded = self.is_superseded(glance.epoch);
         let turns = self.0.values().filter(|it| it.turn.is_some()).count();
         let annals = self.0.entry(glance.epoch).or_default();
+        let is_new = glance.applied > annals.committed;
         annals.check_leader(glance);
         annals.check_entries(glance, &process.replica);
         if annals.committed.0 > 0 {
             annals.turn.get_or_insert(turns);
         }
         if server.quota_bytes.is_none() {
-            annals.check_disks(glance.epoch, servers);
+            annals.check_disks(glance.epoch, servers, is_new);
         } else if is_superseded {
             // A late acknowledgement may still commit what was proposed in time.
             assert!(annals.committed.0 <= annals.longest, "two epochs of a volatile shard serve");
@@ -122,7 +141,7 @@ impl Annals {
     }
 
     /// A disk that has an entry has all the earlier ones, so the last is enough here too.
-    fn check_disks(&self, epoch: Epoch, servers: &[Server]) {
+    fn check_disks(&self, epoch: Epoch, servers: &[Server], is_new: bool) {
         // An operator commits one disk's log, and gives up the others.
         let is_forced =
             self.committed.1 <= epoch.first_term() || servers.iter().any(|it| it.epoch > epoch);
@@ -132,5 +151,14 @@ impl Annals {
             "entry {} is committed, and on {disks} disks",
             self.committed.0
         );
+        // Later, a test may put an image in the place of one of the three, ledger and all.
+        if is_new && !is_forced && disks < 3 {
+            let stamps = servers.iter().filter(|it| it.ledger.has_stamped(epoch, self.committed));
+            assert!(
+                stamps.count() > servers[0].replicas / 2,
+                "entry {} lacks stamps",
+                self.committed.0
+            );
+        }
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct Server {
     /// The latest that an operator has handed to the server, and that it has saved.
     pub(crate) handed_epoch: Epoch,
     pub(crate) warrant_need: WarrantNeed,
+    /// The server that its map has written off.
+    pub(crate) written_off: Option<u32>,
     /// The next start can prove that the disk is as the last process left it.
     pub(crate) has_proof: bool,
     pub(crate) process: Option<Process>,
@@ -67,7 +69,11 @@ pub(crate) struct Server {
     /// How long each flush takes, if the disk is slow. It covers the saves that came before it.
     pub(crate) flush_time: Option<Time>,
     pub(crate) saves_in_flush: usize,
+    /// How many of its steps have left a save unflushed.
+    pub(crate) steps_unflushed: u64,
     pub(crate) fails_snapshots: bool,
+    /// Another of its shards starts a snapshot to this server just before each time it advances.
+    pub(crate) rival_snapshot_to: Option<u32>,
     /// The least that it takes to write a snapshot, and when the last will be written.
     pub(crate) snapshot_save_time: Duration,
     pub(crate) snapshot_saved_at: Time,
@@ -93,6 +99,7 @@ impl Server {
             format: 13,
             handed_epoch: Epoch::default(),
             warrant_need: WarrantNeed::default(),
+            written_off: None,
             has_proof: false,
             process: None,
             disk,
@@ -106,7 +113,9 @@ impl Server {
             disk_hangs_until,
             flush_time: None,
             saves_in_flush: 0,
+            steps_unflushed: 0,
             fails_snapshots: false,
+            rival_snapshot_to: None,
             snapshot_save_time: Duration::ZERO,
             snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
@@ -127,6 +136,7 @@ impl Server {
             replica.set_format(self.format);
             replica.handle_map(map.0, map.1);
             replica.handle_epoch(self.epoch);
+            replica.set_written_off(self.written_off);
         }
     }
 
@@ -200,6 +210,7 @@ impl Server {
     /// A power cut. Some of what was written may have reached the disk unannounced.
     pub(crate) fn crash(&mut self, random: &mut StdRng) {
         let Some(process) = self.process.take() else { return };
+        self.saves_in_flush = 0;
         let reached = random.random_range(0..=process.unflushed.len());
         process
             .unflushed
@@ -241,8 +252,10 @@ impl Server {
             }
             hand_over(packet, replica, arrived_at + self.clock_offset, clock);
         }
-        if let Some(time) = self.flush_time.filter(|_| self.saves_in_flush == 0) {
-            (self.saves_in_flush, self.disk_hangs_until) = (process.unflushed.len(), now + time);
+        let is_flush_due = self.saves_in_flush == 0 && !process.unflushed.is_empty();
+        if let Some(time) = self.flush_time.filter(|_| is_flush_due) {
+            self.saves_in_flush = process.unflushed.len();
+            self.disk_hangs_until = self.disk_hangs_until.max(now + time);
         }
         let disk_works = now >= self.disk_hangs_until;
         while (self.flush_time.is_none() || self.saves_in_flush > 0)
@@ -255,6 +268,7 @@ impl Server {
             self.disk.flush(save, &mut self.ledger);
             stirred = true;
         }
+        self.steps_unflushed += u64::from(!process.unflushed.is_empty());
         let is_written = disk_works && now >= self.snapshot_saved_at;
         if let Some(snapshot) =
             process.unsaved_snapshot.take_if(|_| is_written && random.random_bool(0.05))
@@ -267,8 +281,12 @@ impl Server {
             stirred = true;
         }
         if stirred || clock >= replica.wake_at() {
+            // Twice the step of its clock, or any third log that came a step later would be late.
+            replica.set_flush_time(self.flush_time.unwrap_or(Duration::from_millis(2)));
             replica.replicate(clock);
+            self.rival_snapshot_to.iter().for_each(|&to| replica.defer_snapshots_to(&[to]));
             replica.advance(clock);
+            self.rival_snapshot_to.iter().for_each(|_| replica.defer_snapshots_to(&[]));
             assert!(replica.wake_at() > clock, "the host would spin");
         }
         while let Some(output) = replica.poll_output() {

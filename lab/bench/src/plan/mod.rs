@@ -10,6 +10,7 @@ mod faults;
 mod keys;
 mod placement;
 mod schedule;
+mod share;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ pub use calls::{Call, Operation};
 pub use domains::Domains;
 pub use faults::{FaultQueue, Strike};
 pub use keys::{Key, PRELOADED};
+pub use oncue_cache::Readers;
 pub use placement::{Placement, REPLICAS};
 pub use schedule::Window;
 
@@ -36,6 +38,9 @@ pub const OUTCOME_LIMIT_NS: u64 = 50_000_000;
 pub struct Size {
     /// One on a slice.
     pub servers: usize,
+    /// Of each cache. There is one for each server, but a slice's may hold its share of all copies.
+    /// It then leads the first shard, follows the next two, and has read copies of the rest.
+    pub shards: usize,
     /// Of each server.
     pub cores: usize,
     /// False on a slice, whose server sees single calls of many pages.
@@ -49,6 +54,7 @@ pub struct Plan {
     pub workload: Workload,
     /// What it runs on.
     pub size: Size,
+    placement: Placement,
     measure_from_ns: u64,
     end_ns: u64,
     /// When each of the workload's events is on.
@@ -68,6 +74,7 @@ enum Purpose {
     Value,
     ReadWork,
     Bundles,
+    WritesElsewhere,
 }
 
 impl Plan {
@@ -75,9 +82,11 @@ impl Plan {
     pub fn new(workload: Workload, size: Size) -> Self {
         let measure_from_ns = (workload.warmup_seconds * 1e9).round() as u64;
         let end_ns = measure_from_ns + (workload.seconds * 1e9).round() as u64;
+        let copies = workload.copies.map_or(REPLICAS, usize::from);
         let mut plan = Self {
             workload,
             size,
+            placement: Placement::with_copies(size.shards.max(REPLICAS), copies),
             measure_from_ns,
             end_ns,
             windows: Vec::new(),
@@ -89,6 +98,11 @@ impl Plan {
         plan.key_spaces = services.map(|service| keys::KeySpace::new(service, &plan)).collect();
         plan.bundles = bundles::Bundles::new(&plan);
         plan
+    }
+
+    /// Which of the running servers hold which shard.
+    pub fn placement(&self) -> &Placement {
+        &self.placement
     }
 
     /// Rates, keys and guarantees shrink by this, with a server's cores.

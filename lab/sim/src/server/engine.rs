@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
+use oncue_store::copy::Feed;
 use oncue_store::gate::{Usher, Visit};
 use oncue_store::link::{
     Arrival, CALL_TIMEOUT, Carrier, Due, Finding, Link, Parcel, Pulse, SnapshotPace, TICK, Watch,
@@ -16,6 +17,7 @@ use oncue_store::{
 use rand::Rng;
 use zerocopy::FromBytes;
 
+use super::copies::Copies;
 use crate::hardware::Disk;
 use crate::host::{Context, Ticket, Token};
 use crate::routes::{Routes, plain_call};
@@ -25,6 +27,7 @@ const CONDITIONS: Conditions = Conditions {
     memory_limit_bytes: u64::MAX,
     disk_has_room: true,
     intake: oncue_store::Intake::All,
+    flush_time: std::time::Duration::ZERO,
     is_handing_over: false,
     others: oncue_store::Usage::NONE,
 };
@@ -32,7 +35,13 @@ const CONDITIONS: Conditions = Conditions {
 pub(super) enum Input {
     Frame(Buffer),
     Write(Ticket, Buffer, Time),
-    CallEnd { link: usize, token: u64, is_delivered: bool },
+    CallEnd {
+        link: usize,
+        token: u64,
+        is_delivered: bool,
+    },
+    /// The end of a call of its read copies, with the answer if there was one.
+    ForCopies(u64, Option<Buffer>),
 }
 
 /// A write that a replica has taken.
@@ -43,6 +52,7 @@ pub(super) struct Member {
     pub(super) rank: usize,
     pub(super) leader: Option<usize>,
     pub(super) view: Option<View>,
+    pub(super) feed: Option<Arc<Feed>>,
     readable_until: Time,
 }
 
@@ -63,6 +73,7 @@ pub(super) struct Engine {
     pub(super) due_ns: u64,
     /// By slot, which is in the order of their shards' numbers.
     pub(super) members: Vec<Member>,
+    pub(super) copies: Option<Copies>,
     shard_ids: Vec<u32>,
     peers: Vec<Peer>,
     snapshot_pace: SnapshotPace,
@@ -111,13 +122,16 @@ impl Engine {
                 // Drawing fewer bits would shift every later draw, and so what each seed means.
                 let (start_id, now) = (context.random.random::<u128>() as u64, context.store_now());
                 let mut replica = Replica::new(files.recover(settings), start_id, now);
+                replica.set_format(13);
                 if is_founding && rank == 0 {
                     let outcome = replica.begin_epoch(oncue_store::NewEpoch::FIRST, now);
                     assert_eq!(outcome, Ok(()).into(), "it is new");
                 }
                 let shard_id = world.shard_id(Key::new(service, shard, 0));
+                replica.set_has_copies(world.placement.copies() > REPLICAS);
+                let (feed, readable_until) = (replica.feed().cloned(), Time::ZERO);
                 engine.join(members.len(), (shard_id.into(), rank), replica);
-                members.push(Member { rank, leader: None, view: None, readable_until: Time::ZERO });
+                members.push(Member { rank, leader: None, view: None, feed, readable_until });
                 shard_ids.push(shard_id);
             }
         }
@@ -128,6 +142,7 @@ impl Engine {
         Self {
             due_ns: 0,
             members,
+            copies: Copies::start(server, context),
             shard_ids,
             peers,
             snapshot_pace,
@@ -138,8 +153,8 @@ impl Engine {
         }
     }
 
-    pub(super) fn member(&self, shard_id: u32) -> &Member {
-        &self.members[slot_of(&self.shard_ids, shard_id.into())]
+    pub(super) fn member(&self, shard_id: u32) -> Option<&Member> {
+        self.shard_ids.binary_search(&shard_id).ok().map(|slot| &self.members[slot])
     }
 
     pub(super) fn submit(&mut self, input: Input, context: &Context) {
@@ -158,25 +173,39 @@ impl Engine {
         if self.tick_at <= now {
             self.tick(context);
         }
+        let copies_wake_at = self.run_copies(context);
+        let flush_time = std::time::Duration::from_nanos(context.world.options.hardware.flush_ns);
+        let conditions = Conditions { flush_time, ..CONDITIONS };
         let Self { members, shard_ids, peers, usher, .. } = self;
         let mut outlets =
             Outlets { members, shard_ids, peers, usher, disk, context, answers: Vec::new() };
         for input in self.inbox.drain(..) {
             outlets.handle(input, &mut self.replicas, now);
         }
-        let wake_at = self.replicas.advance(&CONDITIONS, &mut outlets, now);
+        let wake_at = self.replicas.advance(&conditions, &mut outlets, now);
         let answers = outlets.answers;
         for (label, envelope) in std::mem::take(self.replicas.outgoing()).iter() {
             link_to(&mut self.peers, label.server)
                 .expect("no shard moves")
                 .push(label, envelope, now);
         }
-        let wake_at = wake_at.min(self.pump(context));
+        let wake_at = wake_at.min(self.pump(context)).min(copies_wake_at);
         let hardware = &context.world.options.hardware;
         disk.flush(context.now_ns, hardware, context.random);
         let due_ns = context.clock.reaches(host_time(wake_at)).min(disk.due_ns());
         self.due_ns = due_ns.max(context.now_ns).saturating_add(hardware.wake_ns);
         answers
+    }
+
+    /// Returns when they next want a turn.
+    fn run_copies(&mut self, context: &mut Context) -> oncue_store::Time {
+        let Some(copies) = &mut self.copies else { return oncue_store::Time::MAX };
+        for input in self.inbox.extract_if(.., |input| matches!(input, Input::ForCopies(..))) {
+            if let Input::ForCopies(token, answer) = input {
+                copies.hear(token, answer.as_deref(), context);
+            }
+        }
+        copies.advance(context)
     }
 
     /// Takes a note on the core that read it.
@@ -265,6 +294,7 @@ impl Outlets<'_> {
         now: oncue_store::Time,
     ) {
         match input {
+            Input::ForCopies(..) => unreachable!("the copies have taken theirs"),
             Input::CallEnd { link, token, is_delivered } => {
                 self.peers[link].link.handle_call_end(token, is_delivered, now)
             }

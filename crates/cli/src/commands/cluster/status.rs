@@ -30,6 +30,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let host = node::calling_host(&map, arguments.map.secret()?, Config::new)?;
     let time = Duration::from_millis(arguments.timeout_ms);
     let survey = Survey::take_within(&host.client(), &map, time);
+    let read_copies =
+        super::read_copies::describe(&host.client().with_timeout(time), &map, &survey);
     drop(host);
     if survey.servers.is_empty() {
         survey.check_allowed()?;
@@ -57,6 +59,8 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let mut lines = vec![format!("map: version {}, in {home}", map.version), describe_repair(&map)];
     lines.extend(lag);
     lines.push(describe_warrants(&map, &survey));
+    let with_copies = map.caches.iter().filter(|cache| cache.copies.is_some());
+    lines.extend(with_copies.map(|cache| super::copies::describe(&map, cache)));
     lines.extend(source.unchecked_refill().filter(|_| !map.has_recorder_quorum()));
     match freshness {
         Ok(_) => lines.extend(source.unrecorded()),
@@ -75,10 +79,13 @@ pub(super) fn run(arguments: &Arguments) -> Result<()> {
     lines.extend(set_back.iter().map(ToString::to_string));
     lines.extend(steward::unshared_file(&map, &survey));
     lines.extend(steward::replicas_without_room(&map, &survey));
+    lines.extend(steward::copies_without_room(&map, &survey));
     lines.extend(steward::unsaved_map(&map, &survey));
     lines.extend(steward::unfinished_caches(&map, &survey));
     let exposed = steward::shards_without_recorders(&map, &survey);
     lines.extend(exposed.clone());
+    lines.extend(read_copies);
+    lines.extend(steward::absent_servers(&map, &survey).filter(|_| is_sure));
     let short = describe_shards(&map, &survey, &mut lines);
     writeln!(std::io::stdout(), "{}", lines.join("\n"))?;
     ensure!(short == 0, "shards that lack a replica: {short}; `oncue shard status` says why");

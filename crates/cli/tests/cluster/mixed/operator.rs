@@ -2,9 +2,12 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use oncue_faults::now_ns;
+use oncue_rig::ServerEntry;
 use oncue_testing::wait_until;
+use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
@@ -50,6 +53,13 @@ pub(super) fn add_caches(cluster: &Cluster) {
     insist(cluster, &format!("cache add {COPY} --shards 2"));
 }
 
+pub(super) fn turn_the_last_into_a_recorder(cluster: &Cluster) {
+    let ServerEntry { name, udp, .. } = cluster.nodes.servers.last().unwrap();
+    insist(cluster, &format!("cluster drain {name}"));
+    insist(cluster, &format!("cluster remove {name}"));
+    insist(cluster, &format!("cluster add --recorder {name}={udp}"));
+}
+
 pub(super) struct Operator<'a> {
     pub(super) cluster: &'a Cluster,
     pub(super) journals: &'a [Arc<Journal>],
@@ -70,6 +80,14 @@ impl Operator<'_> {
                 let class = ["", " --volatile"].choose(random).unwrap();
                 insist(cluster, &format!("cache add c{} --shards 1{class}", now_ns()));
             }
+        }
+    }
+
+    /// It may take all read copies away for a moment, and ends with some.
+    pub(super) fn change_copies(&self, random: &mut SmallRng) {
+        for fewest in [3, 4] {
+            std::thread::sleep(Duration::from_millis(random.random_range(0..2000)));
+            insist(self.cluster, &format!("cluster copies {}", random.random_range(fewest..=7)));
         }
     }
 
