@@ -3,7 +3,7 @@
 //! Two hosts of a large fleet exchange a few calls every few milliseconds, and an uplink's buffer
 //! fills in less. So each session only measures its [`path`], and an origin pools what they find in
 //! one [`control`] loop. That sets a cutoff, so the callers that share a link give up the same
-//! pages. It holds only for calls whose replicas are all behind a queue.
+//! pages. It holds only for calls whose near replicas are all behind a queue.
 //!
 //! `journal/congestion-control.md` has the measurements.
 
@@ -11,13 +11,14 @@ mod control;
 mod path;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::control::Control;
 use self::control::Signs;
 pub(super) use self::path::PathDelay;
 use super::session::Session;
-use super::{Call, Caller};
+use super::{Call, Caller, Route};
 use crate::class::FLOORS;
 use crate::credit::cutoff_at;
 use crate::tuning::{
@@ -65,9 +66,16 @@ impl Session {
 }
 
 impl Call {
+    /// Whether all the replicas that could have its first attempt are. The far ones are seldom
+    /// measured, so they count only if the near ones are away.
     fn is_behind_queues(&self, now: Time) -> bool {
-        let mut present = self.replicas.routes.iter().filter(|it| !it.is_away(now)).peekable();
-        present.peek().is_some() && present.all(|route| route.is_behind_a_queue(now))
+        let are_all = |routes: &[Arc<Route>]| {
+            let mut present = routes.iter().filter(|it| !it.is_away(now)).peekable();
+            present.peek()?;
+            Some(present.all(|route| route.is_behind_a_queue(now)))
+        };
+        are_all(self.replicas.near_routes()).or_else(|| are_all(&self.replicas.routes))
+            == Some(true)
     }
 
     /// Whether a way that it could take has a queue, in a network that has lately overflowed.
