@@ -84,7 +84,7 @@ A ping behind every granted request's probe raised the probes of a swamped serve
 | half of `peak` with 5%, 16 | 97.18 | 97.18 |
 | `stalls`, 8 | 99.30 | 99.33 |
 
-None of them shed a call. The loop never woke on `peak`, whose difference came with the ping behind every granted request. At 93% of the uplinks' rate, one seed overflowed briefly and refused 0.04% of calls.
+None of them shed a call. The loop never woke on `peak`, and we did not trace its difference. These runs still had a ping behind every granted request. At 93% of the uplinks' rate, one seed overflowed briefly and refused 0.04% of calls.
 
 ## What lost
 

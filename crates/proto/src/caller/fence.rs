@@ -7,8 +7,8 @@
 use super::attempt::Attempt;
 use super::session::Session;
 use super::{Call, Caller};
-use crate::Time;
 use crate::tuning::RETRANSMISSION_MARGIN;
+use crate::{Settings, Time};
 
 /// A session's latest pong.
 #[derive(Default)]
@@ -33,6 +33,15 @@ impl Fence {
 }
 
 impl Attempt {
+    /// It is about to say what it owes. A request of one window has all left before its probe does,
+    /// and needs no fence.
+    pub(super) fn note_flight(&mut self, flight: Flight, call: &Call, settings: &Settings) {
+        let is_long = call.payload.len() > settings.window_bytes() as usize;
+        if self.response.is_some() || is_long && self.request.has_granted_bytes(self.prefix_bytes) {
+            self.flight = Some(flight);
+        }
+    }
+
     /// Whether its request has been quiet for less than half of what a recent ping took, so that
     /// a probe would only lengthen the queue.
     pub(super) fn is_behind_a_slow_link(&self, now: Time, session: &Session, call: &Call) -> bool {

@@ -154,13 +154,7 @@ impl<T> Caller<T> {
             }
             note_sent(open);
             has_slow_request |= attempt.is_slow_for(&open.call) && attempt.response.is_none();
-            // A request of one window has all left before its probe does, and needs no fence.
-            let is_long = open.call.payload.len() > self.settings.window_bytes() as usize;
-            if attempt.response.is_some()
-                || is_long && attempt.request.has_granted_bytes(attempt.prefix_bytes)
-            {
-                attempt.flight = Some(Flight { began_at: now, lost });
-            }
+            attempt.note_flight(Flight { began_at: now, lost }, &open.call, &self.settings);
             let resends = &mut self.counters.resends;
             if !pack_attempt((now, round_trip_us), attempt, &open.call, &mut packer, resends) {
                 attempt.is_sending = true;

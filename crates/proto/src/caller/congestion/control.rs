@@ -103,11 +103,8 @@ impl Control {
         if level == 0.0 {
             // One burst, as after a stall, is over before anything could be shed.
             let is_full = excess > 0.0 && queue > QUEUE_NOISE.as_secs_f32() / 2.0;
-            state.excess_for.set(if is_full {
-                state.excess_for.get() + age.min(SAMPLE_EVERY).as_secs_f32()
-            } else {
-                0.0
-            });
+            let lasted = state.excess_for.get() + age.min(SAMPLE_EVERY).as_secs_f32();
+            state.excess_for.set(if is_full { lasted } else { 0.0 });
             if state.excess_for.seconds() < CONGESTION_ONSET {
                 return state.level.set(now, 0.0);
             }
