@@ -301,7 +301,7 @@ impl<T> Caller<T> {
         estimate.release(&mut terms.reserved_bytes);
         estimate.learn_cost(Duration::ZERO);
         let terms = *terms;
-        self.sessions.measure(now, terms.session, report);
+        self.measure(now, terms.session, report);
         self.note_report(now, terms.session, method, report);
         self.learn_from_reply(now, (&terms, method), (size, report), Some(quiet));
     }

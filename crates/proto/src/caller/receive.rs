@@ -43,7 +43,7 @@ impl<T> Caller<T> {
             self.on_reset(now, key);
             return Some(());
         }
-        let lost_before = session.lost();
+        let (lost_before, was_absent) = (session.lost(), session.was_absent(now));
         if !session.seen.is_first(header.number) {
             self.counters.replayed += 1;
             return Some(());
@@ -82,7 +82,7 @@ impl<T> Caller<T> {
             }
         }
         self.note_losses(now, key, lost_before);
-        self.note_datagram(now, key, lost_before);
+        self.note_datagram(now, key, (!was_absent).then_some(lost_before));
         self.release_parked(now, key);
         self.release_throttled(now, key);
         Some(())
@@ -95,7 +95,9 @@ impl<T> Caller<T> {
             // That may have been about any attempt, so none can be thought to wait for its turn.
             session.newest_heard = session.next_attempt.saturating_sub(1);
         }
-        session.mtu.note_lost(now, lost);
+        if session.mtu.has_unchecked(lost) && self.watch.may_check_mtu(now, session) {
+            session.mtu.note_lost(now);
+        }
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(key);
         }
@@ -115,7 +117,7 @@ impl<T> Caller<T> {
                 session.origin.note_cutoff(now);
                 session.route.note_cutoffs(now, service, Cutoffs { calls, partial_pages })
             }
-            Frame::Pong { echo } => session.credit.note_pong(now.since_stamp(echo)),
+            Frame::Pong { echo } => self.on_pong(now, key, echo),
             Frame::MaxDatagram { bytes } => session.mtu.limit_to(bytes),
             Frame::Lost { datagrams } => session.lost_on_the_way_out = datagrams,
             Frame::MtuEcho { round } => {
@@ -144,7 +146,7 @@ impl<T> Caller<T> {
             _ => {}
         }
         if let Frame::Reply { report, .. } | Frame::Refuse { report, .. } = frame {
-            self.sessions.measure(now, key, report);
+            self.measure(now, key, report);
         }
     }
 
@@ -219,7 +221,9 @@ impl<T> Caller<T> {
                 self.on_barred(key, round);
             }
             Frame::Resend { start, end, .. } => {
-                attempt.request.resend(start..end);
+                if !attempt.has_outrun_its_probe(now, &self.sessions[session]) {
+                    attempt.request.resend(start..end);
+                }
                 self.note_gap(now, key, start);
                 self.send(key);
             }
@@ -323,7 +327,7 @@ impl<T> Caller<T> {
         let first = unscheduled_bytes(size, terms.first_grant_bytes);
         let (link, round_trip) = (&origin.link, self.sessions.round_trip(terms.session));
         let window = link.window_bytes_at(round_trip);
-        attempt.replied_at = now;
+        (attempt.replied_at, attempt.flight) = (now, None);
         // The handler has ended, so its time explains no further silence.
         attempt.terms.timeout = terms.short_timeout();
         let mut inbound = Inbound::new(size, (first, first), window);
