@@ -10,6 +10,7 @@ mod copies;
 mod cuts;
 mod disk;
 mod health;
+mod loads;
 mod locator;
 mod memory;
 mod peers;

@@ -45,6 +45,10 @@ impl Peers {
         }
     }
 
+    pub(super) fn of(&self, server: usize) -> impl Iterator<Item = usize> {
+        self.0[server].iter().map(|it| it.0)
+    }
+
     fn position(&self, server: usize, peer: usize) -> Option<usize> {
         self.0[server].iter().position(|it| it.0 == peer)
     }

@@ -337,6 +337,10 @@ impl Ages {
         (shards.and_then(|it| it.get(&(cache.into(), shard)).copied()), shards.is_some())
     }
 
+    pub(super) fn has_failed_a_move(&self, to: &str) -> bool {
+        self.failures.contains_key(to)
+    }
+
     pub(super) fn of_stall(&self, server: &str) -> Option<Duration> {
         self.stalls.get(server).copied()
     }

@@ -1,6 +1,7 @@
 //! The plan, against a make-believe fleet whose shards do at once whatever they can.
 
 mod absentees;
+mod balance;
 mod disks;
 mod quorum;
 mod scale;

@@ -14,7 +14,7 @@ const STEPS_MAX: usize = 15;
 
 impl Fleet {
     /// With four caches, of ten shards for each server.
-    fn large(servers: u16) -> Self {
+    pub(super) fn large(servers: u16) -> Self {
         let mut fleet = Self::new(servers, RACKS);
         let (entries, shards) = (fleet.map.servers.clone(), usize::from(servers) * 10);
         fleet.map.caches = ShardMap::spread(entries, &["a", "b", "c", "d"], shards).caches;
@@ -22,7 +22,7 @@ impl Fleet {
     }
 
     /// Runs until nothing is left to do. Each step is at most one version of the map.
-    fn settle(&mut self) {
+    pub(super) fn settle(&mut self) {
         for _ in 0..STEPS_MAX {
             self.run(1);
             if !has_work(&self.map) {
@@ -32,13 +32,13 @@ impl Fleet {
         panic!("the moves take over {STEPS_MAX} steps");
     }
 
-    fn add_servers(&mut self, count: u16) {
+    pub(super) fn add_servers(&mut self, count: u16) {
         let first = self.map.servers.len() as u16;
         (first..first + count)
             .for_each(|it| edits::add(&mut self.map, &server(it, RACKS)).unwrap());
     }
 
-    fn most_peers(&self) -> usize {
+    pub(super) fn most_peers(&self) -> usize {
         let shards = self.map.caches.iter().flat_map(|cache| &cache.shards).unique();
         let pairs = shards.flat_map(|servers| servers.iter().permutations(2)).unique();
         pairs.counts_by(|pair| pair[0]).into_values().max().unwrap()

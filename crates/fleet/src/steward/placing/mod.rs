@@ -1,14 +1,19 @@
 //! Which replica moves where. Failure domains come first, then few peers for each server, then
-//! memory, and then equal numbers of replicas. No move fills a server's memory or its disk.
+//! equal parts of each cache, then bytes, and then leaders and cells. No move fills a server's
+//! memory or its disk.
+
+mod levelling;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use oncue_cache::{
-    CacheEntry, MoveEntry, REPLICAS_MAX, ReplicaStatus, Replicas, ServerState, ShardMap, ShardTable,
+    CacheEntry, CopyLayout, MoveEntry, REPLICAS_MAX, ReplicaStatus, Replicas, ServerState,
+    ShardMap, ShardTable,
 };
 
+use super::loads::{Loads, Share, Worth};
 use super::memory::{Memory, charge};
 use super::peers::{Peers, Scatter};
 use super::plan::Deed;
@@ -17,9 +22,6 @@ use super::traffic::Traffic;
 
 /// From this many tenths of its memory, a server is spared although another must gain a peer.
 const NEARLY_FULL_TENTHS: u64 = 9;
-/// Servers whose numbers of replicas differ by under one part in this many count as equal, so that
-/// a shard's neighbours can follow it to one server.
-const LOAD_STEPS: usize = 10;
 /// A move that gives nobody a new peer improves few offers, so the next is chosen from this many of
 /// the best. To rank a large fleet's for every move would take seconds.
 const OFFERS_KEPT: usize = 64;
@@ -39,6 +41,7 @@ struct Seat {
 
 /// Seats that differ only in their shard.
 struct Bundle {
+    cache: usize,
     holder: usize,
     stayers: Stayers,
     rank: usize,
@@ -52,12 +55,15 @@ struct Gain {
     parted: usize,
     can_spare: bool,
     excess: Reverse<usize>,
-    surplus: usize,
+    /// Of the holder's weight. Going by each cache's would lead each to other peers.
+    surplus: u64,
+    /// How many of the shard's other voters are in the server's cell.
+    cellmates: Reverse<usize>,
     new_pairs: Reverse<usize>,
     crowding: Reverse<usize>,
-    load: usize,
-    /// Equal numbers of each rank make for equal numbers of leaders.
-    same_rank: Reverse<usize>,
+    /// The holder's replicas of the cache.
+    load: u64,
+    weight: u64,
 }
 
 type Offer<'a> = (Gain, &'a Bundle);
@@ -75,10 +81,12 @@ struct Placer<'a> {
     deeds: &'a mut Vec<Deed>,
     /// By cache and shard, its servers once the moves under way are done.
     shards: Vec<ShardTable<Replicas>>,
-    /// For each server, its replicas of each rank by then.
-    loads: Vec<[usize; REPLICAS_MAX]>,
-    /// The replicas of a server, were they all even.
-    fair_load: usize,
+    /// As they are by then.
+    loads: Loads,
+    /// By cache.
+    layouts: Vec<CopyLayout>,
+    /// How full the median server is.
+    usual_tenths: u64,
     /// For each server, the first in its failure domain.
     domains: Vec<usize>,
     /// By cache, the servers that answer and can hold it.
@@ -87,20 +95,24 @@ struct Placer<'a> {
     lack_disk: Vec<bool>,
     /// Without the servers that are being emptied.
     peers: Peers,
+    /// For a server that is starved.
+    may_exceed_peers: bool,
     traffic: Traffic,
     memory: Memory,
 }
 
 /// Writes in the map as many moves as may start now: first off the servers that must be emptied,
-/// and then onto those that are being filled.
+/// then onto those that are being filled, and then between any that this has left uneven.
 pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deeds: &mut Vec<Deed>) {
     if !has_work(map) {
         return;
     }
     let mut placer = Placer::new(map, survey, deeds);
     let mut leaving = placer.leaving();
-    // Shards that are a replica short go first.
-    leaving.sort_by_cached_key(|&seat| placer.is_ready(seat, placer.holder(seat)));
+    // Shards that are a replica short go first. The caches take turns, a lap of the ring at a time,
+    // so that each is shared out.
+    let lap = |seat: Seat| seat.shard / placer.map.servers.len();
+    leaving.sort_by_cached_key(|&seat| (placer.is_ready(seat, placer.holder(seat)), lap(seat)));
     for seat in leaving {
         if !placer.traffic.has_room() {
             return;
@@ -111,9 +123,26 @@ pub(super) fn start_moves(map: &mut ShardMap, survey: &Survey, ages: &Ages, deed
         }
     }
     let bundles = placer.bundles();
-    for server in 0..placer.map.servers.len() {
-        if placer.map.servers[server].state == ServerState::Filling {
-            placer.fill(server, &bundles, ages);
+    let filling = placer.map.servers.iter().positions(|it| it.state == ServerState::Filling);
+    let (sated, hungry): (Vec<_>, Vec<_>) =
+        filling.collect_vec().into_iter().partition(|&it| placer.fill(it, &bundles, ages));
+    let is_receiving = |&server: &usize| placer.traffic.to(server) > 0;
+    let receiving = Vec::from_iter(hungry.into_iter().filter(is_receiving));
+    if sated.is_empty() && receiving.is_empty() {
+        return;
+    }
+    // Until the new servers have about their shares, the others' loads are still to change.
+    let are_all_fed = !receiving.iter().any(|&server| placer.loads.is_starved(server));
+    if are_all_fed && !placer.level(&bundles, ages) {
+        return;
+    }
+    // Where everybody has too many peers already, a new server must still get its share.
+    placer.may_exceed_peers = true;
+    for server in sated {
+        let is_done =
+            !placer.loads.is_starved(server) || are_all_fed && placer.fill(server, &bundles, ages);
+        if is_done && placer.has_settled(server) {
+            placer.map.set_state(server, ServerState::Active);
         }
     }
 }
@@ -163,7 +192,6 @@ impl<'a> Placer<'a> {
     fn new(map: &'a mut ShardMap, survey: &'a Survey, deeds: &'a mut Vec<Deed>) -> Self {
         let (servers, memory) = (&map.servers, Memory::new(map, survey));
         let count = servers.len();
-        let mut loads = vec![[0; REPLICAS_MAX]; count];
         let (mut peers, mut traffic) = (Peers::new(count), Traffic::new(count));
         let stays = |server: &&usize| servers[**server].state.takes_shards();
         let mut shards = Vec::from_iter(map.caches.iter().map(|cache| cache.shards.clone()));
@@ -173,12 +201,12 @@ impl<'a> Placer<'a> {
                 traffic.add(entry.to, memory.shard_bytes(index, shard));
             }
             for holders in shards.iter() {
-                holders.iter().enumerate().for_each(|(rank, &server)| loads[server][rank] += 1);
                 let pairs = holders.iter().filter(stays).tuple_combinations();
                 pairs.for_each(|(&one, &other)| peers.join(one, other));
             }
         }
-        let takers = servers.iter().filter(|server| server.takes_replicas()).count();
+        let takers = servers.iter().positions(|server| server.takes_replicas());
+        let tenths = takers.map(|it| memory.tenths_with(it, 0)).sorted().collect_vec();
         let mut firsts = BTreeMap::new();
         let domains = servers.iter().enumerate().map(|(index, server)| {
             server.domain.as_ref().map_or(index, |name| *firsts.entry(name).or_insert(index))
@@ -189,7 +217,9 @@ impl<'a> Placer<'a> {
             names().map(|it| is_up(it) && !survey.is_disk_unknown(it)).collect()
         };
         Self {
-            fair_load: loads.iter().flatten().sum::<usize>() / takers.max(1),
+            loads: Loads::new(&shards, &memory, (count, tenths.len())),
+            layouts: map.caches.iter().map(|cache| map.copy_layout(cache)).collect(),
+            usual_tenths: tenths.get(tenths.len() / 2).copied().unwrap_or_default(),
             domains: domains.collect(),
             are_up: map.caches.iter().map(are_up).collect(),
             lack_disk: names().map(|it| survey.lacks_disk(it)).collect(),
@@ -197,8 +227,8 @@ impl<'a> Placer<'a> {
             survey,
             deeds,
             shards,
-            loads,
             peers,
+            may_exceed_peers: false,
             traffic,
             memory,
         }
@@ -223,19 +253,20 @@ impl<'a> Placer<'a> {
         seats
     }
 
-    /// The seats, in groups that have the same rank in shards on the same servers. There are few.
-    fn bundles(&self) -> Vec<Bundle> {
-        let mut bundles = BTreeMap::<_, Vec<_>>::new();
+    /// By cache, its seats, in groups that have the same rank in shards on the same servers. There
+    /// are few.
+    fn bundles(&self) -> Vec<Vec<Bundle>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
         for seat in self.seats() {
-            bundles.entry((Replicas::from(self.servers(seat)), seat.rank)).or_default().push(seat);
+            let servers = Replicas::from(self.servers(seat));
+            groups.entry((seat.cache, servers, seat.rank)).or_default().push(seat);
         }
-        let bundle = |((servers, rank), seats): ((Replicas, usize), _)| Bundle {
-            holder: servers[rank],
-            stayers: stayers(&servers, rank),
-            rank,
-            seats,
-        };
-        bundles.into_iter().map(bundle).collect()
+        let mut bundles = Vec::from_iter(self.shards.iter().map(|_| Vec::new()));
+        for ((cache, servers, rank), seats) in groups {
+            let (holder, stayers) = (servers[rank], stayers(&servers, rank));
+            bundles[cache].push(Bundle { cache, holder, stayers, rank, seats });
+        }
+        bundles
     }
 
     fn bytes(&self, seat: Seat) -> u64 {
@@ -281,18 +312,10 @@ impl<'a> Placer<'a> {
         self.peers.scatter(server, stayers.into_iter().filter(|&it| self.stays(it)))
     }
 
-    /// Whether this number of replicas is over a step short of a server's fair share.
-    fn is_starved(&self, load: usize) -> bool {
-        load + self.fair_load / LOAD_STEPS < self.fair_load
-    }
-
-    /// By how many steps this number of replicas is over a server's fair share.
-    fn surplus(&self, load: usize) -> usize {
-        load.saturating_sub(self.fair_load) / (self.fair_load / LOAD_STEPS).max(1)
-    }
-
-    fn load(&self, server: usize) -> usize {
-        self.loads[server].iter().sum()
+    /// A voter that shares its cell with another serves a different one, whose pages are then wider.
+    fn cellmates(&self, cache: usize, stayers: Stayers, server: usize) -> usize {
+        let cell = |server| self.layouts[cache].cell_of(server);
+        stayers.iter().filter(|&&it| cell(it).is_some() && cell(it) == cell(server)).count()
     }
 
     fn is_ready(&self, seat: Seat, server: usize) -> bool {
@@ -348,50 +371,77 @@ impl<'a> Placer<'a> {
         let heir = best.clone().find(is_heir).filter(|heir| is_sound(heir) || !is_late);
         let (bytes, stayers) = (self.bytes(seat), self.stayers(seat));
         let burden = |&server: &usize| {
-            let (tenths, load) =
-                (self.memory.tenths_with(server, self.charged_bytes(seat)), self.load(server));
+            let (loads, Seat { cache, rank, .. }) = (&self.loads, seat);
+            let tenths = self.memory.tenths_with(server, self.charged_bytes(seat));
             let Scatter { new_pairs, excess, .. } = self.scatter(stayers, server);
             let harm = (failures(server), tenths >= NEARLY_FULL_TENTHS, excess);
-            (harm, tenths, self.surplus(load + 1), new_pairs, load, self.traffic.to(server))
+            // A server with less memory than the others gets less than an equal part.
+            let overfill = tenths.saturating_sub(self.usual_tenths.saturating_add(1));
+            let [of_cache, of_all] =
+                loads.shares(cache, server).map(|it| it.with_one_more().surplus());
+            // A cache gets a step more of leeway than the whole, or its seats would scatter.
+            let balance = (overfill, of_cache.saturating_sub(1), tenths, of_all);
+            let company = (self.cellmates(cache, stayers, server), new_pairs);
+            let load = (loads.of_cache(cache, server), loads.weight(server));
+            (
+                harm,
+                balance,
+                company,
+                load,
+                loads.of_rank(cache, server, rank),
+                self.traffic.to(server),
+            )
         };
         let lightest = || best.filter(is_up).min_by_key(burden);
         heir.or_else(lightest).filter(|&server| self.can_receive_now(server, bytes))
     }
 
     /// Takes replicas from the fullest servers, and any that it would part from their own domain.
+    /// It takes of all caches in step, so that none gets the room that another needs. Returns
+    /// whether it wants no more.
     ///
     /// A seat whose shard has begun to move since `bundles` were made is still waited for.
-    fn fill(&mut self, server: usize, bundles: &[Bundle], ages: &Ages) {
-        let mut offers: Vec<Offer> = Vec::new();
-        while self.can_receive_now(server, 0) {
+    fn fill(&mut self, server: usize, bundles: &[Vec<Bundle>], ages: &Ages) -> bool {
+        let mut by_cache: Vec<Vec<Offer>> = vec![Vec::new(); bundles.len()];
+        let (mut caches, mut is_sated) = (Vec::from_iter(0..bundles.len()), true);
+        while let Some(cache) = self.loads.neediest(&caches, server) {
+            if !self.can_receive_now(server, 0) {
+                return false;
+            }
             let choose = |offers: &[Offer]| {
                 self.wanted(offers, server).find(|&(_, seat)| self.is_movable(seat, ages))
             };
-            offers = self.rank(offers.iter().take(OFFERS_KEPT).map(|&(_, it)| it), server);
-            let choice = choose(&offers).filter(|(gain, _)| gain.new_pairs.0 == 0).or_else(|| {
-                offers = self.rank(bundles.iter(), server);
-                choose(&offers)
+            let offers = &mut by_cache[cache];
+            *offers = self.rank(offers.iter().take(OFFERS_KEPT).map(|&(_, it)| it), server);
+            let choice = choose(offers).filter(|(gain, _)| gain.new_pairs.0 == 0).or_else(|| {
+                *offers = self.rank(bundles[cache].iter(), server);
+                choose(offers)
             });
-            let is_sated = self.wanted(&offers, server).next().is_none();
             match choice {
                 Some((gain, seat)) if self.can_receive_now(server, self.bytes(seat)) => {
                     self.start(seat, server);
                     if gain.new_pairs.0 > 0 {
-                        offers.clear();
+                        by_cache.iter_mut().for_each(Vec::clear);
                     }
                 }
-                None if is_sated
-                    && self.traffic.to(server) == 0
-                    && !self.is_shedding(server)
-                    && !self.could_part_a_moving_shard(server)
-                    && !(self.map.is_one_short_of_quorum()
-                        && super::awaited_by_a_recorder(self.map, self.survey).is_some()) =>
-                {
-                    return self.map.set_state(server, ServerState::Active);
+                Some(_) => return false,
+                None => {
+                    is_sated &= self.wanted(offers, server).next().is_none();
+                    caches.retain(|&it| it != cache);
                 }
-                _ => return,
             }
         }
+        is_sated
+    }
+
+    /// Whether a server that wants no more can be called active.
+    fn has_settled(&self, server: usize) -> bool {
+        let would_lack_a_recorder = self.map.is_one_short_of_quorum()
+            && super::awaited_by_a_recorder(self.map, self.survey).is_some();
+        self.traffic.to(server) == 0
+            && !self.is_shedding(server)
+            && !self.could_part_a_moving_shard(server)
+            && !would_lack_a_recorder
     }
 
     /// The best first.
@@ -410,23 +460,28 @@ impl<'a> Placer<'a> {
 
     /// What it gains to move one of these seats to `server`, if anything.
     fn gain(&self, bundle: &Bundle, server: usize) -> Option<Gain> {
-        let &Bundle { holder, stayers, rank, .. } = bundle;
+        let (&Bundle { cache, holder, stayers, rank, .. }, loads) = (bundle, &self.loads);
         let parted = self.clashes(stayers, holder).checked_sub(self.clashes(stayers, server))?;
-        let (load, own_load) = (self.load(holder), self.load(server));
-        if holder == server || stayers.contains(&server) || parted == 0 && load < own_load + 2 {
+        if holder == server
+            || stayers.contains(&server)
+            || parted == 0 && loads.worth(cache, rank, (holder, server)) == Worth::Nothing
+        {
             return None;
         }
         let Scatter { new_pairs, excess, crowding } = self.scatter(stayers, server);
-        // Where everybody has too many peers already, a new server must still get its share.
-        (parted > 0 || excess == 0 || self.is_starved(own_load)).then_some(Gain {
+        let is_starved =
+            self.may_exceed_peers && loads.shares(cache, server).into_iter().any(Share::is_starved);
+        let shares @ [_, weight] = loads.shares(cache, holder);
+        (parted > 0 || excess == 0 || is_starved).then(|| Gain {
             parted,
-            can_spare: !self.is_starved(load.saturating_sub(1)),
+            can_spare: !shares.iter().any(|it| it.with_one_less().is_starved()),
             excess: Reverse(excess),
-            surplus: self.surplus(load),
+            surplus: weight.surplus(),
+            cellmates: Reverse(self.cellmates(cache, stayers, server)),
             new_pairs: Reverse(new_pairs),
             crowding: Reverse(crowding),
-            load,
-            same_rank: Reverse(self.loads[server][rank]),
+            load: loads.of_cache(cache, holder),
+            weight: loads.weight(holder),
         })
     }
 
@@ -456,8 +511,8 @@ impl<'a> Placer<'a> {
     fn start(&mut self, seat: Seat, to: usize) {
         let (Seat { cache, shard, rank }, from) = (seat, self.holder(seat));
         self.shards[cache][shard][rank] = to;
-        self.loads[from][rank] -= 1;
-        self.loads[to][rank] += 1;
+        self.loads.remove(cache, from, rank);
+        self.loads.add(cache, to, rank);
         for stayer in self.stayers(seat) {
             if self.stays(stayer) {
                 self.peers.part(from, stayer);
