@@ -104,6 +104,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [dead-machines](dead-machines.md): a power cut that does without a tenth of the servers, a drain that ends every wait, and starts without etcd.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
+- [placement](placement.md): cells of read copies, and an equal part of each cache for each server.
 - [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.
 - [a-thousand-servers](a-thousand-servers.md): starts, power cuts and repairs of 1,000 real processes, at full speed.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
