@@ -29,6 +29,7 @@ We reasoned this and did not build it. Paths therefore measure, and the origin h
 | **as shipped,** with a stricter onset, on 200 | 1.5; 2 | 82; 65 | 82; 65 |
 
 The fourth row's four changes were not measured apart. Without the leak, the callers' levels drifted apart, to a deviation of 0.25 around a mean of 0.4.
+With eight copies of each shard, 64 servers at a scale of 2 had 60% of calls in time and 58% of pages whole.
 The stricter onset costs five points at 1.5 in a run of 0.2 s, and eleven in one of 0.1 s: the collapse goes deeper, and the level overshoots.
 
 ## Telling a full network from a bad one

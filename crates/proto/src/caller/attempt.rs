@@ -3,11 +3,10 @@
 use std::ops::Deref;
 use std::time::Duration;
 
-use super::fence::Flight;
 use super::origin::Estimate;
 use super::session::Session;
 use super::tail::{Tail, TailPlace, patience};
-use super::{Call, Caller};
+use super::{Call, Caller, fence};
 use crate::credit::{Clearance, prefix_budget};
 use crate::message::{Bar, Inbound, Outbound};
 use crate::settings::ANNOUNCEMENT_WIRE_BYTES;
@@ -124,7 +123,7 @@ pub(super) struct Attempt {
     pub(super) rounds: u32,
     pub(super) first_gap: Option<u32>,
     /// `None` until a request of several windows, or then its response, has had a grant.
-    pub(super) flight: Option<Flight>,
+    pub(super) flight: Option<fence::Flight>,
 }
 
 impl Deref for Attempt {
