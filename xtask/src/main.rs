@@ -6,6 +6,7 @@ mod interleavings;
 mod interop;
 mod package;
 mod python;
+mod release;
 mod released;
 mod search;
 mod setup;
@@ -60,6 +61,8 @@ enum Task {
     Interop,
     /// Packages the crates, and checks that the packages compile, as `test --slow` does.
     Package,
+    /// Builds `target/profiled/oncue`, which is optimised with a profile of itself under load.
+    Release,
     /// Builds the last release's program for the test of an upgrade, as `test --slow` does.
     Released,
     /// Lints the Python outside the tests, and checks its types, as `test --slow` does.
@@ -86,6 +89,7 @@ fn run(task: Task) -> Result<()> {
         Task::Interleavings { planted: true } => interleavings::plant_bugs(),
         Task::Interop => interop::run(),
         Task::Package => package::run(),
+        Task::Release => release::run(),
         Task::Released => released::run(),
         Task::Python => python::run(),
         Task::Deny => run_checked(&mut tools::deny()?, "see above"),
