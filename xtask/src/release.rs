@@ -18,13 +18,15 @@ const TRAINING_RUNS: [&str; 3] = [
     "--on builder --copies 5 --scale 2",
     "--on cluster --servers 4 --copies 4",
 ];
+/// The rigs kill their nodes, so the counts are kept in their files as they go. That cannot be done
+/// for the targets of indirect calls.
+const NO_VALUES: &str = "-Cllvm-args=-disable-vp";
 
 pub(crate) fn run() -> Result<()> {
     let (compiler, folder) = (Compiler::find()?, root().join("target/profiled"));
     let (mut merge, counts) = (compiler.profile_tool()?, tempfile::tempdir()?);
 
-    // The rigs kill their nodes, so the counts are kept in the file as they go.
-    let flags = ["-Cprofile-generate", "-Cllvm-args=-runtime-counter-relocation"];
+    let flags = ["-Cprofile-generate", "-Cllvm-args=-runtime-counter-relocation", NO_VALUES];
     let counting = compiler.build(&folder.join("counting"), &flags)?;
     for flags in TRAINING_RUNS {
         eprintln!("training: {flags}");
@@ -39,8 +41,8 @@ pub(crate) fn run() -> Result<()> {
     merge.args(["merge", "--output"]).arg(profile.path()).args(files(counts.path(), "profraw"));
     run_checked(&mut merge, "see above")?;
     let output = folder.join("using");
-    let built =
-        compiler.build(&output, &[&format!("-Cprofile-use={}", profile.path().display())])?;
+    let using = format!("-Cprofile-use={}", profile.path().display());
+    let built = compiler.build(&output, &[&using, NO_VALUES])?;
     let program = folder.join("oncue");
     fs::rename(built, &program)?;
     fs::remove_dir_all(output)?;
