@@ -33,5 +33,5 @@ pub use disk::{Disk, DiskState, Scratch};
 pub use error::{Error, Result};
 pub use etcd::etcd;
 pub use network::{Counters, Link, Loss, Network, Node, Role};
-pub use process::{Launch, Process, peak_rss_bytes, run_only_when_idle, stop_taking_huge_pages};
+pub use process::{Launch, Process, peak_rss_bytes, stop_taking_huge_pages};
 pub use usage::OwnUsage;

@@ -237,9 +237,3 @@ impl Drop for Process {
 pub fn stop_taking_huge_pages() -> Result<()> {
     nix::sys::prctl::set_thp_disable(true).to("turn huge pages off")
 }
-
-/// For a node that stands for a machine of its own, and so must not hold up those that share its
-/// cores. Call it before any thread starts.
-pub fn run_only_when_idle() -> Result<()> {
-    crate::sys::run_only_when_idle().to("lower a node's priority")
-}

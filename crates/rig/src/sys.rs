@@ -53,12 +53,3 @@ pub(crate) fn raise_thread_priority() {
     // SAFETY: the call takes only integers.
     unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, -20) };
 }
-
-/// Lets the calling thread, and those that it starts, run only on a core that no other wants.
-pub(crate) fn run_only_when_idle() -> io::Result<()> {
-    // SAFETY: a C structure of integers, for which zero is a value.
-    let priority: libc::sched_param = unsafe { std::mem::zeroed() };
-    // SAFETY: `priority` is only read, during the call.
-    let status = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const priority) };
-    if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
-}

@@ -1,7 +1,5 @@
 //! A holder that keeps nothing, so that a rig can play many on one machine.
 
-use std::time::Duration;
-
 use super::messages::{Pulled, Want};
 use super::sources::{Source, Yield, interval_among};
 use crate::{Time, decode, encode};
@@ -9,24 +7,14 @@ use crate::{Time, decode, encode};
 /// Pulls one server's entries when and as a [`Holder`](super::Holder) does, and drops them.
 pub struct Tap {
     source: Source,
-    interval: Duration,
     wants: Vec<Want>,
 }
 
 impl Tap {
-    /// It begins at the shards' heads, and keeps the pace of a holder that has so many `sources`.
-    pub fn new(shard_ids: impl IntoIterator<Item = u64>, sources: usize) -> Self {
+    /// It begins at the shards' heads.
+    pub fn new(shard_ids: impl IntoIterator<Item = u64>) -> Self {
         let want = |shard_id| Want { shard_id, after: None, hits: Vec::new() };
-        Self {
-            source: Source::default(),
-            interval: interval_among(sources),
-            wants: shard_ids.into_iter().map(want).collect(),
-        }
-    }
-
-    /// Between two pulls from a busy server, for a holder that has so many `sources`.
-    pub fn interval(sources: usize) -> Duration {
-        interval_among(sources)
+        Self { source: Source::default(), wants: shard_ids.into_iter().map(want).collect() }
     }
 
     /// The request of an [`Ask::Pull`](super::Ask), if one is due.
@@ -52,6 +40,6 @@ impl Tap {
                 _ => {}
             }
         }
-        self.source.note_end(outcome, self.interval, now);
+        self.source.note_end(outcome, interval_among(1), now);
     }
 }

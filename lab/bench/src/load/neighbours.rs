@@ -19,7 +19,9 @@ use super::ledger::Ledger;
 use crate::node::{NodeSpec, shard_map};
 use crate::plan::{Key, REPLICAS};
 
-/// No copy pulls more often.
+/// How often a holder with few sources pulls, as the server does from its two. In a fleet it has more,
+/// and with many pulls less often. The played holders keep this pace, which more than makes up for
+/// the sources that the server lacks.
 const TICK_NS: u64 = 2_000_000;
 /// For the writes. Nobody waits for them, and one that is refused would spare the server.
 const TIMEOUT: Duration = Duration::from_millis(500);
@@ -45,13 +47,13 @@ pub(super) fn play(
     writer: Client,
     holders: impl Iterator<Item = Client>,
 ) -> Result<()> {
-    let (map, sources) = (shard_map(node), node.size.shards - REPLICAS);
+    let map = shard_map(node);
     let holder = |client: Client| {
         let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
         Ok(Arc::new(PlayedHolder {
             server: client.shard(&node.servers[..1])?,
             client: client.with_top_rank(),
-            tap: Tap::new(map.caches.iter().map(|cache| map.shard_id(cache, 0)), sources).into(),
+            tap: Tap::new(map.caches.iter().map(|cache| map.shard_id(cache, 0))).into(),
         }))
     };
     let reach = Reach::new(&ledger.plan, node, Some(0))?.with_timeout(TIMEOUT);
@@ -71,12 +73,11 @@ impl Neighbours {
     fn run(&self) {
         let (plan, clock) = (&self.ledger.plan, &self.ledger.clock);
         let (mut writes, mut far) = (plan.writes_elsewhere().peekable(), Vec::new());
-        let ticks_a_pull = (Tap::interval(self.holders.len()).as_nanos() as u64 / TICK_NS).max(1);
         clock.wait_for_start();
         for tick_ns in (0..plan.end_ns()).step_by(TICK_NS as usize) {
             while let Some((due_ns, key)) = writes.next_if(|&(due_ns, _)| due_ns < tick_ns) {
                 // The server sees its read copies' writes only as it pulls. So those of one pull can
-                // be made together, which spares the cores that their voters share with all else.
+                // be made together, which spares the far servers.
                 if key.shard() >= REPLICAS {
                     far.push(key);
                 } else {
@@ -85,10 +86,7 @@ impl Neighbours {
                 }
             }
             clock.sleep_until(tick_ns);
-            let is_due = |key: &mut Key| {
-                (tick_ns / TICK_NS + key.shard() as u64).is_multiple_of(ticks_a_pull)
-            };
-            far.extract_if(.., is_due).for_each(|key| self.write(key));
+            far.drain(..).for_each(|key| self.write(key));
             self.holders.iter().for_each(PlayedHolder::pull);
         }
     }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use oncue::Client;
-use oncue_cache::{CopyState, CopyStats, Server, ServerConfig, ServerEntry, ShardMap, Table};
+use oncue_cache::{
+    COPIES_MAX, CopyState, CopyStats, Server, ServerConfig, ServerEntry, ShardMap, Table,
+};
 
 use super::compute::Worker;
 use super::{NodeSpec, ServerSpec};
@@ -17,29 +19,33 @@ use crate::clock::RunClock;
 use crate::measure::CopyWrites;
 use crate::plan::{Key, PRELOADED, Plan, REPLICAS};
 
+/// Of a slice that holds its share of all copies.
+pub(crate) const FAR_SERVERS: usize = 2;
+
 /// Each cache's shards are placed as [`crate::plan::Placement`] says.
 ///
-/// A slice has a server for each copy, so the first holds every shard. The first three vote on the
-/// first three shards. Memory is too short for more of that, so each of the others is the one voter
-/// of its own shard: in a fleet too, a holder's copies come from as many servers.
+/// A slice's machine has room for no such ring. Its first shard is on the first three servers. Two
+/// far ones stand for all others: each leads one of the shards that the first server follows, and is
+/// the only voter of half of those that it has read copies of.
 pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
     let entry =
         |(index, &address): (usize, &SocketAddr)| ServerEntry::new(format!("s{index}"), address);
-    let services = &node.workload.services;
+    let (services, size) = (&node.workload.services, node.size);
     let names: Vec<_> = node.workload.caches().map(|(index, _)| &*services[index].name).collect();
-    let servers: Vec<_> = node.servers.iter().enumerate().map(entry).collect();
-    // Every node makes the map for itself, and they share the secret's path with no other run.
-    let cluster = node.secret_file.display().to_string();
-    let ring =
-        if node.size.whole_pages { &servers[..] } else { &servers[..REPLICAS.min(servers.len())] };
-    let mut map = ShardMap::spread(ring.to_vec(), &names, node.size.shards);
+    let servers = node.servers.iter().enumerate().map(entry).collect();
+    let mut map = ShardMap::spread(servers, &names, size.shards);
     for cache in &mut map.caches {
-        cache.copies = node.workload.copies;
-        for shard in (REPLICAS..node.size.shards).filter(|_| !node.size.whole_pages) {
-            cache.shards[shard] = vec![shard].into();
+        // With at least as many copies as servers, each holds every shard.
+        let all = (size.shards > REPLICAS).then_some(COPIES_MAX as u8);
+        cache.copies = if size.whole_pages { node.workload.copies } else { all };
+        for shard in size.servers..size.shards {
+            let [own, other] = [shard, shard + 1].map(|it| REPLICAS + it % FAR_SERVERS);
+            cache.shards[shard] =
+                if shard < REPLICAS { vec![own, 0, other] } else { vec![own] }.into();
         }
     }
-    ShardMap { cluster, servers, ..map }
+    // Every node makes the map for itself, and they share the secret's path with no other run.
+    ShardMap { cluster: node.secret_file.display().to_string(), ..map }
 }
 
 /// A server is ready without the copies whose voters it has not reached, but a run pays for all.

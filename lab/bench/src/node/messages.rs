@@ -83,8 +83,6 @@ pub(crate) struct ServerSpec {
     pub(crate) index: usize,
     /// False for a slice's other voters, which get only the reads that its server passes on.
     pub(crate) is_measured: bool,
-    /// Whether no measured call waits for it: on a slice, the voter of one of the read copies.
-    pub(crate) is_far: bool,
     /// Whether it plays every server, for one real builder.
     pub(crate) plays_all: bool,
     /// Set for a process that only attaches this one of the server's services.

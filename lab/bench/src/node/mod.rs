@@ -19,7 +19,7 @@ use oncue::{Attachable, Config, Cores, Host, Secret, Stats, Time};
 use oncue_cache::Server;
 use serde::de::DeserializeOwned;
 
-pub(crate) use caches::{import_keys, shard_map};
+pub(crate) use caches::{FAR_SERVERS, import_keys, shard_map};
 pub use compute::Worker;
 pub(crate) use compute::{compute_method, compute_service};
 pub(crate) use guest::{GUEST_SERVICE, STATS};
@@ -50,9 +50,6 @@ pub fn main() -> Result<()> {
     }
     if spec.server.as_ref().is_some_and(|server| server.plays_all) {
         return played::serve(&spec);
-    }
-    if spec.server.as_ref().is_some_and(|server| server.is_far) {
-        oncue_rig::run_only_when_idle()?;
     }
     let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;

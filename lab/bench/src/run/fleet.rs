@@ -27,7 +27,7 @@ pub(super) struct Fleet {
     pub(super) members: Vec<Member>,
     pub(super) network: Network,
     pub(super) scratch: Scratch,
-    /// The far voters' disks.
+    /// The far servers' disks.
     _far_scratch: Option<Scratch>,
     /// With one, the members are only builders.
     pub(super) running: Option<RunningCluster>,
@@ -73,7 +73,7 @@ impl Fleet {
                 },
                 secret_file: secret_file.clone(),
                 cores: seat.cores.clone(),
-                spare_cores: layout.spare_cores.clone(),
+                spare_cores: layout.spare_cores_of(seat).into(),
                 servers: servers.clone(),
                 visit: visit.clone(),
                 folder: far_scratch
@@ -85,7 +85,6 @@ impl Fleet {
                 server: seat.holds_replicas.then_some(ServerSpec {
                     index,
                     is_measured: index < plan.size.servers,
-                    is_far: seat.is_far,
                     plays_all: seat.played_servers > 0,
                     only_service: None,
                 }),
@@ -99,7 +98,7 @@ impl Fleet {
         let mut members = Vec::new();
         for ((name, spec), node) in specs.into_iter().zip(network.nodes()) {
             // It loads its keys on its own cores, so that a restart does not slow the other nodes.
-            let own_cores = spec.cores.pinned().unwrap_or(&layout.spare_cores);
+            let own_cores = spec.cores.pinned().unwrap_or(&spec.spare_cores);
             let launch = options.node_command.clone().on(node).pinned(own_cores).piped();
             members.push(Member::spawn(name, &launch, spec)?);
         }

@@ -1,6 +1,6 @@
 //! Which process gets which of this machine's cores.
 
-use crate::node::{CoreSpec, SHARED_CORE_WAIT_MAX};
+use crate::node::{CoreSpec, FAR_SERVERS, SHARED_CORE_WAIT_MAX};
 use crate::plan::{REPLICAS, Size};
 use crate::workload::Workload;
 
@@ -14,8 +14,8 @@ const VISITOR_CORES: usize = 3;
 const SLICE_BUILDERS_MAX: usize = 15_000;
 /// A second, with three replicas, at which a core is half busy.
 const WRITES_A_SPARE_CORE: f64 = 14_000.0;
-/// Of a slice, at `peak`.
-const FAR_VOTERS_A_CORE: usize = 7;
+/// Those whose writes a slice's far servers make on a core, at `peak`.
+const READ_COPIES_A_FAR_CORE: usize = 9;
 /// A second, at which the builders are still on time.
 const CALLS_A_BUILDER_CORE: f64 = 55_000.0;
 
@@ -32,6 +32,8 @@ pub(super) struct Layout {
     pub(super) skipped_events: Vec<&'static str>,
     /// For all that is not a polling thread: the run itself, and the store's logs and snapshots.
     pub(super) spare_cores: Vec<usize>,
+    /// For a slice's far servers.
+    far_cores: Vec<usize>,
     /// Where it falls short of what was asked.
     pub(super) notes: Vec<String>,
 }
@@ -48,7 +50,8 @@ pub(super) struct Seat {
     pub(super) incast_senders: usize,
     /// Holders of read copies that it plays.
     pub(super) holders: usize,
-    /// It stands for machines whose disks no measured call waits for, so it keeps off the one disk.
+    /// It stands for machines that no measured call waits for, so it keeps off the one disk and the
+    /// spare cores.
     pub(super) is_far: bool,
     /// Servers that it plays, in place of being one.
     pub(super) played_servers: usize,
@@ -103,11 +106,11 @@ impl Layout {
         let left = usable.len().saturating_sub(cores + (usable.len() / 10).max(1));
         let shards = workload.copies.map_or(1, usize::from);
         let holders = shards.saturating_sub(REPLICAS);
-        let far_voter = Seat { holds_replicas: true, is_far: true, ..Allotter(None).seat(1) };
-        // Read copies spare the builders so many sends that the far voters can have some of their cores.
-        let for_writes = (cores_for_writes(workload, cores, left)
-            + holders.div_ceil(FAR_VOTERS_A_CORE))
-        .min(left);
+        // Many read copies spare the builders so many sends that they can do with fewer cores.
+        let far_cores = workload.copies.map_or(0, |_| 1 + holders / READ_COPIES_A_FAR_CORE);
+        let far_cores = allotter.seat(far_cores.min(left.saturating_sub(1))).cores;
+        let left = left - far_cores.count();
+        let for_writes = cores_for_writes(workload, cores, left);
         let crowd = Seat {
             page_weight: 1,
             builders: builders.min(SLICE_BUILDERS_MAX),
@@ -116,16 +119,19 @@ impl Layout {
             ..allotter.seat((left - for_writes).max(1))
         };
         let mut seats = vec![server, stand_in.clone(), stand_in];
-        seats.extend(vec![far_voter; holders]);
+        let far = Seat { holds_replicas: true, is_far: true, ..Allotter(None).seat(1) };
+        seats.extend(workload.copies.iter().flat_map(|_| vec![far.clone(); FAR_SERVERS]));
         seats.push(crowd);
-        Self::new(
-            "slice",
-            Size { servers: 1, shards, cores, whole_pages: false },
-            seats,
-            allotter,
-            usable,
-            notes,
-        )
+        let size = Size { servers: 1, shards, cores, whole_pages: false };
+        Self {
+            far_cores: far_cores.pinned().unwrap_or_default().into(),
+            ..Self::new("slice", size, seats, allotter, usable, notes)
+        }
+    }
+
+    /// Where a seat's threads run that are not pinned.
+    pub(super) fn spare_cores_of(&self, seat: &Seat) -> &[usize] {
+        if seat.is_far && !self.far_cores.is_empty() { &self.far_cores } else { &self.spare_cores }
     }
 
     /// The same slice without the two other replicas, since a peer keeps one copy. The builders get
@@ -232,6 +238,7 @@ impl Layout {
             skipped_events: Vec::new(),
             seats: vec![builder],
             spare_cores: usable.to_vec(),
+            far_cores: Vec::new(),
             notes: notes.map(String::from).into(),
         }
     }
@@ -256,7 +263,8 @@ usable.len()
             ));
         }
         let spare_cores = allotter.0.unwrap_or_else(|| usable.to_vec());
-        Self { rig, size, seats, page_share: 1.0, skipped_events: Vec::new(), spare_cores, notes }
+        let (skipped_events, far_cores) = Default::default();
+        Self { rig, size, seats, page_share: 1.0, skipped_events, spare_cores, far_cores, notes }
     }
 }
 
@@ -283,9 +291,10 @@ mod tests {
             let usable: Vec<_> = (0..count).collect();
             let clusters =
                 [None, Some(3), Some(40)].map(|asked| Layout::cluster(&incast(), asked, &usable));
-            let others =
-                [Layout::slice(&incast(), &usable), Layout::builder(&incast(), None, &usable)];
-            for layout in clusters.into_iter().chain(others) {
+            let slices = [None, Some(3), Some(16)]
+                .map(|copies| Layout::slice(&Workload { copies, ..incast() }, &usable));
+            let builder = Layout::builder(&incast(), None, &usable);
+            for layout in clusters.into_iter().chain(slices).chain([builder]) {
                 let mut cores = layout.spare_cores.clone();
                 assert!(!cores.is_empty() && layout.seats.iter().any(|seat| seat.page_weight > 0));
                 for seat in &layout.seats {
@@ -294,6 +303,7 @@ mod tests {
                         cores.extend(pinned);
                     }
                 }
+                cores.extend(&layout.far_cores);
                 cores.sort_unstable();
                 assert_eq!(cores, usable, "{layout:?}");
             }

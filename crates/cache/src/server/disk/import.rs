@@ -1,6 +1,7 @@
 //! Makes the data folders of a cluster that begins with keys, much faster than it could write them.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use oncue_store::{Epoch, InvalidWrite, Save, Snapshot, Table};
@@ -18,7 +19,7 @@ use crate::{CacheEntry, Error, ShardMap};
 /// `fill` puts in the table of that cache and shard. Servers then start on them as after a power
 /// cut. If it fails or the machine crashes, delete the folders.
 ///
-/// The folders must be on one file system, since a shard's replicas share its first snapshot.
+/// Those of a shard's replicas that are on one file system share its first snapshot.
 pub fn import(
     map: &ShardMap,
     data_dirs: &[PathBuf],
@@ -96,9 +97,18 @@ fn write_shard(
         // A server replaces a snapshot and never changes one, so they can be links to one file.
         let own = snapshot_path(path, shard_id);
         if own != first {
-            fs::hard_link(&first, &own).map_err(Error::at(&own))?;
+            share(&first, &own).map_err(Error::at(&own))?;
         }
         log.write([(shard_id, &save)].into_iter()).map_err(Error::at(path))?;
     }
     Ok(())
+}
+
+fn share(first: &Path, own: &Path) -> io::Result<()> {
+    match fs::hard_link(first, own) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            fs::copy(first, own).and_then(|_| File::open(own)?.sync_all())
+        }
+        linked => linked,
+    }
 }
