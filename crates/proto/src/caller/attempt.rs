@@ -3,6 +3,8 @@
 use std::ops::Deref;
 use std::time::Duration;
 
+use super::call::OpenCall;
+use super::fence::Flight;
 use super::origin::Estimate;
 use super::session::Session;
 use super::tail::{Tail, TailPlace, patience};
@@ -122,6 +124,8 @@ pub(super) struct Attempt {
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     pub(super) first_gap: Option<u32>,
+    /// `None` until a request of several windows, or then its response, has had a grant.
+    pub(super) flight: Option<Flight>,
 }
 
 impl Deref for Attempt {
@@ -209,6 +213,7 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[session_key];
         if !open.was_sent {
             session.burst.add(call);
+            session.delay.note_timeout(time_left);
         }
 
         let is_again = open.tail_place != TailPlace::Never && open.attempts_made == 0;
@@ -235,28 +240,21 @@ impl<T> Caller<T> {
         if !is_standby {
             (open.tried, open.attempts_made) = (open.tried | 1 << replica, open.attempts_made + 1);
         }
-        // In a large fleet a caller knows nothing recent of any one server, so it is the server
-        // that tells a read to look further. Each move leaves fewer replicas, and so less to gain.
-        let may_move = !call.is_write
-            && call.may_retry
-            && call.replicas.has_untried(now, call.service_and_priority(), open.tried);
-        let binds_late = self.settings.grants.waits_for_cores()
-            && !call.is_write
-            && call.may_retry
-            && call.replicas.routes.len() > 1
-            && !estimate.cost().is_zero();
-        let moves_after = may_move.then(|| estimate.moves_after(round_trip)).flatten();
+        let binds_late =
+            self.settings.grants.waits_for_cores() && open.call.may_bind_late(estimate);
+        let moves_after_us = match (is_standby, binds_late) {
+            (true, _) => Announce::STANDBY,
+            (false, true) => Announce::BINDS_LATE,
+            (false, false) => {
+                moves_after(now, open, estimate, round_trip).map_or(u16::MAX, short_micros)
+            }
+        };
         session.next_attempt += 1;
         Terms {
             replica,
             session: session_key,
             number: session.next_attempt - 1,
-            moves_after_us: match moves_after {
-                _ if is_standby => Announce::STANDBY,
-                _ if binds_late => Announce::BINDS_LATE,
-                Some(wait) => short_micros(wait * open.attempts_made),
-                None => u16::MAX,
-            },
+            moves_after_us,
             kind: match (call.is_write, is_again) {
                 _ if is_standby => Kind::Hedge,
                 (true, _) => Kind::Write,
@@ -304,6 +302,7 @@ impl<T> Caller<T> {
             is_running: false,
             rounds: 0,
             first_gap: None,
+            flight: None,
         });
         self.sessions[terms.session].attempts.insert(terms.number, key);
         open.attempts.push(key);
@@ -328,6 +327,7 @@ impl<T> Caller<T> {
         }
         self.sessions[attempt.session].parked.remove_if_present(attempt.number);
         self.sessions[attempt.session].unprobed.remove_if_present(attempt.number);
+        self.sessions[attempt.session].fenced.remove_if_present(attempt.number);
         if attempt.is_queued {
             self.grant_queue.keys.retain(|&other| other != key);
         }
@@ -418,8 +418,9 @@ impl<T> Caller<T> {
         if is_stalled && now - session.heard_at >= PING_EVERY {
             session.note_stall(now);
         }
-        let lost = session.lost();
-        session.mtu.note_overdue(now, lost);
+        if session.mtu.has_unchecked(session.lost()) && self.watch.may_check_mtu(now, session) {
+            session.mtu.note_overdue(now);
+        }
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(attempt.session);
         }
@@ -438,11 +439,15 @@ impl<T> Caller<T> {
         let is_paid_for = attempt.response.is_none() && !attempt.may_be_repaired;
         let session = &mut self.sessions[attempt.session];
         session.unprobed.remove_if_present(attempt.number);
+        if attempt.response.is_some() && attempt.may_have_bytes_on_their_way(session) {
+            return self.wait_for_fence(now, key);
+        }
         if !(is_paid_for || session.credit.spend() || session.route.take_ping(now)) {
             session.unprobed.insert(attempt.number, key);
             return self.ask_for_credit(now, self.attempts[key].session);
         }
         self.counters.probes += 1;
+        session.owes_ping |= attempt.response.is_none() && attempt.flight.is_some();
         match &mut attempt.response {
             Some((_, inbound)) => {
                 inbound.ask_again();
@@ -454,7 +459,8 @@ impl<T> Caller<T> {
                 let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
                 // A request that is known to be deferred waits for its grant.
                 if !attempt.bar.is_down() {
-                    attempt.request.resend(0..bytes);
+                    // A server that is granting it asks for whatever it lacks.
+                    attempt.request.resend(0..if attempt.flight.is_some() { 0 } else { bytes });
                     attempt.owes_unbar = true;
                 }
                 self.send(key);
@@ -475,6 +481,21 @@ impl<T> Caller<T> {
             }
         }
     }
+}
+
+/// In a large fleet a caller knows nothing recent of any one server, so it is the server that tells
+/// a read to look further. Each move leaves fewer replicas, and so less to gain.
+fn moves_after<T>(
+    now: Time,
+    open: &OpenCall<T>,
+    estimate: &Estimate,
+    round_trip: Duration,
+) -> Option<Duration> {
+    let call = &open.call;
+    let may_move = !call.is_write
+        && call.may_retry
+        && call.replicas.has_untried(now, call.service_and_priority(), open.tried);
+    may_move.then(|| estimate.moves_after(round_trip)).flatten().map(|it| it * open.attempts_made)
 }
 
 /// How much of a request goes without a grant.
