@@ -66,10 +66,6 @@ pub struct ServerConfig {
     // a server nothing. Set it only to measure or to test. No journal entry covers it.
     /// Extra work for each read.
     pub read_hook: Option<ReadHook>,
-    // Off by default. It lets a benchmark play a disk of the server's own on a tmpfs, and gains a
-    // server nothing. Set it only to measure or to test. See journal/rig-with-copies.md.
-    /// Added to each flush of the log and of its stamp.
-    pub flush_delay: Duration,
     // Off by default, only because this crate does not read maps; `oncue serve` turns it on, and so
     // should any program that follows one. It gains no speed, and nothing was measured. See
     // journal/bugs/stewards-move-shards-in-their-own-copies.md.
@@ -96,7 +92,6 @@ impl ServerConfig {
             steward_wait: Duration::from_secs(2),
             allows_huge_pages: false,
             read_hook: None,
-            flush_delay: Duration::ZERO,
             map_hook: None,
         }
     }

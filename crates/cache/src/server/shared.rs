@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
@@ -35,7 +34,6 @@ pub(super) struct Shared {
     pub(super) name: String,
     pub(super) memory_limit_bytes: u64,
     pub(super) copy_memory_limit_bytes: u64,
-    pub(super) flush_delay: Duration,
     /// It has a clone for each copy in `set-aside/` that may still need what is only in memory.
     pub(super) copies_to_mend: Arc<()>,
     pub(super) slots: Slots,
@@ -94,7 +92,6 @@ impl Shared {
             name: name.into(),
             memory_limit_bytes: config.memory_limit_bytes,
             copy_memory_limit_bytes: config.copy_memory_limit_bytes,
-            flush_delay: config.flush_delay,
             copies_to_mend: Arc::default(),
             slots: Slots::new(Arc::clone(&latest_map), name),
             copies: Copies::new(map),

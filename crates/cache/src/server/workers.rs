@@ -98,7 +98,6 @@ impl Worker {
         let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
         let mut timed = |write: &dyn Fn() -> std::io::Result<()>| {
             let started = Instant::now();
-            thread::sleep(self.shared.flush_delay);
             self.insist(write).map(|()| took += started.elapsed())
         };
         let report = |saved: Vec<(usize, u64)>| {

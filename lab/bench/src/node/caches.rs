@@ -21,9 +21,6 @@ use crate::plan::{Key, PRELOADED, Plan, REPLICAS};
 
 /// Of a slice that holds its share of all copies.
 pub(crate) const FAR_SERVERS: usize = 2;
-/// About what the rig's disk takes. Beside two logs that took no time, the measured server's would
-/// always be late, and so be asked for a stamp with every batch.
-const FAR_FLUSH_TIME: Duration = Duration::from_micros(500);
 
 /// Each cache's shards are placed as [`crate::plan::Placement`] says.
 ///
@@ -98,9 +95,6 @@ pub(super) fn start_store(
     config.background_cpus = node.spare_cores.clone();
     // The workload says how much there is to hold.
     config.memory_limit_bytes = u64::MAX;
-    if !node.size.whole_pages && server.index >= REPLICAS {
-        config.flush_delay = FAR_FLUSH_TIME;
-    }
     if !server.is_measured {
         config.copy_memory_limit_bytes = 0;
     }
