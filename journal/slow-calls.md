@@ -86,6 +86,16 @@ The rule that new requests yield only to *starving* ones is gone, since yielding
 
 [The results](../docs/results.md#long-calls) have the table, and [a known issue](bugs/short-calls-trail-an-ideal-scheduler.md) the rest. With 1.5 times the load that the replicas can serve, 873 of 1,750 pages of 3 ms calls have holes, against 1,104 before and 583 at best.
 
+**On real processes** there is so far one run of each case, of a development build, on 32 CPUs with a load average of over 80. It shows that the mechanism works through the public API, and says little of its speed. Cells are a page's p50 and p99 in ms, and the pages of 200 that had holes.
+
+    cargo run --release -p oncue-bench --example real_streams -- 3000 4 3
+
+| | dealt out by hand | as replicas |
+|---|---|---|
+| 3 ms, two replicas | 65, 94, 34 | 34, 94, 3 |
+| 10 ms, four | 57, 320, 6 | 45, 63, 0 |
+| 3 ms, four, of which one is three times slower | 73, 86, 108 | 19, 31, 0 |
+
 **Cost.** A waiting call of 3 ms with three other replicas takes 6.4 sends in all, against 3.4, and 76 µs of transport against 41.
 
 The other workloads were simulated on 4 to 24 servers, with six seeds each, and twenty for `incast`. Cells are the calls within 2 ms and the pages whole within 5 ms, in %. No handler started over 1 ms late.
