@@ -104,6 +104,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [dead-machines](dead-machines.md): a power cut that does without a tenth of the servers, a drain that ends every wait, and starts without etcd.
 - [absent-servers](absent-servers.md): how a shard starts after a power cut without hearing every server.
 - [stewards](stewards.md): who moves shards, and how they know that a server is gone.
+- [placement](placement.md): cells of read copies, and an equal part of each cache for each server.
 - [map-in-etcd](map-in-etcd.md): a map for 1,000 servers, as a snapshot and changes.
 - [a-thousand-servers](a-thousand-servers.md): starts, power cuts and repairs of 1,000 real processes, at full speed.
 - [ailing-servers](ailing-servers.md): blocked logs, servers that stay unready, full memory and rot.
@@ -125,6 +126,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [peers](peers.md): tuning gRPC and memcached, for a fair comparison.
 - [older-results](older-results.md): the figures of earlier commits.
 - [racks](racks.md): a rack that dies at peak, and uplinks that are oversubscribed.
+- [congestion-control](congestion-control.md): steering by delay once a network has overflowed, and links that are slower than their setting.
 - [simulator](simulator.md): 1,000 servers in one process.
 - [separate-machines](separate-machines.md): what one machine had hidden.
 - [sixty-four-machines](sixty-four-machines.md): why goodput fell from 4 servers to 64, beside bare UDP, and a power cut under load.

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use super::call::OpenCall;
+use super::fence::Flight;
 use super::origin::Estimate;
 use super::session::Session;
 use super::tail::{Tail, TailPlace, patience};
@@ -123,6 +124,8 @@ pub(super) struct Attempt {
     /// How often it has been overdue since the last progress.
     pub(super) rounds: u32,
     pub(super) first_gap: Option<u32>,
+    /// `None` until a request of several windows, or then its response, has had a grant.
+    pub(super) flight: Option<Flight>,
 }
 
 impl Deref for Attempt {
@@ -210,6 +213,7 @@ impl<T> Caller<T> {
         let session = &mut self.sessions[session_key];
         if !open.was_sent {
             session.burst.add(call);
+            session.delay.note_timeout(time_left);
         }
 
         let is_again = open.tail_place != TailPlace::Never && open.attempts_made == 0;
@@ -298,6 +302,7 @@ impl<T> Caller<T> {
             is_running: false,
             rounds: 0,
             first_gap: None,
+            flight: None,
         });
         self.sessions[terms.session].attempts.insert(terms.number, key);
         open.attempts.push(key);
@@ -322,6 +327,7 @@ impl<T> Caller<T> {
         }
         self.sessions[attempt.session].parked.remove_if_present(attempt.number);
         self.sessions[attempt.session].unprobed.remove_if_present(attempt.number);
+        self.sessions[attempt.session].fenced.remove_if_present(attempt.number);
         if attempt.is_queued {
             self.grant_queue.keys.retain(|&other| other != key);
         }
@@ -412,8 +418,9 @@ impl<T> Caller<T> {
         if is_stalled && now - session.heard_at >= PING_EVERY {
             session.note_stall(now);
         }
-        let lost = session.lost();
-        session.mtu.note_overdue(now, lost);
+        if session.mtu.has_unchecked(session.lost()) && self.watch.may_check_mtu(now, session) {
+            session.mtu.note_overdue(now);
+        }
         if session.mtu.owes_probe(now) {
             self.sessions.ready.join(attempt.session);
         }
@@ -432,11 +439,15 @@ impl<T> Caller<T> {
         let is_paid_for = attempt.response.is_none() && !attempt.may_be_repaired;
         let session = &mut self.sessions[attempt.session];
         session.unprobed.remove_if_present(attempt.number);
+        if attempt.response.is_some() && attempt.may_have_bytes_on_their_way(session) {
+            return self.wait_for_fence(now, key);
+        }
         if !(is_paid_for || session.credit.spend() || session.route.take_ping(now)) {
             session.unprobed.insert(attempt.number, key);
             return self.ask_for_credit(now, self.attempts[key].session);
         }
         self.counters.probes += 1;
+        session.owes_ping |= attempt.response.is_none() && attempt.flight.is_some();
         match &mut attempt.response {
             Some((_, inbound)) => {
                 inbound.ask_again();
@@ -448,7 +459,8 @@ impl<T> Caller<T> {
                 let bytes = attempt.prefix_bytes.min(self.settings.packet_prefix_bytes());
                 // A request that is known to be deferred waits for its grant.
                 if !attempt.bar.is_down() {
-                    attempt.request.resend(0..bytes);
+                    // A server that is granting it asks for whatever it lacks.
+                    attempt.request.resend(0..if attempt.flight.is_some() { 0 } else { bytes });
                     attempt.owes_unbar = true;
                 }
                 self.send(key);

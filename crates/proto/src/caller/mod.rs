@@ -14,9 +14,10 @@
 //! | `replicas`, `route` | choosing a server, by what is known of each |
 //! | `cover`, `cancel` | choosing them for a whole page; giving a call up |
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
-//! | `cutoffs`, `congestion` | refusing what an overload, or a full network, has no room for |
+//! | `cutoffs`, `congestion` | holding back what an overload, or a full network, has no room for |
 //! | `standby` | letting a long read wait at several replicas |
 //! | `detour` | getting reads past a stalled lane of their server |
+//! | `fence` | sending nothing again that a slow link still holds |
 //! | `path_mtu` | finding how large a datagram a path carries |
 //! | `notes` | one-way messages |
 //! | `proxy` | telling others which calls they may end as `Busy` |
@@ -31,6 +32,7 @@ mod congestion;
 mod cover;
 mod cutoffs;
 mod detour;
+mod fence;
 mod grant;
 mod hold;
 mod lessons;
@@ -58,7 +60,7 @@ use self::attempt::Attempt;
 use self::batch::Batches;
 use self::call::OpenCall;
 pub use self::cancel::CallKey;
-use self::congestion::Lump;
+use self::congestion::Watch;
 pub use self::cover::plan_page;
 pub use self::cutoffs::PageCutoffs;
 use self::grant::GrantQueue;
@@ -151,7 +153,7 @@ pub enum Refusal {
     Declined,
     /// It was never sent, or not all of it, because its servers have not been answering.
     Unreachable,
-    /// It was never sent, because the network, or this host's cores, link or tables, are full.
+    /// The network, or this host's cores, link or tables, are full. A write was never sent.
     CallerOverloaded,
     /// It was never sent, because this host has stopped.
     Stopped,
@@ -196,7 +198,7 @@ pub struct Caller<T> {
     unbooked_sent: Unbooked,
     unbooked_received: Unbooked,
     lessons: Lessons,
-    lump: Lump,
+    watch: Watch,
     endings: VecDeque<(T, Ending)>,
     unheard: Option<Arc<Route>>,
     proxy: Option<Box<dyn Proxy<T>>>,
@@ -224,7 +226,7 @@ impl<T> Caller<T> {
             unbooked_sent: Unbooked::default(),
             unbooked_received: Unbooked::default(),
             lessons: Lessons::default(),
-            lump: Lump::default(),
+            watch: Watch::default(),
             endings: VecDeque::new(),
             unheard: None,
             proxy: None,
