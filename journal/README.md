@@ -19,6 +19,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [storms](storms.md): a stall of 2 ms that cost 10, and when not to answer.
 - [shedding](shedding.md): losing whole pages instead of a part of each.
 - [herding](herding.md): choosing a replica on stale news.
+- [slow-calls](slow-calls.md): calls of milliseconds wait at several replicas, and in order.
 - [loss-and-patience](loss-and-patience.md): when to probe and hedge.
 - [at-most-once](at-most-once.md): running a write once, with bounded memory.
 - [encryption](encryption.md): one key, no handshake, and no repeated nonce.
@@ -29,6 +30,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [cheap-pages](cheap-pages.md): one page's timeline, and overlapping its cache misses.
 - [whole-pages](whole-pages.md): all of a builder's cores for a burst of pages, and what still makes calls late.
 - [crowded-pages](crowded-pages.md): a trace of the late calls, the builder's profile, and fewer sends when pages coincide.
+- [cells](cells.md): which copy a caller reads, and why a wider ring lost.
 - [pages](pages.md): the page as one object, its choice of replicas and lanes, and where its time goes.
 
 ## A host
@@ -49,6 +51,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [tracing](tracing.md): a caller's own figures, and spans that only sampled pages pay for.
 - [monitoring](monitoring.md): a dashboard and alerts that a real Prometheus tests.
 - [tonic](tonic.md): generated gRPC code and tokio on a host's cores, and the same code on HTTP/2.
+- [forwarding](forwarding.md): slots, and an unchanged gRPC server behind a host.
 
 ## The store and the fleet
 
@@ -64,6 +67,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [one-controller-for-writes](one-controller-for-writes.md): three designs in place of the gates, why the gates stay, and when they refuse.
 - [flood-timeouts](flood-timeouts.md): where a flood's writes waited before they timed out, and what a gate does to a stall.
 - [one-cpu-idles-in-a-flood](one-cpu-idles-in-a-flood.md): why writes time out or are refused on servers that share two CPUs, and what did not mend it.
+- [read-copies](read-copies.md): feeding copies that do not vote, and how they know that they may answer.
 - [volatile-caches](volatile-caches.md): eviction, quotas, and shards that begin again by themselves.
 - [memory](memory.md): why a server takes more than its quota, and what bounds that.
 - [beside-memcached](beside-memcached.md): volatile caches, the binary protocol, TLS and backups, timed.
@@ -77,6 +81,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [restart-model](restart-model.md): searching that rule for holes, and what the search has to assume.
 - [damaged-disks](damaged-disks.md): telling damage from a torn write.
 - [one-flush](one-flush.md): filler ahead of the log, in place of a second flush.
+- [three-logs](three-logs.md): committing on three logs, or on two with their stamps.
 - [disk-formats](disk-formats.md): opening what an earlier release stored.
 - [doubtful-values](doubtful-values.md): a third answer for exports and delayed flushes, and records that no value can pass for.
 - [old-disks](old-disks.md): noticing that two disks have gone back.

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::server::records::Tenure;
 use crate::server::roll_call;
 use crate::wire::{
-    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, RESERVE,
-    RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error, decompress,
-    undecodable,
+    BEGIN_EPOCH, CHECK_ADMIN, COMPARE, DISK_ROOM, HAND_EPOCHS, NOTE_NEW, REACH, READ_COPIES,
+    RESERVE, RESTORE_EXCESS, SET_ASIDE, SLOW_DISK, STATUS, WARRANT, WARRANTORS, call_error,
+    decompress, undecodable,
 };
 use crate::{ServerEntry, ShardMap};
 
@@ -230,6 +230,15 @@ pub async fn report(
     })
 }
 
+/// The status of every read copy on a server. Ask only in a cluster of format 13 or later.
+pub async fn read_copies(
+    client: &Client,
+    server: SocketAddr,
+) -> Outcome<Vec<crate::ReadCopyStatus>> {
+    let outcome = call(client, server, READ_COPIES, &[]).await;
+    outcome.and_then(|response| decode(&decompress(&response)?).map_err(|_| undecodable()))
+}
+
 /// How much of a server's disk its snapshots and more log could take, if it shed all that it has.
 pub async fn usable_disk_bytes(client: &Client, server: SocketAddr) -> Outcome<u64> {
     let outcome = call(client, server, DISK_ROOM, &[]).await;
@@ -242,10 +251,20 @@ pub async fn restore_excess_bytes(client: &Client, server: SocketAddr) -> Outcom
     outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
 }
 
-/// Whether a flush of a server's disk has stalled within the last few seconds.
-pub async fn is_disk_slow(client: &Client, server: SocketAddr) -> Outcome<bool> {
+/// How a server's disk has done within the last few seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpeed {
+    /// A flush has stalled.
+    pub has_stalled: bool,
+    /// What a save with its stamp has usually taken, if there was any. Earlier releases do not say.
+    #[serde(default)]
+    pub save_time: Option<std::time::Duration>,
+}
+
+/// Asks a server how its disk has done.
+pub async fn disk_speed(client: &Client, server: SocketAddr) -> Outcome<DiskSpeed> {
     let outcome = call(client, server, SLOW_DISK, &[]).await;
-    outcome.and_then(|response| decode(&response).map_err(|_| undecodable()))
+    outcome.and_then(|response| oncue_store::decode_record(&response).map_err(|_| undecodable()))
 }
 
 /// Somebody outside a server's shards who has told it that they were not overruled.

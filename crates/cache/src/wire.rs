@@ -15,6 +15,12 @@ use crate::{CacheEntry, ShardMap};
 pub(crate) const STORE_SERVICE: &str = oncue::STORE_SERVICE;
 /// A write, so that no recording of one ever runs: even a greeting can make a replica start over.
 pub(crate) const REPLICATE: RawMethod = Method::raw_write(STORE_SERVICE, "replicate");
+/// These two are for [read copies](oncue_store::copy), which no map has before format 13.
+/// A holder of read copies asks a voter for its latest entries.
+pub const PULL: RawMethod = Method::raw_read(STORE_SERVICE, "pull");
+pub(crate) const FILL: RawMethod = Method::raw_read(STORE_SERVICE, "fill");
+/// Nothing; a `ReadCopyStatus` for each copy, [compressed](compress).
+pub(crate) const READ_COPIES: RawMethod = Method::raw_read(STORE_SERVICE, "read-copies");
 /// Its answer is [compressed](compress).
 pub(crate) const STATUS: RawMethod = Method::raw_read(STORE_SERVICE, "status");
 pub(crate) const SLOW_DISK: RawMethod = Method::raw_read(STORE_SERVICE, "slow-disk");
@@ -93,7 +99,7 @@ pub(crate) struct ScanRequest {
 
 /// Where a shard is. Once it has moved, every response that sends the caller elsewhere says so, and
 /// a caller with an old map needs no other source.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Whereabouts {
     /// That of its roster.
     pub(crate) version: u32,

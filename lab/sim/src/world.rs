@@ -16,6 +16,7 @@ use rand::seq::index::sample_array;
 
 use crate::hardware::flight_ns;
 use crate::reports::Reports;
+use crate::streams::Script;
 use crate::{Balance, ComputeReplicas, NEVER, Options};
 
 /// The service that carries replication. It comes after the workload's own.
@@ -40,6 +41,8 @@ pub(crate) struct World {
     pub(crate) builders: Range<usize>,
     /// What the one builder sends, if that is not pages.
     pub(crate) burst: Option<Burst>,
+    /// What the builders send, if that is one stream.
+    pub(crate) script: Option<Script>,
     /// For each incast sender, its event and its number in that.
     pub(crate) incast_senders: Vec<(usize, usize)>,
     pub(crate) services: Vec<ServiceSpec>,
@@ -64,7 +67,7 @@ impl World {
             fleet.cores.max(workload.services.len() + 1) <= Downlink::LANES_MAX,
             "the simulator takes up to 64 cores and 63 services on a server; use fewer"
         );
-        let size = Size { servers, cores: fleet.cores, whole_pages: servers > 1 };
+        let size = Size { servers, shards: servers, cores: fleet.cores, whole_pages: servers > 1 };
         let plan = Plan::new(workload.clone(), size);
         let builders = match (size.whole_pages, fleet.builders) {
             (false, _) => REPLICAS..REPLICAS + 1,
@@ -93,7 +96,7 @@ impl World {
         let ids = |service: &ServiceSpec| METHODS.map(|it| MethodId::new(service.name, it.name));
         Ok(Self {
             settings: settings(workload, &options),
-            placement: Placement { servers: servers.max(REPLICAS) },
+            placement: plan.placement().clone(),
             methods: services.iter().map(ids).collect(),
             epoch_ns: NEVER,
             reports: Reports::idle(servers.max(REPLICAS), services.len()),
@@ -101,6 +104,7 @@ impl World {
             options,
             builders,
             burst: None,
+            script: None,
             incast_senders,
             services,
             losses,
@@ -109,6 +113,11 @@ impl World {
 
     pub(crate) fn hosts(&self) -> usize {
         self.builders.end + self.incast_senders.len()
+    }
+
+    /// Builders draw these, as the product's do unless they are given one.
+    pub(crate) fn builder_number(&self, host: usize) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&host.to_le_bytes(), self.plan.workload.seed)
     }
 
     pub(crate) fn is_slice(&self) -> bool {
@@ -138,6 +147,7 @@ impl World {
         let spec = &self.plan.workload.services[service];
         match (&spec.kind, self.options.compute_replicas) {
             (ServiceKind::Cache(_), _) | (_, ComputeReplicas::Ring) => None,
+            (_, ComputeReplicas::Scattered) if self.placement.copies() > REPLICAS => None,
             (_, ComputeReplicas::Scattered) => Some(self.placement.scattered(&spec.name, shard)),
             (_, ComputeReplicas::Any) => Some(self.any_servers(service, random)),
         }

@@ -6,7 +6,8 @@ use std::hash::Hash;
 use oncue_store::REPLICAS_MAX;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::{CacheEntry, MoveEntry, ServerEntry, ShardMap};
+use super::copies::is_record_of_cells;
+use super::{COPIES_MAX, CacheEntry, MoveEntry, ServerEntry, ShardMap};
 use crate::Error;
 use crate::wire::STORE_SERVICE;
 
@@ -25,6 +26,9 @@ impl ShardMap {
                 distinct("address", self.servers.iter().map(|server| server.address))?;
             }
             self.check_recorders()?;
+            if !self.cells.values().all(|record| is_record_of_cells(record)) {
+                return Err("the `cells` are wrong; undo your edit of them".into());
+            }
             distinct("cache name", self.caches.iter().map(|cache| &cache.name))?;
             // A row that has not changed may name a server or a shard that is no longer there.
             let sound = sound.filter(|sound| sound.servers.len() <= self.servers.len());
@@ -66,6 +70,18 @@ impl ShardMap {
         if self.services().all(|service| service != cache.service()) {
             return Err(format!(
                 "{name} is `served_by` no cache that has a service; name one that has"
+            ));
+        }
+        if !(REPLICAS_MAX..=COPIES_MAX).contains(&cache.copies()) {
+            return Err(format!(
+                "{name} has {} copies; give it {REPLICAS_MAX} to {COPIES_MAX}",
+                cache.copies()
+            ));
+        }
+        if cache.copies.is_some() && !self.has_format_13() {
+            return Err(format!(
+                "{name} has read copies, which format {} lacks; run `oncue cluster upgrade` first",
+                self.format()
             ));
         }
         let servers = self.servers.len();

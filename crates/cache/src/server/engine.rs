@@ -156,7 +156,7 @@ impl Engine {
                         drop(done.send((self.shared.slot(slot).id, estate)));
                     }
                     self.outlets.farewells.insert(slot, done);
-                    self.outlets.free(replica.map(Retired::Replica));
+                    self.outlets.reclaimer.free(replica.map(Retired::Replica));
                 }
                 Order::SaveEntriesAgain { slot } => {
                     self.replicas.with_replica(slot, Replica::save_entries_again)
@@ -318,6 +318,7 @@ impl Engine {
             memory_limit_bytes: self.memory_limit_bytes,
             disk_has_room: verdict.has_room,
             intake: verdict.intake,
+            flush_time: self.shared.flush_times.usual(),
             is_handing_over: self.shared.is_handing_over.load(Ordering::Relaxed),
             others,
         }
@@ -335,7 +336,7 @@ impl Engine {
         }
         self.outlets.send_saves();
         self.inbox().usage.store(self.replicas.usage());
-        self.outlets.free_outgrown_views();
+        self.outlets.reclaimer.free_outgrown_views();
     }
 }
 

@@ -16,7 +16,7 @@ use super::holding::Holding;
 use super::inbox::Order;
 use super::map_saver::{MapSaver, Unsaved};
 use super::shared::Shared;
-use super::{slot, workers};
+use super::{copies, slot, workers};
 use crate::unique::unique;
 use crate::wire::Methods;
 use crate::{CacheEntry, Error, ShardMap};
@@ -57,6 +57,7 @@ pub(super) fn holdings<'a>(
             wish,
             epoch: cache.epoch(shard),
             quota_bytes: cache.shard_quota_bytes(),
+            has_copies: cache.has_read_copies(),
             format: map.format(),
             warrant_need: if cache.is_volatile() { <_>::default() } else { warrant_need },
             written_off: written_off.map(|it| it.id()),
@@ -163,6 +164,7 @@ impl Keeper {
             shared.directory.store(Arc::new(slot::directory(map)));
         }
         let map = Arc::clone(map);
+        shared.copies.note_map(&map);
         shared.map.store(Arc::clone(&map));
         self.wanted = wanted;
         let _counted = change.departures.first().map(|_| Arc::clone(&shared.copies_to_mend));
@@ -188,6 +190,7 @@ impl Keeper {
         }
         shared.needs_restart.store(needs_restart, Ordering::Release);
         shared.end_doubt();
+        copies::follow_map(&shared);
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 //! are the work of `oncue_cache::Server`.
 
 mod absentees;
+mod copies;
 mod cuts;
 mod disk;
 mod health;
@@ -30,6 +31,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 pub use absentees::absent_servers;
+pub use copies::copies_without_room;
 pub use disk::Footprint;
 pub use health::{reasons_not_to_stop, unfinished_caches};
 use oncue::Client;

@@ -10,6 +10,7 @@ use super::eviction::UsageReport;
 use super::forks::{Tip, Verdict};
 use super::marks::Marks;
 use super::space::Space;
+use super::stamps::StampNews;
 use super::starts::{LastStarts, Starts};
 use super::succession::Handing;
 use super::successors::Formers;
@@ -25,6 +26,9 @@ pub struct Envelope {
     pub(super) addressee: Option<Addressee>,
     pub(super) body: Body,
     pub(super) time: Option<ClockReading>,
+    /// Earlier releases neither send nor read this, so an envelope is decoded as a record.
+    #[serde(default)]
+    pub(super) stamps: StampNews,
 }
 
 /// The receiver, as the sender last heard of it.
@@ -119,7 +123,8 @@ pub(super) struct Standing {
     pub(super) space: Space,
     /// Its server is about to stop.
     pub(super) stopping: bool,
-    /// Some replica on its server is catching up, or has just had a slow flush.
+    /// Some replica on its server is catching up, or has just had a slow flush. Or clients did not
+    /// reach it when it led.
     pub(super) is_better_led_elsewhere: bool,
     pub(super) term: u64,
     pub(super) log_end: LogEnd,
@@ -138,7 +143,7 @@ pub(super) struct Standing {
 }
 
 /// The last entry of a log. The greater of two is the more advanced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct LogEnd {
     pub(super) term: u64,
     pub(super) index: u64,
@@ -188,6 +193,8 @@ pub(super) enum Body {
     Entries(RaftMessage),
     /// From a follower of a volatile shard to its leader.
     Usage(UsageReport),
+    /// From a follower to its leader, since format 13: a write has come here.
+    TurnedAway,
 }
 
 impl Body {

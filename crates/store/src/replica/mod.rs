@@ -25,6 +25,7 @@
 //! | `joint` | going on with leaver and newcomer together, if a stayer dies meanwhile |
 //! | `leading` | heartbeats, elections and handing over the lead |
 //! | `failover` | replacing a leader at once when its server falls silent |
+//! | `unreached` | giving up a lead that clients cannot reach |
 //! | `echoes` | how old a heartbeat or its answer can be |
 //! | `serving` | writes, read barriers, ticks and applying |
 //! | `clock` | log time, through changes of leader and outages |
@@ -32,6 +33,7 @@
 //! | `spans` | naming each leader's stretch of the log |
 //! | `doubts` | ending one at a sign that the leader is a restored image |
 //! | `saving` | flushes, what waits for them, and compaction |
+//! | `stamps` | committing on three logs, or on two with their stamps |
 //! | `space` | what is taken on while disks are full, or snapshots are behind |
 //! | `headroom` | the memory that it holds besides its keys |
 //! | `transfer`, `outgoing`, `incoming` | snapshots for replicas that are far behind |
@@ -40,6 +42,7 @@
 //! | `volatile` | what a replica that keeps no keys on disk does in place of saving them |
 //! | `renewal` | beginning a volatile shard again, empty, where a durable one would stop |
 //! | `eviction` | keeping a volatile shard within its quota |
+//! | `feeding` | showing read copies what it has applied |
 //! | `inspection` | what a simulation holds against the rules |
 
 mod admission;
@@ -55,6 +58,7 @@ mod eviction;
 mod exchange;
 mod export;
 mod failover;
+mod feeding;
 mod forks;
 mod headroom;
 mod incoming;
@@ -82,12 +86,14 @@ mod serving;
 mod settings;
 mod space;
 mod spans;
+mod stamps;
 mod starts;
 mod status;
 mod succession;
 mod successors;
 mod tail;
 mod transfer;
+mod unreached;
 mod volatile;
 mod warrant;
 mod window;
@@ -100,12 +106,15 @@ pub use epoch::{NewEpoch, ReplicaChanged};
 pub use estate::Estate;
 pub use headroom::Headroom;
 pub use inspection::Glance;
+pub(crate) use log::entry_bytes;
 pub use message::{Envelope, Urgency};
 use raft::{GetEntriesContext, RawNode, StateRole};
 pub use recovery::{Disk, Promises, Recovery, Save};
+pub(crate) use settings::{BEAT, FRESHNESS, next_multiple};
 pub use settings::{Limits, Room, Settings};
 pub use space::{Intake, RESTORE_EXCESS_BYTES};
 pub(crate) use spans::ENTRIES_APART;
+pub use stamps::Stamping;
 pub use status::{Problem, Status};
 pub use warrant::{WARRANT_WAIT, WarrantNeed};
 pub use window::WRITE_WEIGHT_BYTES;
@@ -116,7 +125,6 @@ use self::log::Log;
 use self::message::LogEnd;
 use self::peer::Peer;
 use self::recovery_election::RecoveryElection;
-use self::settings::{BEAT, next_multiple};
 use crate::state::{Action, Command, State};
 use crate::{Answer, Epoch, Member, Progress, REPLICAS_MAX, Snapshot, Table, Time, View};
 
@@ -183,6 +191,7 @@ pub struct Replica {
     copied_index: u64,
     moving: moving::Moving,
     leading: leading::Leading,
+    unreached: unreached::Unreached,
     serving: serving::Serving,
     clock: clock::Clock,
     rounds: rounds::Rounds,
@@ -196,6 +205,7 @@ pub struct Replica {
     saving: saving::Saving,
     transfers: transfer::Transfers,
     receiving: incoming::Receiving,
+    feeding: Option<Box<crate::copy::Feeding>>,
     outputs: VecDeque<Output>,
     garbage: Vec<Table>,
 }
@@ -247,6 +257,7 @@ impl Replica {
             copied_index: 0,
             moving: moving::Moving::default(),
             leading: leading::Leading::new(now),
+            unreached: unreached::Unreached::default(),
             rounds: rounds::Rounds::default(),
             last_span: None,
             doubted_span: 0,
@@ -255,6 +266,7 @@ impl Replica {
             saving,
             transfers: transfer::Transfers::default(),
             receiving: incoming::Receiving::default(),
+            feeding: None,
             outputs,
             garbage: Vec::new(),
         }
@@ -281,7 +293,7 @@ impl Replica {
     /// that acts on those outputs first lets them work while this one applies what is committed.
     pub fn replicate(&mut self, now: Time) {
         self.now = now;
-        self.notice_role();
+        self.tend_stamps();
         self.evict_if_due();
         self.tend_rounds();
         self.pass_on_decisions();
@@ -291,7 +303,9 @@ impl Replica {
     pub fn advance(&mut self, now: Time) {
         self.now = now;
         self.install_if_volatile();
+        self.tend_stamps();
         self.drain_library();
+        self.start_due_transfers();
         self.confirm_if_due();
         if now >= self.next_beat + doubts::PAUSE_MIN {
             self.note_pause();
@@ -312,6 +326,7 @@ impl Replica {
         self.drain_library();
         self.refresh();
         self.heed_record();
+        self.tend_feed();
     }
 
     fn beat(&mut self) {
@@ -321,6 +336,7 @@ impl Replica {
             self.tick_if_due();
         } else {
             self.look_through_log();
+            self.report_writers();
         }
         self.ask_again_for_votes();
         self.tend_confirmation();
@@ -353,7 +369,7 @@ impl Replica {
 
     /// When to call [`Replica::advance`] if there is no input before.
     pub fn wake_at(&self) -> Time {
-        let timers = [self.election_due_at(), self.rounds.review_at()];
+        let timers = [self.election_due_at(), self.rounds.review_at(), self.stamps_due_at()];
         timers.into_iter().flatten().fold(self.next_beat, Time::min)
     }
 
@@ -449,6 +465,9 @@ fn start_library(settings: &Settings, log: Log) -> RawNode<Log> {
         max_inflight_msgs: 16,
         ..raft::Config::default()
     };
-    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the configuration is valid")
+    let mut node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the configuration is valid");
+    // With no groups assigned, it then commits only what every voter has. See `stamps` for the rest.
+    node.raft.enable_group_commit(true);
+    node
 }

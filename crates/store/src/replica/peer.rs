@@ -8,6 +8,7 @@ use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
 use super::outgoing::Outgoing;
 use super::settings::{FRESHNESS, PRESENCE, STALENESS_MAX};
+use super::stamps::StampNews;
 use crate::Time;
 
 /// Everything here is about one incarnation of the peer, and is dropped when another appears.
@@ -38,12 +39,15 @@ pub(super) struct Peer {
     pub(super) answers_hold_until: Time,
     /// The last append of its that we accepted: its term, and how far our log then matched.
     pub(super) acknowledged: Option<LogEnd>,
+    pub(super) stamps: StampNews,
     /// Our last request for its vote, with the term.
     pub(super) vote_request: Option<(u64, Letter)>,
     /// The term in which we last proposed to admit it.
     pub(super) admission_term: Option<u64>,
     /// The term in which it voted for us in a recovery election.
     pub(super) recovery_vote_term: Option<u64>,
+    /// The library has just asked to send it one.
+    pub(super) is_snapshot_due: bool,
     pub(super) transfer: Option<Outgoing>,
     pub(super) catch_up: Option<CatchUp>,
     /// Where our log ended, and when, as it began its present round of catching up.

@@ -69,7 +69,11 @@ pub(crate) struct Server {
     /// How long each flush takes, if the disk is slow. It covers the saves that came before it.
     pub(crate) flush_time: Option<Time>,
     pub(crate) saves_in_flush: usize,
+    /// How many of its steps have left a save unflushed.
+    pub(crate) steps_unflushed: u64,
     pub(crate) fails_snapshots: bool,
+    /// Another of its shards starts a snapshot to this server just before each time it advances.
+    pub(crate) rival_snapshot_to: Option<u32>,
     /// The least that it takes to write a snapshot, and when the last will be written.
     pub(crate) snapshot_save_time: Duration,
     pub(crate) snapshot_saved_at: Time,
@@ -109,7 +113,9 @@ impl Server {
             disk_hangs_until,
             flush_time: None,
             saves_in_flush: 0,
+            steps_unflushed: 0,
             fails_snapshots: false,
+            rival_snapshot_to: None,
             snapshot_save_time: Duration::ZERO,
             snapshot_saved_at: Time::ZERO,
             snapshots_installed: 0,
@@ -204,6 +210,7 @@ impl Server {
     /// A power cut. Some of what was written may have reached the disk unannounced.
     pub(crate) fn crash(&mut self, random: &mut StdRng) {
         let Some(process) = self.process.take() else { return };
+        self.saves_in_flush = 0;
         let reached = random.random_range(0..=process.unflushed.len());
         process
             .unflushed
@@ -245,8 +252,10 @@ impl Server {
             }
             hand_over(packet, replica, arrived_at + self.clock_offset, clock);
         }
-        if let Some(time) = self.flush_time.filter(|_| self.saves_in_flush == 0) {
-            (self.saves_in_flush, self.disk_hangs_until) = (process.unflushed.len(), now + time);
+        let is_flush_due = self.saves_in_flush == 0 && !process.unflushed.is_empty();
+        if let Some(time) = self.flush_time.filter(|_| is_flush_due) {
+            self.saves_in_flush = process.unflushed.len();
+            self.disk_hangs_until = self.disk_hangs_until.max(now + time);
         }
         let disk_works = now >= self.disk_hangs_until;
         while (self.flush_time.is_none() || self.saves_in_flush > 0)
@@ -259,6 +268,7 @@ impl Server {
             self.disk.flush(save, &mut self.ledger);
             stirred = true;
         }
+        self.steps_unflushed += u64::from(!process.unflushed.is_empty());
         let is_written = disk_works && now >= self.snapshot_saved_at;
         if let Some(snapshot) =
             process.unsaved_snapshot.take_if(|_| is_written && random.random_bool(0.05))
@@ -271,8 +281,12 @@ impl Server {
             stirred = true;
         }
         if stirred || clock >= replica.wake_at() {
+            // Twice the step of its clock, or any third log that came a step later would be late.
+            replica.set_flush_time(self.flush_time.unwrap_or(Duration::from_millis(2)));
             replica.replicate(clock);
+            self.rival_snapshot_to.iter().for_each(|&to| replica.defer_snapshots_to(&[to]));
             replica.advance(clock);
+            self.rival_snapshot_to.iter().for_each(|_| replica.defer_snapshots_to(&[]));
             assert!(replica.wake_at() > clock, "the host would spin");
         }
         while let Some(output) = replica.poll_output() {

@@ -51,6 +51,9 @@ pub fn main() -> Result<()> {
     if spec.server.as_ref().is_some_and(|server| server.plays_all) {
         return played::serve(&spec);
     }
+    if spec.server.as_ref().is_some_and(|server| server.is_far) {
+        oncue_rig::run_only_when_idle()?;
+    }
     let node = Node::start(&spec)?;
     oncue_rig::keep_thread_to(&spec.spare_cores)?;
     oncue_rig::stop_taking_huge_pages()?;
@@ -68,7 +71,8 @@ pub fn main() -> Result<()> {
         clock: &node.clock,
         stats: &|| node.stats(),
         handler_waits: &|| Ok([waits::recorded(), node.attached.handler_waits()?].iter().sum()),
-        is_ready: &|| node.store.as_ref().is_none_or(Server::is_ready),
+        copy_writes: &|| node.store.iter().map(caches::copy_writes).sum(),
+        is_ready: &|| node.store.as_ref().is_none_or(caches::is_ready),
         generator: node.generator.as_deref(),
     };
     let last = reporter.report_until_finished(OUTCOME_LIMIT_NS)?;

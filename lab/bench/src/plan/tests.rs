@@ -1,7 +1,7 @@
 use super::*;
 
-const SLICE: Size = Size { servers: 1, cores: 16, whole_pages: false };
-const CLUSTER: Size = Size { servers: 8, cores: 2, whole_pages: true };
+const SLICE: Size = Size { servers: 1, shards: 1, cores: 16, whole_pages: false };
+const CLUSTER: Size = Size { servers: 8, shards: 8, cores: 2, whole_pages: true };
 
 /// One measured second of the peak, with no warm-up.
 fn plan(size: Size, event: &str) -> Plan {
@@ -95,7 +95,7 @@ fn an_events_servers_shrink_with_the_fleet_to_at_least_one() {
 
 #[test]
 fn servers_share_a_shard_only_with_their_four_neighbours() {
-    let placement = Placement { servers: 8 };
+    let placement = Placement::new(8);
     let apart: Vec<_> = (0..8).filter(|&other| !placement.share_a_shard(7, other)).collect();
     assert_eq!(apart, [2, 3, 4]);
 }
@@ -110,7 +110,7 @@ fn a_fault_waits_rather_than_take_a_second_replica_of_a_shard() {
         let down: Vec<_> = strikes.map(|strike| strike.server).collect();
         match down[..] {
             [_] => {}
-            [one, other] => assert!(!Placement { servers: 8 }.share_a_shard(one, other)),
+            [one, other] => assert!(!Placement::new(8).share_a_shard(one, other)),
             _ => panic!("{down:?} went down at once"),
         }
         down.iter().for_each(|&server| queue.caught_up(server));
@@ -122,7 +122,7 @@ fn a_fault_waits_rather_than_take_a_second_replica_of_a_shard() {
 
 fn racked_plan(servers: usize, events: &str) -> Plan {
     let text = format!("{}\n{events}", include_str!("../../../../workloads/rack-dead.toml"));
-    Plan::new(text.parse().unwrap(), Size { servers, ..CLUSTER })
+    Plan::new(text.parse().unwrap(), Size { servers, shards: servers, ..CLUSTER })
 }
 
 fn all_strikes(plan: &Plan) -> Vec<usize> {
@@ -133,7 +133,7 @@ fn all_strikes(plan: &Plan) -> Vec<usize> {
 #[test]
 fn no_rack_has_two_replicas_of_a_shard_however_many_servers_run() {
     for servers in (3..130).chain([999, 1000]) {
-        let (racks, placement) = (racked_plan(servers, "").racks(), Placement { servers });
+        let (racks, placement) = (racked_plan(servers, "").racks(), Placement::new(servers));
         for shard in 0..servers {
             let [a, b, c] = placement.replicas(shard).map(|server| racks.of(server));
             assert!(a != b && b != c && c != a, "shard {shard} of {servers}");

@@ -9,6 +9,9 @@
 //! - A server is given at most `log2(servers within the page's reach) / 2` calls in this way, and
 //!   none if the page has a call for each of them, since it then touches most of them anyway.
 //!
+//! Where only some of a call's replicas are [near](super::Replicas::with_near), the others are out
+//! of the page's reach while a near one is eligible.
+//!
 //! A call with no such replica goes to the one with the least `(calls so far + a draw) / weight`,
 //! which deals each service's calls out in proportion to the weights. On a small cluster that is
 //! all of them.
@@ -21,11 +24,12 @@ use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrayvec::ArrayVec;
 use rand::Rng;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::Call;
 use super::route::Class;
+use super::{Call, REPLICAS_MAX, Route};
 use crate::Time;
 use crate::tuning::{STRIPE_CALLS, STRIPED_OF_A_SERVICE};
 
@@ -48,21 +52,28 @@ pub(super) const SMALL_BYTES_MAX: usize = 512;
 pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
     sort(calls);
     let (mut servers, candidates) = find_candidates(now, calls, random);
-    let calls_max = if calls.len() < servers.len() { servers.len().ilog2() / 2 } else { 0 };
+    let reach = servers.all.len();
+    let calls_max = if calls.len() < reach { reach.ilog2() / 2 } else { 0 };
     let first_stripe = if calls_max == 0 { random.random::<bool>().into() } else { 0 };
     let (mut rest, mut services) = (&candidates[..], Vec::new());
     let mut places = Vec::with_capacity(calls.len());
     // From the last, so that the few large calls choose among the servers of the many small ones.
     for (call, _) in calls.iter_mut().rev() {
         call.started_at = now;
-        let own = rest.split_off(rest.len() - call.replicas.routes.len()..);
+        let own = rest.split_off(rest.len() - call.replicas.near()..);
         let own = own.expect("each replica is a candidate");
         let service = place_of(&mut services, call.method.service) % SERVICES_MAX;
         let preferred = call.replicas.preferred_if_present(now);
-        call.first_replica = preferred.unwrap_or_else(|| choose(own, &servers, service, calls_max));
-        own.iter().for_each(|it| servers[it.server as usize].calls_in_reach -= 1);
-        let place = own[call.first_replica].server;
-        let server = &mut servers[place as usize];
+        let widened = servers.widen(now, (call, own), random);
+        let all = widened.as_deref().unwrap_or(own);
+        call.first_replica =
+            preferred.unwrap_or_else(|| choose(all, &servers.all, service, calls_max));
+        own.iter().for_each(|it| servers.all[it.server as usize].calls_in_reach -= 1);
+        let place = match all.get(call.first_replica) {
+            Some(candidate) => candidate.server,
+            None => servers.place_of(&call.replicas.routes[call.first_replica], random),
+        };
+        let server = &mut servers.all[place as usize];
         call.stripe = match first_stripe + server.striped_calls / STRIPE_CALLS {
             0 => 0,
             stripe => {
@@ -77,7 +88,7 @@ pub fn plan_page<T>(now: Time, calls: &mut [(Call, T)], random: &mut impl Rng) {
         places.push((place, service as u8));
     }
     for ((call, _), (server, service)) in calls.iter_mut().rev().zip(places) {
-        let calls = servers[server as usize].calls_of_service[usize::from(service)];
+        let calls = servers.all[server as usize].calls_of_service[usize::from(service)];
         call.siblings = u8::try_from(calls - 1).unwrap_or(u8::MAX);
     }
 }
@@ -107,39 +118,77 @@ struct Server {
 }
 
 /// One replica of one call.
+#[derive(Clone, Copy)]
 struct Candidate {
     server: u32,
     class: Class,
+    is_near: bool,
     weight: f32,
 }
 
-/// The servers within reach, and each call's replicas in order.
+/// The servers that a page has looked at.
+struct Servers {
+    all: Vec<Server>,
+    /// An origin has one route to each server, so a route's address in memory names the server.
+    by_route: FxHashMap<*const Route, u32>,
+}
+
+impl Servers {
+    #[inline]
+    fn place_of(&mut self, route: &Arc<Route>, random: &mut impl Rng) -> u32 {
+        *self.by_route.entry(Arc::as_ptr(route)).or_insert_with(|| {
+            // In a large fleet each route is a cache miss, and a loop over them waits for none.
+            oncue_sync::prefetch(&route.lane);
+            self.all.push(Server { draw: random.random(), ..Server::default() });
+            self.all.len() as u32 - 1
+        })
+    }
+
+    /// All of a call's replicas, unless one of its `near` ones is eligible whatever the others are.
+    fn widen(
+        &mut self,
+        now: Time,
+        (call, near): (&Call, &[Candidate]),
+        random: &mut impl Rng,
+    ) -> Option<ArrayVec<Candidate, REPLICAS_MAX>> {
+        let far = &call.replicas.routes[near.len()..];
+        let is_sure = |it: &Candidate| {
+            it.class == Class::Willing && self.all[it.server as usize].draw < it.weight
+        };
+        if far.is_empty() || near.iter().any(is_sure) {
+            return None;
+        }
+        let far = far.iter().map(|route| Candidate {
+            server: self.place_of(route, random),
+            class: route.class(now, call.service_and_priority()),
+            is_near: false,
+            weight: route.weight(now, call.method.service),
+        });
+        Some(near.iter().copied().chain(far).collect())
+    }
+}
+
+/// The servers within reach, and each call's near replicas in order.
 fn find_candidates<T>(
     now: Time,
     calls: &[(Call, T)],
     random: &mut impl Rng,
-) -> (Vec<Server>, Vec<Candidate>) {
-    let count = calls.iter().map(|(call, _)| call.replicas.routes.len()).sum::<usize>();
-    let mut candidates = Vec::with_capacity(count);
-    let mut servers = Vec::with_capacity(count.min(SERVERS_EXPECTED_MAX));
-    // An origin has one route to each server, so a route's address in memory names the server.
-    let mut server_of_route =
-        FxHashMap::with_capacity_and_hasher(servers.capacity(), FxBuildHasher);
-    for route in calls.iter().flat_map(|(call, _)| &call.replicas.routes) {
-        let server = *server_of_route.entry(Arc::as_ptr(route)).or_insert_with(|| {
-            // In a large fleet each route is a cache miss, and this loop does not wait for any.
-            oncue_sync::prefetch(&route.lane);
-            servers.push(Server { draw: random.random(), ..Server::default() });
-            servers.len() as u32 - 1
-        });
-        servers[server as usize].calls_in_reach += 1;
-        candidates.push(Candidate { server, class: Class::Willing, weight: 1.0 });
+) -> (Servers, Vec<Candidate>) {
+    let count = calls.iter().map(|(call, _)| call.replicas.near()).sum::<usize>();
+    let (mut candidates, expected) = (Vec::with_capacity(count), count.min(SERVERS_EXPECTED_MAX));
+    let by_route = FxHashMap::with_capacity_and_hasher(expected, FxBuildHasher);
+    let mut servers = Servers { all: Vec::with_capacity(expected), by_route };
+    for route in calls.iter().flat_map(|(call, _)| call.replicas.near_routes()) {
+        let server = servers.place_of(route, random);
+        servers.all[server as usize].calls_in_reach += 1;
+        candidates.push(Candidate { server, class: Class::Willing, is_near: true, weight: 1.0 });
     }
     // Loads are on lines that the lanes write, so all are asked for before any is read.
     let (mut unjudged, mut loaded) = (candidates.iter_mut(), Vec::with_capacity(count));
     for (call, _) in calls {
         let (routes, service) = (&call.replicas.routes, call.method.service);
-        for (route, candidate) in routes.iter().zip(&mut unjudged).filter(|_| routes.len() > 1) {
+        let near = call.replicas.near_routes().iter();
+        for (route, candidate) in near.zip(&mut unjudged).filter(|_| routes.len() > 1) {
             candidate.class = route.class(now, call.service_and_priority());
             if route.prefetch_load(now, service) {
                 loaded.push((&**route, service, &mut candidate.weight));
@@ -169,15 +218,18 @@ fn choose(replicas: &[Candidate], servers: &[Server], service: usize, calls_max:
     // The bits of numbers that are not negative are in the same order as the numbers.
     let weight_max =
         f32::from_bits(replicas.iter().map(|it| weight(it).to_bits()).max().unwrap_or(0));
+    let is_drawn = |it: &Candidate| servers[it.server as usize].draw * weight_max < weight(it);
+    let stays_near = replicas.iter().fold(false, |any, it| any | it.is_near & is_drawn(it));
     let score = |it: &Candidate| {
         let server = &servers[it.server as usize];
-        let is_eligible = (server.calls < calls_max) & (server.draw * weight_max < weight(it));
+        let is_eligible = (server.calls < calls_max) & is_drawn(it);
+        let is_in_reach = (Some(it.class) == best_class) & (it.is_near | !stays_near);
         let reach = u64::from(server.calls_in_reach.min(0xffff));
         let covering = 1 << 17 | u64::from(server.calls > 0) << 16 | reach;
         let so_far = server.calls_of_service[service];
         let (covering, so_far) = select_unpredictable(is_eligible, (covering, 0), (0, so_far));
         let load = (f32::from(so_far) + server.draw) / it.weight;
-        u64::from(Some(it.class) == best_class) << 50 | covering << 32 | u64::from(!load.to_bits())
+        u64::from(is_in_reach) << 50 | covering << 32 | u64::from(!load.to_bits())
     };
     let scores = replicas.iter().zip(0..).map(|(it, place)| score(it) << 8 | place);
     scores.max().expect("a shard has a replica") as u8 as usize
