@@ -37,7 +37,7 @@ The figures of real processes are single runs of the development profile on a bu
 - **The second mark can be made at any reboot.** The last release would set the map back and leave that file. So a folder of format 12 loses its mark as before.
 - **The answering server can decide whether it speaks.** Its map may be of a large cluster while the asker's is of a small one. It now says which mark it has, and the asker decides.
 - **A written-off server matters only for the election.** The model was first allowed a bad disk straight after that. In 14 steps the written-off server, which still ran, led the same term under a new roster. So it counts as the one bad disk until it has been admitted again or has left, as the original of a stand-in does.
-- **A write-off is as good as a stand-in.** A stand-in also acknowledges. If a stayer died with the new roster in the log and not committed, the others won election after election and committed nothing, while their status said that they were catching up. The first 400 seeds missed that, and about one in 500 found it. Such a shard now asks for the dead server.
+- **A write-off is as good as a stand-in.** A stand-in also acknowledges. If a stayer died with the new roster in the log and not committed, the others won election after election and committed nothing, while their status said that they were catching up. The first 400 seeds missed that, and a longer run found it four times. Such a shard now asks for the dead server.
 - **Without etcd, all the servers together are as good as a map file.** They are in the model, where etcd may be restored at any time. But a sound etcd does stop a whole set of former servers with old disks, and that would have been given up whenever it was two seconds late.
 
 ## A planned reboot beside a dead server
@@ -56,6 +56,6 @@ s0 and s1 have the same bytes in both, and the proof is unused in both. Today th
 | `power_cut_model`, for the second mark | Up to 19 servers, also ones that grow to 20, are safe with any number of old disks. 20 are safe with 12 besides the former three and fail with 13, and 1,000 with 796 and 797. Those two searches have 4.9 million states each. |
 | `power_cut_model`, for the recorders | Four outsiders and four panels, of which one stands for 19 servers or the last release. Five weaker rules fail. |
 | `restart_model`, with write-offs of any machine, the newcomer too | Five searches of 1.2 to 6.5 million states, in which the written-off machine runs on. One bad disk more fails in five steps. It has no confirmations of starts. |
-| `any_mix_with_write_offs_breaks_no_promise_and_a_dead_server_stops_nothing` | SEEDS |
+| `any_mix_with_write_offs_breaks_no_promise_and_a_dead_server_stops_nothing` | No promise broke in 6,400 seeds. Six of them ended with a stayer dead in a move's last step, and with a wait that the search did not expect. In two of those the status blamed the roll call, since the dead peer had answered the start too early to count. It now names that peer. |
 
 The combined search has no roll call, and at most one bad disk, so the first two rules are checked only by the models, by tests of `Roll`, and on 24 real servers. The two rules about etcd are in no model.

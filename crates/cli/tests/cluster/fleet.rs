@@ -444,9 +444,18 @@ fn a_dead_servers_shards_are_copied_again_unasked_and_the_map_outlives_a_restart
     await_line(&cluster, "s3 _ - active");
     printed(run(&cluster, "repair --after-seconds 2"));
     kill(cluster.nodes.servers[0].pid);
-    await_line(&cluster, "s0 _ - gone 0");
+    // It still counts as one of four, so the status fails until it is removed.
+    wait_until("its replicas are copied", || {
+        let output = run(&cluster, "status");
+        let text = String::from_utf8_lossy(&output.stdout);
+        let words = Vec::from_iter(text.split_whitespace()).join(" ");
+        words.contains(" - gone 0 ")
+            && words.contains("start or drain s0")
+            && String::from_utf8_lossy(&output.stderr).contains("too few recorders answer")
+    });
     cluster.connect(0).expect(&request, &reply);
     printed(run(&cluster, "remove s0"));
+    await_line(&cluster, "s3 _ - active");
 
     drop(added);
     cluster.stop(SIGTERM);
