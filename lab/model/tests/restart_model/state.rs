@@ -209,14 +209,11 @@ impl State {
             }
             Action::Recover { term, peers, without } => {
                 replica.stand_for_recovery(term, peers, rule);
-                if replica.has_open_invitation(rule) && without != Some(NEWCOMER) {
-                    self.replica_mut(machine).asked_newcomer = Some(self.replica(NEWCOMER).disk);
-                }
+                let asks = replica.has_open_invitation(rule) && without != Some(NEWCOMER);
+                self.replica_mut(machine).asked_newcomer =
+                    asks.then(|| self.replica(NEWCOMER).disk);
                 self.recoveries.spend();
-                if let Some(without) = without.filter(|_| rule != Rule::WriteOffBesideABadDisk) {
-                    self.bad_disks.are_all_good_but(without).then_some(())?;
-                    self.set_back(without, rule)?;
-                }
+                self.count_as_bad(without, rule)?;
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
             Action::Propose(command) => replica.propose(command, rule),
@@ -240,6 +237,15 @@ impl State {
         let machines = &self.machines;
         self.delayed.retain(|message| machines.iter().flatten().any(|it| it.could_use(message)));
         Some(())
+    }
+
+    /// A machine that an election does without is the one bad disk from then on.
+    fn count_as_bad(&mut self, without: Option<usize>, rule: Rule) -> Option<()> {
+        let Some(machine) = without.filter(|_| rule != Rule::WriteOffBesideABadDisk) else {
+            return Some(());
+        };
+        self.bad_disks.are_all_good_but(machine).then_some(())?;
+        self.set_back(machine, rule)
     }
 
     fn fill_newcomer(&mut self, machine: usize, length: u8, rule: Rule) {
