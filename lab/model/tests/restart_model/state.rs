@@ -209,11 +209,7 @@ impl State {
             }
             Action::Recover { term, peers, without } => {
                 replica.stand_for_recovery(term, peers, rule);
-                let asks = replica.has_open_invitation(rule) && without != Some(NEWCOMER);
-                self.replica_mut(machine).asked_newcomer =
-                    asks.then(|| self.replica(NEWCOMER).disk);
-                self.recoveries.spend();
-                self.count_as_bad(without, rule)?;
+                self.ask_for_votes(machine, without, rule)?;
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
             Action::Propose(command) => replica.propose(command, rule),
@@ -240,7 +236,16 @@ impl State {
     }
 
     /// A machine that an election does without is the one bad disk from then on.
-    fn count_as_bad(&mut self, without: Option<usize>, rule: Rule) -> Option<()> {
+    fn ask_for_votes(
+        &mut self,
+        candidate: usize,
+        without: Option<usize>,
+        rule: Rule,
+    ) -> Option<()> {
+        if self.replica(candidate).has_open_invitation(rule) && without != Some(NEWCOMER) {
+            self.replica_mut(candidate).asked_newcomer = Some(self.replica(NEWCOMER).disk);
+        }
+        self.recoveries.spend();
         let Some(machine) = without.filter(|_| rule != Rule::WriteOffBesideABadDisk) else {
             return Some(());
         };
