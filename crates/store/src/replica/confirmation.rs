@@ -195,7 +195,10 @@ impl Replica {
     /// The peers that have not answered this start. An envelope that does not name it may be from
     /// before its sender learned better.
     pub(super) fn unanswered_ranks(&self) -> impl Iterator<Item = usize> {
-        self.awaited_ranks().filter(|&rank| self.peers[rank].echo == 0)
+        // One that died just after this start may have answered too early to count.
+        let has_left =
+            |rank: usize| self.peers[rank].present(self.now).is_none() && !self.is_heard_by_all();
+        self.awaited_ranks().filter(move |&rank| self.peers[rank].echo == 0 || has_left(rank))
     }
 
     /// A newcomer that has restarted needs the answers of both replicas that stay, and the shard

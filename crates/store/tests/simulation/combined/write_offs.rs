@@ -82,7 +82,10 @@ fn outlive_a_server(world: &mut World, random: &mut StdRng) -> u64 {
         // In a move's last step, the new roster needs both stayers or a newcomer that is ready.
         let needs_operator = |&it: &usize| {
             let problem = world.status(it).and_then(|it| it.problem);
-            matches!(problem, Some(Problem::DisksLost(_) | Problem::WaitingFor(_)))
+            matches!(
+                problem,
+                Some(Problem::DisksLost(_) | Problem::WaitingFor(_) | Problem::Unconfirmed(_))
+            )
         };
         if others.iter().any(needs_operator) {
             assert_ne!(world.servers[dead].rank, wish.rank, "both stayers are left");
