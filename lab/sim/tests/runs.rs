@@ -249,6 +249,7 @@ fn builders_that_fall_behind_make_calls_late_and_neither_wrong_nor_missing() {
 fn a_read_that_goes_from_replica_to_replica_keeps_its_first_deadline() {
     let report = run(&workload("colocated", 2.5, 0.1), &on(4));
     // Some call lasts until its deadline. Writes have 22 ms, and reads 20.
+    assert!(report.calls.timeouts > 0, "{report}");
     assert!((20_000..25_000).contains(&report.calls.outcome_max_us), "{report}");
 }
 

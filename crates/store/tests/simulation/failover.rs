@@ -27,10 +27,10 @@ fn last_term(world: &World, rank: usize) -> u64 {
 }
 
 /// Each message and each flush takes a millisecond here. A disk draws any number more at random, so
-/// those are allowed for one by one.
+/// those are allowed for one by one. Each seed also runs with disks that draw none.
 #[test]
 fn one_election_replaces_a_dead_leader_whoever_notices_first_and_whichever_log_is_better() {
-    for seed in 0..240 {
+    for (seed, draws) in (0..240).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut world = settled(seed);
         let (first, lagging) = (1 + seed as usize % 2, [None, Some(1), Some(2)][seed as usize % 3]);
         let term = last_term(&world, 0);
@@ -44,12 +44,16 @@ fn one_election_replaces_a_dead_leader_whoever_notices_first_and_whichever_log_i
         report_silence(&mut world, first, 0);
         world.run_ms(seed / 6 % 5);
         report_silence(&mut world, 3 - first, 0);
+        if !draws {
+            world.servers.iter_mut().for_each(|it| it.flush_odds = 1.0);
+        }
         let drawn_ms =
             |world: &World| world.servers.iter().map(|it| it.steps_unflushed).sum::<u64>();
         let drawn_before_ms = drawn_ms(&world);
         let took = world.run_until("another leads", |world| leader(world).is_some());
         let winner = leader(&world).unwrap();
-        let allowed = Duration::from_millis(9 + drawn_ms(&world) - drawn_before_ms);
+        let delays_ms = if draws { drawn_ms(&world) - drawn_before_ms } else { 0 };
+        let allowed = Duration::from_millis(9 + delays_ms);
         assert!(took <= allowed, "seed {seed}: {took:?}, where {allowed:?} are allowed");
         assert_eq!(last_term(&world, winner), term + 1, "seed {seed}");
         assert_eq!(winner, if lagging == Some(1) { 2 } else { 1 }, "seed {seed}");

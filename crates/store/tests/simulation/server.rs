@@ -69,6 +69,8 @@ pub(crate) struct Server {
     /// How long each flush takes, if the disk is slow. It covers the saves that came before it.
     pub(crate) flush_time: Option<Time>,
     pub(crate) saves_in_flush: usize,
+    /// The chance that a save is flushed in a step in which it could be.
+    pub(crate) flush_odds: f64,
     /// How many of its steps have left a save unflushed.
     pub(crate) steps_unflushed: u64,
     pub(crate) fails_snapshots: bool,
@@ -113,6 +115,7 @@ impl Server {
             disk_hangs_until,
             flush_time: None,
             saves_in_flush: 0,
+            flush_odds: 0.7,
             steps_unflushed: 0,
             fails_snapshots: false,
             rival_snapshot_to: None,
@@ -259,8 +262,9 @@ impl Server {
         }
         let disk_works = now >= self.disk_hangs_until;
         while (self.flush_time.is_none() || self.saves_in_flush > 0)
-            && let Some(save) =
-                process.unflushed.pop_front_if(|_| disk_works && random.random_bool(0.7))
+            && let Some(save) = process
+                .unflushed
+                .pop_front_if(|_| disk_works && random.random_bool(self.flush_odds))
         {
             self.saves_in_flush = self.saves_in_flush.saturating_sub(1);
             replica.handle_saved(save.number, clock);

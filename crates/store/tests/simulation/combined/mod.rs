@@ -38,6 +38,12 @@ pub(crate) fn run(seed: u64) -> [u64; 10] {
     run.finish().0
 }
 
+pub(crate) fn run_plain(seed: u64) {
+    let mut run = Run::new(Plan::draw(seed).plain());
+    run.strike_until_the_end(|_, _| {});
+    run.finish();
+}
+
 impl Run {
     fn new(plan: Plan) -> Self {
         let mut world = match plan.cache {

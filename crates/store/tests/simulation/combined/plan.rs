@@ -99,11 +99,18 @@ impl Plan {
             read_copies: random.random_range(0..4),
             copy_strike_odds: *[0.0, 0.002, 0.01].choose(random).unwrap(),
         };
-        // Drawn last, so that a seed that once failed still means the same otherwise.
+        // Drawn last, so that `plain` can take them out again.
         if plan.flush_time.is_some() && replicas > 1 {
             plan.strikes.push((Strike::UndoFlushes, 1));
         }
         plan
+    }
+
+    /// Without read copies and steady disks, which change a run's timing and its strikes.
+    pub(super) fn plain(mut self) -> Self {
+        (self.flush_time, self.read_copies) = (None, 0);
+        self.strikes.retain(|it| it.0 != Strike::UndoFlushes);
+        self
     }
 
     pub(super) fn has(&self, strike: Strike) -> bool {
