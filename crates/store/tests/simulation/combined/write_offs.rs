@@ -22,7 +22,7 @@ pub(crate) fn run(seed: u64) -> [u64; 2] {
     let (_, mut world) = run.finish();
     world.clients.writing = has_appends;
     let survivors = outlive_a_server(&mut world, random);
-    if has_appends && survivors > 0 {
+    if has_appends {
         world.check();
     }
     [write_offs, survivors]
@@ -67,8 +67,14 @@ fn outlive_a_server(world: &mut World, random: &mut StdRng) -> u64 {
         mover.tell_all(world);
         world.run_ms(random.random_range(0..150));
     }
+    let involved = involved(&mover);
+    let dead = involved[random.random_range(0..involved.len())];
+    outlive(world, mover, dead, random)
+}
+
+fn outlive(world: &mut World, mut mover: Mover, dead: usize, random: &mut StdRng) -> u64 {
     let mut others = involved(&mover);
-    let dead = others.swap_remove(random.random_range(0..others.len()));
+    others.swap_remove(others.iter().position(|&it| it == dead).unwrap());
     world.crash(dead);
     world.run_ms(*[0, 5, 500].choose(random).unwrap());
     others.iter().filter(|_| random.random_bool(0.7)).for_each(|&index| world.crash(index));
@@ -86,6 +92,11 @@ fn outlive_a_server(world: &mut World, random: &mut StdRng) -> u64 {
         };
         if others.iter().any(needs_operator) {
             assert_ne!(world.servers[dead].rank, wish.rank, "both stayers are left");
+            // It must be that server that they wait for.
+            world.start(dead);
+            tell(world, None, |_| true);
+            mover.await_settled(world);
+            world.settle();
             return 0;
         }
         mover.await_settled(world);
@@ -98,4 +109,26 @@ fn outlive_a_server(world: &mut World, random: &mut StdRng) -> u64 {
         world.settle();
     }
     2
+}
+
+/// The search meets a move's last step in only one seed of a thousand.
+#[test]
+fn a_shard_whose_stayer_dies_as_a_move_ends_goes_on_or_waits_for_just_that_one() {
+    let mut waits = 0;
+    for seed in 0..96 {
+        let [(mut twin, _), (mut world, mover)] = [(); 2].map(|()| {
+            let mut world = World::new(seed, 3);
+            let mut mover = Mover::new(&world);
+            mover.begin(&mut world, 2);
+            mover.tell_all(&mut world);
+            (world, mover)
+        });
+        let took = twin.run_until("it moves", |it| it.status(0).unwrap().roster != it.roster);
+        world.run_ms((took.as_millis() as u64).saturating_sub(seed / 2 % 8));
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        waits += u64::from(outlive(&mut world, mover, seed as usize % 2, random) == 0);
+        world.check();
+    }
+    assert!(waits > 0, "no death came in the last step");
 }
