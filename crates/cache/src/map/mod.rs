@@ -9,6 +9,7 @@ mod moves;
 mod server;
 mod spread;
 mod stewards;
+mod stripped;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -70,6 +71,10 @@ pub struct ShardMap {
     pub servers: Vec<ServerEntry>,
     /// The caches.
     pub caches: Vec<CacheEntry>,
+    /// It was read from a file that a client of an earlier release has rewritten, and so may lack
+    /// all that format 13 adds. It will do for calls, but must not be published.
+    #[serde(skip)]
+    pub is_stripped: bool,
 }
 
 impl ShardMap {
@@ -96,6 +101,7 @@ impl ShardMap {
             cells: BTreeMap::new(),
             servers,
             caches,
+            is_stripped: false,
         }
     }
 
@@ -104,11 +110,14 @@ impl ShardMap {
         let not_a_map = |error| Error::Invalid(format!("{origin} is not a shard map: {error}"));
         // The types pass over fields that a later release has stored in etcd. People write files,
         // so there such a field is more likely a slip, unless the format is a later one.
-        let mut unknown = None;
-        let read = |input| serde_ignored::deserialize(input, |it| unknown = Some(it.to_string()));
+        let mut ignored = Vec::new();
+        let read = |input| serde_ignored::deserialize(input, |it| ignored.push(it.to_string()));
         let map = toml::Deserializer::parse(text).and_then(read);
-        let map: Self = map.map_err(|error| not_a_map(error.to_string()))?;
-        if let Some(field) = unknown.filter(|_| map.format() <= newest_format()) {
+        let mut map: Self = map.map_err(|error| not_a_map(error.to_string()))?;
+        let is_marked = ignored.extract_if(.., |it| it == stripped::MARK).count() > 0;
+        // Only a copy of what etcd has is ever rewritten by a client.
+        map.is_stripped = map.etcd.is_some() && map.has_format_13() && !is_marked;
+        if let Some(field) = ignored.pop().filter(|_| map.format() <= newest_format()) {
             return Err(not_a_map(format!("unknown field `{field}`; correct it or remove it")));
         }
         map.check().map(|()| map)
@@ -117,7 +126,8 @@ impl ShardMap {
     /// Checks it, and writes it as TOML.
     pub fn to_toml(&self) -> Result<String, Error> {
         self.check()?;
-        toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))
+        let text = toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(self.mark() + &text)
     }
 
     /// Reads and checks a TOML file.

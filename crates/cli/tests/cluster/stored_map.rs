@@ -2,6 +2,7 @@
 
 mod moves;
 mod restores;
+mod stripped;
 
 use std::cell::OnceCell;
 use std::io::{self, Read, Write};

@@ -26,6 +26,27 @@ pub(super) fn check_kin(found: &ShardMap, own: &ShardMap) -> Result<(), Error> {
     Err(invalid(format!("the map's place holds {problem}")))
 }
 
+/// The copy to start from. An older one is safe, as any copy may be old. A stripped one shows rules
+/// for warrants that the cluster may never have had.
+pub(super) fn prefer_whole(in_file: ShardMap, other: Option<&ShardMap>) -> ShardMap {
+    match other.filter(|it| in_file.is_stripped && !it.is_stripped && !it.is_foreign_to(&in_file)) {
+        Some(whole) => ShardMap { etcd: in_file.etcd, ..whole.clone() },
+        None => in_file,
+    }
+}
+
+/// Fails if publishing `map` might take read copies, recorders or the like from the cluster.
+pub(super) fn check_whole(map: &ShardMap) -> Result<(), Error> {
+    if !map.is_stripped {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "this copy lacks the line `has_fields_of_format = 13`, so a client of an earlier release \
+         has rewritten it without the fields that it does not know; {USE_THE_LATEST}. If you wrote \
+         it yourself, or no other copy is left, put that line first in it"
+    )))
+}
+
 /// Fails if a server has read a later version than `map`, which is in etcd or is to go there.
 pub(super) fn check_reaches(map: &ShardMap, seen_version: u64) -> Result<(), Error> {
     if map.version >= seen_version {

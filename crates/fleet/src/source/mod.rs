@@ -86,8 +86,8 @@ impl MapSource {
 
     fn open_copies(path: &Path, other_copy: Option<&Path>) -> Result<Self, Error> {
         let file = MapFile::new(path);
-        let source = Self::of(file.load()?, file)?;
         let other_copy = other_copy.and_then(|path| ShardMap::load(path).ok());
+        let source = Self::of(lineage::prefer_whole(file.load()?, other_copy.as_ref()), file)?;
         match source.0.etcd {
             None => source.look_up_first(other_copy),
             // The server names the folder that it came from, if that is another cluster's.
@@ -243,7 +243,7 @@ impl MapSource {
     fn learn(&self, map: &Arc<ShardMap>) -> Result<(), Error> {
         let mut latest = self.0.latest.lock();
         check_kin(map, &latest)?;
-        if map.version > latest.version {
+        if map.version > latest.version || latest.is_stripped_copy_of(map) {
             let (before, mut hosts) =
                 (std::mem::replace(&mut *latest, Arc::clone(map)), self.0.hosts.lock());
             match self.0.etcd {
@@ -358,7 +358,8 @@ impl MapSource {
     fn keep_copy(&self) {
         let latest = self.latest();
         let result = self.0.file.swap(|kept| {
-            let is_behind = kept.version < latest.version && kept.etcd == latest.etcd;
+            let is_behind = kept.version < latest.version && kept.etcd == latest.etcd
+                || kept.is_stripped_copy_of(&latest);
             Ok(if is_behind && !kept.is_foreign_to(&latest) { &latest } else { kept }.clone())
         });
         drop(result.inspect_err(|error| tracing::info!("cannot keep a copy of the map: {error}")));
@@ -371,6 +372,7 @@ fn changed(
 ) -> Result<ShardMap, Error> {
     // It would drop the fields that this release does not know.
     before.check_format()?;
+    lineage::check_whole(before)?;
     let mut after = before.clone();
     change(&mut after)?;
     if after != *before {

@@ -9,7 +9,7 @@ use super::MapSource;
 use super::etcd::{Etcd, Stored};
 use super::file::MapFile;
 use super::home::{HOMES_MAX, home_of};
-use super::lineage::{check_current, check_follows, check_unedited};
+use super::lineage::{check_current, check_follows, check_unedited, check_whole};
 use crate::steward::Survey;
 use crate::{Error, invalid};
 
@@ -203,9 +203,10 @@ impl MapSource {
         new_home: &EtcdEntry,
         ask_new: impl Fn() -> Result<Stored, Error>,
     ) -> Result<Closed, Error> {
-        let check = |stored: &mut ShardMap| match stored.version > own.version || stored == own {
+        let is_same = |stored: &ShardMap| stored == own || own.is_stripped_copy_of(stored);
+        let check = |stored: &mut ShardMap| match stored.version > own.version || is_same(stored) {
             true => check_unedited(own, stored),
-            false => check_follows(own, Some(stored)),
+            false => check_whole(own).and_then(|()| check_follows(own, Some(stored))),
         };
         let mut replaces = None;
         let closed = self.edit_in_etcd(check_follows, check, |etcd, before, map| {

@@ -91,7 +91,9 @@ impl Etcd {
         };
         let matches = |tag: KeyValue| tag.value == hash(&pair.value).as_bytes();
         let lacks_data = pairs.next().is_some_and(|tag| !tag.is_some_and(matches));
-        let start = known.version.unwrap_or_else(|| Version::of(own));
+        // If its digest is one of etcd's, it has lost nothing.
+        let as_whole = || Arc::new(ShardMap { is_stripped: false, ..ShardMap::clone(own) });
+        let start = known.version.unwrap_or_else(|| Version::of(&as_whole()));
         let version = self.catch_up(start, &head, change)?;
         Ok(version.map(|it| Stored { seen_at, lacks_data, ..Stored::new(&pair, Some(head), it) }))
     }
