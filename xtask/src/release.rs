@@ -79,8 +79,8 @@ impl Compiler {
         })
     }
 
-    /// Naming the target keeps the flags from build scripts. Both builds must have one Cargo profile,
-    /// since that goes into the name by which each function finds its counts.
+    /// Naming the target keeps the flags from build scripts. Both builds must have one Cargo
+    /// profile, since that goes into the name by which each function finds its counts.
     fn build(&self, folder: &Path, flags: &[&str]) -> Result<PathBuf> {
         let own = std::env::var("RUSTFLAGS").unwrap_or_default();
         let flags = Vec::from_iter(own.split_whitespace().chain(flags.iter().copied()));

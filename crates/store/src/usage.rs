@@ -163,8 +163,8 @@ impl Usage {
         counted
     }
 
-    /// Whether durable replicas may grow. Volatile ones evict instead. Snapshots on their way in have
-    /// a bound of their own, and refusing writes would not make them smaller.
+    /// Whether durable replicas may grow. Volatile ones evict instead. Snapshots on their way in
+    /// have a bound of their own, and refusing writes would not make them smaller.
     pub(crate) fn has_durable_room(&self, limit_bytes: u64) -> bool {
         let lasting = Footprint { incoming_bytes: 0, ..self.durable };
         lasting.key_bytes < limit_bytes

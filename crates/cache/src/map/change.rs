@@ -14,8 +14,8 @@ use crate::Error;
 /// the map.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MapChange {
-    /// The later map without its servers, their cells and the rows of its shards. So a field that is added to
-    /// the map or to a cache needs no code here.
+    /// The later map without its servers, their cells and the rows of its shards. So a field that
+    /// is added to the map or to a cache needs no code here.
     outline: ShardMap,
     /// The indices of the servers that leave. This comes first, and renumbers the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

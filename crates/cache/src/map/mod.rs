@@ -64,7 +64,8 @@ pub struct ShardMap {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub etcd: Option<EtcdEntry>,
     /// For each number of copies that a cache has, the [cell](CopyLayout) of each server, as one
-    /// hexadecimal digit. Commands and stewards [keep it](Self::record_cells), so leave it as it is.
+    /// hexadecimal digit. Commands and stewards [keep it](Self::record_cells), so leave it as it
+    /// is.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub cells: BTreeMap<usize, String>,
     /// The servers.

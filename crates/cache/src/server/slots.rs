@@ -87,8 +87,8 @@ impl Slots {
         self.make_slot(index).expect("a shard has this index")
     }
 
-    /// As [`Self::slot`], for the path of a call, since it writes to no memory that cores share. It returns
-    /// `None` if no shard has this index.
+    /// As [`Self::slot`], for the path of a call, since it writes to no memory that cores share. It
+    /// returns `None` if no shard has this index.
     #[inline]
     pub(super) fn with_slot<T>(&self, index: usize, work: impl FnOnce(&Slot) -> T) -> Option<T> {
         let kept = self.kept.load();

@@ -138,7 +138,8 @@ impl Holder {
         before.values_mut().for_each(|copy| copy.discard(host, now));
     }
 
-    /// Takes what the server's voters leave of its memory. Copies are thrown away to stay within it.
+    /// Takes what the server's voters leave of its memory. Copies are thrown away to stay within
+    /// it.
     pub fn set_memory_limit(&mut self, bytes: u64) {
         self.memory_limit_bytes = bytes;
     }

@@ -467,7 +467,8 @@ fn start_library(settings: &Settings, log: Log) -> RawNode<Log> {
     };
     let mut node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the configuration is valid");
-    // With no groups assigned, it then commits only what every voter has. See `stamps` for the rest.
+    // With no groups assigned, it then commits only what every voter has. See `stamps` for the
+    // rest.
     node.raft.enable_group_commit(true);
     node
 }

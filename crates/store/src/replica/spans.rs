@@ -68,7 +68,8 @@ impl Replica {
         let to = self.log_end().index;
         let is_own = self.own_span().is_some();
         if let Some(last) = &mut self.last_span {
-            // Or a new leader's first snapshot would revive one that is long past; see `first_to_pin`.
+            // Or a new leader's first snapshot would revive one that is long past; see
+            // `first_to_pin`.
             last.doubt.take_if(|it| !is_own && it.to < to.saturating_sub(PINNED_MAX));
             last.doubt = Some(Doubt { from: last.doubt.map_or(from, |it| it.from.min(from)), to });
         }

@@ -6,7 +6,8 @@
 //!
 //! The library commits what every voter has flushed, and this module what a majority has stamped.
 //! A follower says on each envelope how far it has stamped, so safety rests on nothing else here.
-//! The rest decides whether stamps *may wait*, which is worth it only while the third log is prompt.
+//! The rest decides whether stamps *may wait*, which is worth it only while the third log is
+//! prompt.
 
 use std::time::Duration;
 
@@ -18,7 +19,8 @@ use super::settings::next_multiple;
 use super::{Replica, Save, raft_id};
 use crate::{REPLICAS_MAX, Time};
 
-/// Stamps that nobody waits for are flushed on multiples of this, so that a host's shards share one.
+/// Stamps that nobody waits for are flushed on multiples of this, so that a host's shards share
+/// one.
 const STAMP_INTERVAL: Duration = Duration::from_millis(80);
 /// However slow the disks are, a write does not wait longer for a replica that may be dead.
 const GRACE_MAX: Duration = Duration::from_millis(4);
@@ -39,8 +41,8 @@ pub enum Stamping {
 
 impl Stamping {
     /// Sorts one batch of saves, each with its replica's slot, into the slots and numbers to report
-    /// before the stamp's flush and those to report after it. With none of those, it is not flushed.
-    /// None comes before unless the log alone would show that the batch has rotted.
+    /// before the stamp's flush and those to report after it. With none of those, it is not
+    /// flushed. None comes before unless the log alone would show that the batch has rotted.
     pub fn sort_reports<'a>(
         saves: impl IntoIterator<Item = &'a (usize, Save)>,
         log_shows_rot: bool,
@@ -106,7 +108,8 @@ pub(super) struct Laggard {
 }
 
 impl Laggard {
-    /// Takes how far all three logs have come, and two of them. Returns whether the third is prompt.
+    /// Takes how far all three logs have come, and two of them. Returns whether the third is
+    /// prompt.
     fn watch(&mut self, [on_three, on_two]: [u64; 2], grace: Duration, now: Time) -> bool {
         if let Some((index, due_at)) = &mut self.awaited {
             let is_late = due_at.take_if(|at| *at <= now).is_some();
@@ -127,8 +130,8 @@ impl Laggard {
 }
 
 impl Replica {
-    /// Tells it what one flush usually takes on its host's disk, which is what a stamp would add. The
-    /// time until a save is reported would not do: on a busy host most of that is other waits.
+    /// Tells it what one flush usually takes on its host's disk, which is what a stamp would add.
+    /// The time until a save is reported would not do: on a busy host most of that is other waits.
     pub fn set_flush_time(&mut self, time: Duration) {
         self.saving.stamp.flush_time = time;
     }

@@ -3,7 +3,8 @@
 //! Raft takes two logs to agree up to any entry whose index and term are the same. But a replaced
 //! pair may have led the very term that its successors led, and left other entries there. Such a
 //! disk comes back only as a suspect, so a suspect has its tail sent again, unless the leader's
-//! hash shows it to be the same. It does not just drop the tail, which on a sound disk may be one of the two copies of a saved write.
+//! hash shows it to be the same. It does not just drop the tail, which on a sound disk may be one
+//! of the two copies of a saved write.
 
 use raft::eraftpb::{Entry, Message, MessageType};
 

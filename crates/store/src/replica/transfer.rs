@@ -33,8 +33,8 @@ impl Replica {
         servers.clone_into(&mut self.transfers.busy_servers);
     }
 
-    /// Starts those that the library has asked for. This comes only as the replica advances, when it
-    /// knows what its host's other replicas have just started. If it starts none, the library is
+    /// Starts those that the library has asked for. This comes only as the replica advances, when
+    /// it knows what its host's other replicas have just started. If it starts none, the library is
     /// told of a failure at the next beat, and asks again.
     pub(super) fn start_due_transfers(&mut self) {
         for to in self.followers() {

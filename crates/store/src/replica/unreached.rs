@@ -11,8 +11,8 @@ use super::Replica;
 use super::message::Body;
 use crate::Time;
 
-/// A client that is merely redirected reaches the leader long before there are so many reports, over
-/// so long a time.
+/// A client that is merely redirected reaches the leader long before there are so many reports,
+/// over so long a time.
 const REPORTS_MIN: u32 = 3;
 const UNREACHED_MIN: Duration = Duration::from_millis(500);
 const ABSTENTION_MIN: Duration = Duration::from_secs(30);

@@ -64,8 +64,8 @@ impl Disk {
         self.visibly_damaged = false;
     }
 
-    /// Undoes every flush that the stamp does not have, which the host cannot notice after a reboot.
-    /// Returns how many those were.
+    /// Undoes every flush that the stamp does not have, which the host cannot notice after a
+    /// reboot. Returns how many those were.
     pub(crate) fn undo_unstamped(&mut self) -> u64 {
         let count = self.unstamped.len() as u64;
         for Replaced { promises, from_index, mut entries } in self.unstamped.drain(..).rev() {

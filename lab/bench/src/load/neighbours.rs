@@ -1,8 +1,8 @@
 //! What the rest of the fleet does to a slice's server that holds its share of all copies.
 //!
-//! Other builders write to the shards that it does not lead. Those writes are not its calls, so they
-//! are recorded for the checker and not counted. And other servers pull the entries of the shard that
-//! it leads, each from an address of its own.
+//! Other builders write to the shards that it does not lead. Those writes are not its calls, so
+//! they are recorded for the checker and not counted. And other servers pull the entries of the
+//! shard that it leads, each from an address of its own.
 
 use std::sync::Arc;
 use std::thread;
@@ -19,9 +19,9 @@ use super::ledger::Ledger;
 use crate::node::{NodeSpec, shard_map};
 use crate::plan::{Key, REPLICAS};
 
-/// How often a holder with few sources pulls, as the server does from its two. In a fleet it has more,
-/// and with many pulls less often. The played holders keep this pace, which more than makes up for
-/// the sources that the server lacks.
+/// How often a holder with few sources pulls, as the server does from its two. In a fleet it has
+/// more, and with many pulls less often. The played holders keep this pace, which more than makes
+/// up for the sources that the server lacks.
 const TICK_NS: u64 = 2_000_000;
 /// For the writes. Nobody waits for them, and one that is refused would spare the server.
 const TIMEOUT: Duration = Duration::from_millis(500);
@@ -76,8 +76,8 @@ impl Neighbours {
         clock.wait_for_start();
         for tick_ns in (0..plan.end_ns()).step_by(TICK_NS as usize) {
             while let Some((due_ns, key)) = writes.next_if(|&(due_ns, _)| due_ns < tick_ns) {
-                // The server sees its read copies' writes only as it pulls. So those of one pull can
-                // be made together, which spares the far servers.
+                // The server sees its read copies' writes only as it pulls. So those of one pull
+                // can be made together, which spares the far servers.
                 if key.shard() >= REPLICAS {
                     far.push(key);
                 } else {

@@ -28,8 +28,8 @@ const FAR_FLUSH_TIME: Duration = Duration::from_micros(500);
 /// Each cache's shards are placed as [`crate::plan::Placement`] says.
 ///
 /// A slice's machine has room for no such ring. Its first shard is on the first three servers. Two
-/// far ones stand for all others: each leads one of the shards that the first server follows, and is
-/// the only voter of half of those that it has read copies of.
+/// far ones stand for all others: each leads one of the shards that the first server follows, and
+/// is the only voter of half of those that it has read copies of.
 pub(crate) fn shard_map(node: &NodeSpec) -> ShardMap {
     let entry =
         |(index, &address): (usize, &SocketAddr)| ServerEntry::new(format!("s{index}"), address);

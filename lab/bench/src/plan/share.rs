@@ -18,8 +18,8 @@ impl Plan {
         }
     }
 
-    /// The writes to the shards that a slice's server holds but does not lead, in the order of their
-    /// times. Each such shard gets as many as the one that it leads.
+    /// The writes to the shards that a slice's server holds but does not lead, in the order of
+    /// their times. Each such shard gets as many as the one that it leads.
     pub fn writes_elsewhere(&self) -> impl Iterator<Item = (u64, Key)> {
         let writes_a_page = move |service: usize, at_ns| {
             self.surge(None, at_ns)

@@ -206,7 +206,8 @@ impl Server {
         self.engine.as_ref().is_some_and(is_ready)
     }
 
-    /// Whether each of its replicas follows, or is, the preferred leader, and its copies are filled.
+    /// Whether each of its replicas follows, or is, the preferred leader, and its copies are
+    /// filled.
     pub(crate) fn is_settled(&self) -> bool {
         self.engine.iter().all(|engine| {
             engine.members.iter().all(|member| member.leader.unwrap_or(member.rank) == 0)

@@ -39,7 +39,8 @@ pub struct CopyLayout {
 impl ShardMap {
     /// Where a cache's read copies are. A cache that has none has no cells.
     ///
-    /// Every node computes this for itself, so a release that changes the result needs a new format.
+    /// Every node computes this for itself, so a release that changes the result needs a new
+    /// format.
     pub fn copy_layout(&self, cache: &CacheEntry) -> CopyLayout {
         let cells = Cells::of(self, cache.copies());
         if cells.count() == 0 {

@@ -152,8 +152,8 @@ impl Disk {
         self.log.begin_proof().map_err(Error::at(&self.folder))
     }
 
-    /// Whether rot in the last batch would be noticed without [`Disk::secure_end`]. A flush that the
-    /// disk undoes would not.
+    /// Whether rot in the last batch would be noticed without [`Disk::secure_end`]. A flush that
+    /// the disk undoes would not.
     pub(in crate::server) fn shows_own_end(&self) -> bool {
         self.log.tail.stamper.is_open()
     }

@@ -4,9 +4,10 @@
 //! writes were flushed, since a log that has lost its end can look just like one that a power cut
 //! tore. The count is written after the log's flush, so it is never too high.
 //!
-//! Only its count shows a flush that the disk has undone, so each save [says](oncue_store::Stamping)
-//! whether it waits for that. An *open* stamp adds that the log's [tail](super::tail) must show
-//! where it ends. Only the count of such a stamp may lag behind a report, and a start goes by both.
+//! Only its count shows a flush that the disk has undone, so each save
+//! [says](oncue_store::Stamping) whether it waits for that. An *open* stamp adds that the log's
+//! [tail](super::tail) must show where it ends. Only the count of such a stamp may lag behind a
+//! report, and a start goes by both.
 
 use std::fs::File;
 use std::io;

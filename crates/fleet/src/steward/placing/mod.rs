@@ -312,7 +312,8 @@ impl<'a> Placer<'a> {
         self.peers.scatter(server, stayers.into_iter().filter(|&it| self.stays(it)))
     }
 
-    /// A voter that shares its cell with another serves a different one, whose pages are then wider.
+    /// A voter that shares its cell with another serves a different one, whose pages are then
+    /// wider.
     fn cellmates(&self, cache: usize, stayers: Stayers, server: usize) -> usize {
         let cell = |server| self.layouts[cache].cell_of(server);
         stayers.iter().filter(|&&it| cell(it).is_some() && cell(it) == cell(server)).count()

@@ -131,7 +131,8 @@ impl Handlers {
         Some(Handled { wait, ..Handled::after(0, response.into()) })
     }
 
-    /// The shard of `key`, if this server holds it, and its rank there. A read copy has [`NO_RANK`].
+    /// The shard of `key`, if this server holds it, and its rank there. A read copy has
+    /// [`NO_RANK`].
     fn holding(&self, server: usize, key: Key) -> Option<(&Mutex<PlayedShard>, u8)> {
         let shard = self.shards.get(key.service())?.get(key.shard())?;
         let place = self.plan.placement().holders(key.shard()).position(|it| it == server)?;
