@@ -45,6 +45,26 @@ Each of these guards came from a case that shed wrongly:
 | a round trip of 2 ms with 1% of loss shed 0.3% of calls | an eighth of the least round trip is jitter |
 | `stalls` shed 0.08% of calls | an excess must last 2 ms |
 
+### Reordering, and light callers
+
+A later test put real processes behind a relay between two TUN devices, which adds a few hundred microseconds of noise. One caller made 100 pages a second, of four responses of 4 KB, on an idle link. Each cell is of one run on a loaded machine.
+
+| percent of calls refused | `0d5881fc` | before | with both guards |
+|---|---|---|---|
+| 0 to 4 ms of jitter each way, and no loss | not run | 80 | 0 |
+| that, and 4% of loss | 0 | 83 | 0 |
+| 4% of loss | 0 | 55 | 0 |
+| 4% of loss, in runs of four | not run | 55 | 0 |
+| 4% of loss, as the round trip grows by 1 ms | not run | 78 | up to 15 |
+| 4% of loss, as it grows by 10 ms | 0 | 55 | 58, which is [an open bug](bugs/a-longer-lossy-path-sheds-pages.md) |
+
+- **A gap that was filled counted twice.** Three overtaken datagrams were a run of three, and each then took back a *single* loss, which added three more. Now each overtaken datagram excuses three losses. A network that reorders a third of its datagrams therefore has no congestion control.
+- **Noise passed for a standing queue.** Five samples of a light caller are easily all 100 µs over the least, and always span 10 ms. Shedding then changed nothing, so it never ended. Now losses count only while the mean queue is twice the mean time between datagrams, which is TCP Vegas's lower bound. A link that is filled only by callers that light is not controlled. The kernel's own drops, on loopback with no relay, shed nothing before either.
+- **The target grew by at most 5 ms of time a step,** so a light caller still refused a third of its calls 2 to 5 s after the loss had ended. It now grows by the clock.
+
+With 64 simulated servers for 0.15 s, calls in time went from 74.0 to 73.4% at a scale of 1.5, and from 62.0 to 62.4% at 2. `full_uplink` moved by up to eight points either way, in one run of each.
+On real processes the three were measured only together. We thought of ending the loop when shedding does not lower the loss, and did not build it: a shallow buffer loses steadily too, and what is learned from it would ratchet up.
+
 ## Real processes
 
 `full_uplink` puts three callers behind one shaped port of 100 Mbit/s. A cell is the percent of the pages that fit which were whole in 50 ms, at loads of 1.125, 1.5 and 3. Each is of one run on a machine with three times as many busy threads as cores.

@@ -83,6 +83,43 @@ fn loss_stalls_and_a_path_that_becomes_longer_shed_nothing() {
     }
 }
 
+/// How many of 2,000 calls are shed on an idle link, if `trouble` comes before each.
+fn shed_of_one_caller(gap: Duration, trouble: impl Fn(&mut World)) -> usize {
+    let mut world = World::new(1, Settings::default(), 1);
+    world.warm_up();
+    let call = |_| {
+        trouble(&mut world);
+        world.run_for(gap);
+        read(&mut world, 0, 4000, 5 * TIMEOUT)
+    };
+    let calls = Vec::from_iter((0..2000).map(call));
+    world.run_for(5 * TIMEOUT);
+    count(&calls, |it| is_shed(&world, it))
+}
+
+#[test]
+fn datagrams_that_overtake_each_other_shed_nothing() {
+    assert_eq!(shed_of_one_caller(micros(200), |world| world.weather.delay = 1.0), 0);
+}
+
+/// Hosts that sleep between calls make round trips this uneven.
+#[test]
+fn a_light_caller_sheds_nothing_for_loss_on_a_noisy_path() {
+    let trouble = |world: &mut World| {
+        (world.weather.loss, world.one_way) = (0.04, micros(world.random.random_range(150..250)));
+    };
+    assert_eq!(shed_of_one_caller(micros(5000), trouble), 0);
+}
+
+#[test]
+#[ignore = "known bug: a-longer-lossy-path-sheds-pages"]
+fn a_path_that_becomes_both_longer_and_lossy_sheds_nothing() {
+    let trouble = |world: &mut World| {
+        (world.weather.loss, world.one_way) = (0.04, micros(world.random.random_range(3000..3200)));
+    };
+    assert_eq!(shed_of_one_caller(micros(1000), trouble), 0);
+}
+
 /// Each caller keeps 16 open, which the link's buffer cannot hold.
 #[test]
 fn patient_calls_wait_for_a_full_link_and_none_is_refused() {

@@ -37,6 +37,14 @@ const LEAK: f32 = 0.1;
 /// Once the network is known to be full, this share of the loss that proved it is an excess.
 const STEERING_TOLERANCE: f32 = 0.2;
 
+/// Losses count only while the caller has this many datagrams in the queue, as in TCP Vegas. With
+/// fewer it has nothing to take out, and its samples are too far apart to tell a queue from noise.
+const QUEUED_MIN: f32 = 2.0;
+
+/// An overtaken datagram looks lost until it comes, and a gap that is filled one by one looks like
+/// two runs. So each excuses this many losses.
+const LOSSES_AN_OVERTAKING: f32 = 3.0;
+
 /// What some datagrams have shown. One that was only overtaken takes its loss back.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Signs {
@@ -45,6 +53,7 @@ pub(super) struct Signs {
     pub(super) dropped: i16,
     /// Those lost in runs, less those lost singly. A full buffer loses runs, and a bad cable few.
     pub(super) in_runs: i16,
+    pub(super) overtaken: u16,
     pub(super) samples: u16,
     /// The sum of the samples' times in queues.
     pub(super) queues: Duration,
@@ -71,6 +80,9 @@ struct State {
     excess_for: Gauge,
     dropped: Gauge,
     in_runs: Gauge,
+    overtaken: Gauge,
+    /// The time from one datagram to the next.
+    spacing: Gauge,
 }
 
 impl Control {
@@ -93,8 +105,13 @@ impl Control {
         if signs.dropped == 0 && signs.in_runs == 0 && !(is_fresh && has_memory) {
             return;
         }
+        if !is_fresh {
+            state.forget();
+        }
+        // Without a memory there were no steps, so the datagrams since the last one are not known.
+        let span = if is_fresh && has_memory { age } else { Duration::ZERO };
         let (queue, excess) =
-            state.learn(signs, is_fresh, if level > 0.0 { STEERING_TOLERANCE } else { 1.0 });
+            state.learn(signs, span, if level > 0.0 { STEERING_TOLERANCE } else { 1.0 });
         let mut level = if age > PING_EVERY { state.level.faded(now, NEWS_MEMORY) } else { level };
         let (time, mut target) = (age.min(PING_EVERY).as_secs_f32(), state.target.get());
         let spare = state.note_peak(signs, age) - RETRANSMISSION_MARGIN.as_secs_f32();
@@ -113,7 +130,7 @@ impl Control {
             target += (wanted - target) * 2.0 * time / CONGESTION_LAG.as_secs_f32();
         } else {
             // The queue may be another's, such as TCP's, which would take all that we gave up.
-            target += target * time / TARGET_DRIFT.as_secs_f32();
+            target += target * span.div_duration_f32(TARGET_DRIFT);
         }
         // A longer queue takes longer to answer, so the loop is slower too.
         let unit = (UNIT_TARGETS * target).max(QUEUE_UNIT.as_secs_f32());
@@ -134,24 +151,29 @@ impl State {
         self.peak.get()
     }
 
+    fn forget(&self) {
+        let Self { queue, dropped, in_runs, overtaken, spacing, excess_for, .. } = self;
+        [queue, dropped, in_runs, overtaken, spacing, excess_for].iter().for_each(|it| it.set(0.0));
+    }
+
     /// Returns the mean queue, and how far the loss is beyond what a sound network may have.
-    fn learn(&self, signs: Signs, is_fresh: bool, tolerance: f32) -> (f32, f32) {
+    fn learn(&self, signs: Signs, span: Duration, tolerance: f32) -> (f32, f32) {
         let datagrams = f32::from(signs.datagrams);
         let weight = datagrams / MEAN_DATAGRAMS;
-        if !is_fresh {
-            [&self.queue, &self.dropped, &self.in_runs, &self.excess_for]
-                .into_iter()
-                .for_each(|it| it.set(0.0));
-        }
         if signs.samples > 0 {
             self.queue.blend(signs.queues.as_secs_f32() / f32::from(signs.samples), weight);
         }
         let dropped = self.dropped.blend(f32::from(signs.dropped) / datagrams, weight);
         let in_runs = self.in_runs.blend(f32::from(signs.in_runs) / datagrams, weight);
+        let overtaken = self.overtaken.blend(f32::from(signs.overtaken) / datagrams, weight);
+        let spacing = self.spacing.blend(span.as_secs_f32() / datagrams, weight);
+        if self.queue.get() < QUEUED_MIN * spacing {
+            return (self.queue.get(), 0.0);
+        }
         // A path that loses runs with little delay may be faulty, so it has to lose more.
         let is_long = self.queue.seconds() > 2 * QUEUE_NOISE;
         let runs_max = CONGESTION_LOSS.1 / if is_long { 2.0 } else { 1.0 };
         let excess = (dropped - tolerance * CONGESTION_LOSS.0).max(in_runs - tolerance * runs_max);
-        (self.queue.get(), excess.clamp(0.0, EXCESS_MAX))
+        (self.queue.get(), (excess - LOSSES_AN_OVERTAKING * overtaken).clamp(0.0, EXCESS_MAX))
     }
 }

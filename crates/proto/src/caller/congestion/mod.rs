@@ -139,6 +139,7 @@ impl<T> Caller<T> {
         signs.datagrams += 1;
         if lost != 0 {
             let lost = lost.clamp(-GAP_MAX, GAP_MAX) as i16;
+            signs.overtaken += u16::from(lost < 0);
             signs.in_runs += if lost.abs() == 1 { -lost } else { lost };
             // One path that is both longer and lossy looks the same, unless its queue has grown.
             let is_another = self.watch.loser.replace(route.address) != Some(route.address);
