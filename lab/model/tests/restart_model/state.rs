@@ -209,14 +209,7 @@ impl State {
             }
             Action::Recover { term, peers, without } => {
                 replica.stand_for_recovery(term, peers, rule);
-                if replica.has_open_invitation(rule) && without != Some(NEWCOMER) {
-                    self.replica_mut(machine).asked_newcomer = Some(self.replica(NEWCOMER).disk);
-                }
-                self.recoveries.spend();
-                if let Some(without) = without.filter(|_| rule != Rule::WriteOffBesideABadDisk) {
-                    self.bad_disks.are_all_good_but(without).then_some(())?;
-                    self.set_back(without, rule)?;
-                }
+                self.ask_for_votes(machine, without, rule)?;
             }
             Action::Forget(rank) => replica.recovery_voters[rank] = None,
             Action::Propose(command) => replica.propose(command, rule),
@@ -240,6 +233,24 @@ impl State {
         let machines = &self.machines;
         self.delayed.retain(|message| machines.iter().flatten().any(|it| it.could_use(message)));
         Some(())
+    }
+
+    /// A machine that an election does without is the one bad disk from then on.
+    fn ask_for_votes(
+        &mut self,
+        candidate: usize,
+        without: Option<usize>,
+        rule: Rule,
+    ) -> Option<()> {
+        if self.replica(candidate).has_open_invitation(rule) && without != Some(NEWCOMER) {
+            self.replica_mut(candidate).asked_newcomer = Some(self.replica(NEWCOMER).disk);
+        }
+        self.recoveries.spend();
+        let Some(machine) = without.filter(|_| rule != Rule::WriteOffBesideABadDisk) else {
+            return Some(());
+        };
+        self.bad_disks.are_all_good_but(machine).then_some(())?;
+        self.set_back(machine, rule)
     }
 
     fn fill_newcomer(&mut self, machine: usize, length: u8, rule: Rule) {
