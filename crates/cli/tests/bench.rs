@@ -99,6 +99,24 @@ fn a_slice_plays_its_events_and_skips_faults() {
 }
 
 #[test]
+fn a_slices_server_applies_and_feeds_the_writes_of_its_share_of_the_copies() {
+    let report = measure(&[], "--on slice --bundles cover --copies 5");
+    assert_eq!([&report["copies"], &report["builders"], &report["callers"]], [5, 50, 10]);
+    for way in ["applied", "fed"] {
+        assert!(report["copy_writes"][way].as_u64().unwrap() > 0, "{report}");
+    }
+}
+
+#[test]
+fn a_builder_and_a_cluster_read_from_copies() {
+    assert_eq!(measure(&[], "--on builder --scale 0.5 --copies 16")["copies"], 16);
+    let report = measure(&[], "--on cluster --servers 4 --copies 4");
+    // A small machine has room for only three servers, and so for no read copy.
+    assert_eq!(report["copies"], report["servers"]);
+    assert_eq!(report["copy_writes"]["applied"] != 0, report["servers"] == 4, "{report}");
+}
+
+#[test]
 fn a_builder_calls_a_whole_played_fleet_and_skips_every_event() {
     let events = ["kind = 'surge', at = 0.1, factor = 9", "kind = 'kill', at = 0.5"];
     let report = measure(&events, "--on builder --scale 0.5");

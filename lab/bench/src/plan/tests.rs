@@ -177,6 +177,41 @@ fn bundles_have_the_same_calls_in_as_many_groups_as_a_page_has_servers() {
     assert!((185..200).contains(&groups_a_page), "{groups_a_page}");
 }
 
+/// A slice in bundles, whose server holds its share of 16 copies.
+fn slice_of_a_cell(event: &str) -> Plan {
+    let (workload, bundling) = (plan(SLICE, event).workload, crate::workload::Bundling::Cover);
+    Plan::new(Workload { bundling, copies: Some(16), ..workload }, Size { shards: 16, ..SLICE })
+}
+
+#[test]
+fn a_server_in_a_cell_gets_the_same_calls_in_fewer_groups_from_fewer_builders() {
+    let plan = slice_of_a_cell("");
+    let calls = calls(&plan);
+    let is_write = |call: Call| matches!(call.operation, Operation::Write(_));
+    assert_near(&calls, |_, _| true, 600_000.0, 0.02);
+    assert_near(&calls, |_, call| is_write(call) && call.shard == 0, 1440.0, 0.1);
+    for shard in 1..16 {
+        assert_near(&calls, |_, call| call.service == 0 && call.shard == shard, 12_475.0, 0.05);
+    }
+    assert!(calls.iter().all(|&(_, call)| !is_write(call) || call.shard == 0));
+    // 270 reads touch nearly all 62 servers of a cell, and 30 large requests about 24 of them.
+    let groups_a_page = calls.chunk_by(|one, next| one.0 == next.0).count() / 2000;
+    assert!((82..92).contains(&groups_a_page), "{groups_a_page}");
+    assert_eq!(plan.callers_among(2000), 125);
+}
+
+#[test]
+fn each_shard_that_a_slices_server_does_not_lead_gets_as_many_writes_as_its_own() {
+    let surge = "[[event]]\nkind = 'surge'\nat = 0.5\nfactor = 3";
+    for (event, expected) in [("", 1440.0), (surge, 2880.0)] {
+        let mut counts = [0.0f64; 16];
+        slice_of_a_cell(event).writes_elsewhere().for_each(|(_, key)| counts[key.shard()] += 1.0);
+        assert_eq!(counts[0], 0.0);
+        assert!(counts[1..].iter().all(|it| (it / expected - 1.0).abs() < 0.1), "{counts:?}");
+    }
+    assert_eq!(plan(SLICE, "").writes_elsewhere().count(), 0);
+}
+
 #[test]
 fn a_services_surge_changes_only_its_own_calls_in_bundles() {
     for factor in [0.5, 3.0] {

@@ -129,3 +129,23 @@ impl Staged {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_copy_shows_each_write_and_its_position_only_after_the_lag() {
+        let (mut shard, key) = (PlayedShard::default(), Key::new(0, 0, 0));
+        let saved_at = |write: u32| Time::ZERO + Duration::from_millis(write.into());
+        for flags in [1, 2] {
+            let value = oncue_store::Value { bytes: Vec::new(), flags, ttl: None };
+            shard.set(key, Change::Set(value), saved_at(flags));
+        }
+        let seen = |(position, item): (u64, Option<Arc<Item>>)| (position, item.map(|it| it.flags));
+        assert_eq!(seen(shard.read(key)), (2, Some(2)));
+        for (write, expected) in [(0, (0, None)), (1, (1, Some(1))), (2, (2, Some(2)))] {
+            assert_eq!(seen(shard.read_at_copy(key, saved_at(write) + COPY_LAG)), expected);
+        }
+    }
+}
