@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-const KEPT: usize = 15;
+/// Enough to hold several stalls with the quick flushes between them.
+const KEPT: usize = 128;
+/// The median is of the latest few, so that it follows a change quickly.
+const MEDIAN_OF: usize = 15;
 /// An idle disk is not judged by how it once was.
 const AGE_MAX: Duration = Duration::from_secs(10);
 
@@ -25,7 +28,7 @@ impl FlushTimes {
         latest.truncate(KEPT - 1);
         latest.push_front((now, took));
         drop(latest);
-        self.usual_ns.store(self.recent(now).unwrap_or(took).as_nanos() as u64, Relaxed);
+        self.usual_ns.store(self.median(now).unwrap_or(took).as_nanos() as u64, Relaxed);
     }
 
     /// The median as of the last flush.
@@ -33,12 +36,35 @@ impl FlushTimes {
         Duration::from_nanos(self.usual_ns.load(Relaxed))
     }
 
-    /// The median, unless there has been no flush of late.
-    pub(super) fn recent(&self, now: Instant) -> Option<Duration> {
-        let is_recent = |&(at, took): &(Instant, Duration)| (now < at + AGE_MAX).then_some(took);
-        let mut times = Vec::from_iter(self.latest.lock().iter().filter_map(is_recent));
-        times.sort_unstable();
+    /// The flush that most writes meet, unless there has been none of late. A stall is one flush
+    /// among several quick ones, but if stalls fill half the time, most writes arrive during one.
+    pub(super) fn met_by_writes(&self, now: Instant) -> Option<Duration> {
+        let (mut times, span) = self.recent(now, KEPT);
+        // A sound disk has a slow flush now and then.
+        times.pop();
+        let mut filled = Duration::ZERO;
+        let stall = times.into_iter().rev().find(|&took| {
+            filled += took;
+            2 * filled >= span
+        });
+        self.median(now).max(stall)
+    }
+
+    fn median(&self, now: Instant) -> Option<Duration> {
+        let (times, _) = self.recent(now, MEDIAN_OF);
         times.get(times.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// The latest flushes, the shortest first, and the time from the first's start to the last's end.
+    fn recent(&self, now: Instant, count: usize) -> (Vec<Duration>, Duration) {
+        let is_recent = |&(at, _): &(Instant, Duration)| now < at + AGE_MAX;
+        let flushes =
+            Vec::from_iter(self.latest.lock().iter().copied().take(count).filter(is_recent));
+        let ends = flushes.first().zip(flushes.last());
+        let span = ends.map_or(Duration::ZERO, |(last, first)| last.0 - first.0 + first.1);
+        let mut times = Vec::from_iter(flushes.into_iter().map(|(_, took)| took));
+        times.sort_unstable();
+        (times, span)
     }
 }
 
@@ -52,6 +78,24 @@ mod tests {
         [1, 90, 1, 1, 90].into_iter().for_each(|took| times.note(ms(took), now));
         assert_eq!(times.usual(), ms(1));
         (0..KEPT).for_each(|_| times.note(ms(25), now));
-        assert_eq!((times.recent(now), times.recent(now + AGE_MAX)), (Some(ms(25)), None));
+        assert_eq!(
+            (times.met_by_writes(now), times.met_by_writes(now + AGE_MAX)),
+            (Some(ms(25)), None)
+        );
+    }
+
+    #[test]
+    fn writes_meet_stalls_that_fill_most_of_the_time_although_most_flushes_are_quick() {
+        let ms = Duration::from_millis;
+        let met_ms = |stalls: usize, rest_ms: u64| {
+            let (times, mut now) = (FlushTimes::default(), Instant::now());
+            for took in [1, 1, 1, 60, 1, 1, 1].repeat(stalls) {
+                now += ms(rest_ms + took);
+                times.note(ms(took), now);
+            }
+            assert_eq!(times.usual(), ms(1));
+            times.met_by_writes(now).unwrap().as_millis()
+        };
+        assert_eq!([met_ms(10, 0), met_ms(1, 0), met_ms(10, 20)], [60, 1, 1]);
     }
 }

@@ -41,6 +41,7 @@
 
 mod allowances;
 mod answers;
+mod canvass;
 #[cfg(test)]
 pub(crate) mod children;
 mod commit_watch;

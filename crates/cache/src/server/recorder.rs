@@ -15,6 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use oncue::Client;
 use oncue_store::{Epoch, HandedEpochs, Latest, RECORDS_REST_MAX, Withheld};
 
+use super::canvass::Canvass;
 use super::disk::Disk;
 use super::exchange::record_of;
 use super::records::Records;
@@ -47,14 +48,14 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
     let mut former = former_charges(&map, &shared.name, &records);
     // The servers that have answered since this one was drained.
     let mut shown = BTreeSet::new();
-    let (mut calls, mut handed) = (FuturesUnordered::new(), None);
+    let (mut calls, mut handed, mut canvass) = (FuturesUnordered::new(), None, Canvass::default());
     while !shared.is_stopping() {
         let started_at = Instant::now();
         let (is_new_map, now_handed) =
             (!Arc::ptr_eq(&map, &shared.map.load()), shared.vouching.lock().begin_save().epochs);
         if is_new_map {
             map = shared.map.load_full();
-            (duty, panel) = (charges(&map, &shared.name), map.panel());
+            (duty, panel, canvass) = (charges(&map, &shared.name), map.panel(), Canvass::default());
             former = former_charges(&map, &shared.name, &records);
         }
         let is_settled = shared.map_has_handed_epochs.load(Ordering::Acquire) && !is_new_map;
@@ -102,6 +103,9 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         }
         if map.has_recorder_quorum() && !shared.roll_call.has_complete_copy() {
             catch_up_with_recorders(shared, client, &map, (&duty, &records));
+            if is_on_duty {
+                canvass.make_round(shared, &client.with_timeout(CATCH_UP_TIME), (&map, &records));
+            }
         }
         rest(shared, started_at + ROUND);
     }
@@ -118,7 +122,7 @@ fn compare_with_map(shared: &Shared, handed: &HandedEpochs) {
 
 /// Whether an answer has no later epoch or roster of a shard than the question had. No map names
 /// the first epoch of an imported shard.
-fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
+pub(super) fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
     let known = Latest { epoch: asked.latest.epoch.max(Epoch::FIRST), ..asked.latest };
     let is_later = |it: Latest| it.epoch > known.epoch || it.roster.version > known.roster.version;
     !news.iter().any(|(id, record)| *id == shard_id && is_later(record.latest))

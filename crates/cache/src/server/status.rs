@@ -76,7 +76,8 @@ pub(super) fn disk_speed(shared: &Shared) -> crate::admin::DiskSpeed {
         .held_slots()
         .any(|slot| slot.status.load().as_ref().is_some_and(|it| it.is_disk_slow));
     // Without the third disk, every save waits for a stamp too.
-    let save_time = shared.flush_times.recent(std::time::Instant::now()).map(|time| 2 * time);
+    let save_time =
+        shared.flush_times.met_by_writes(std::time::Instant::now()).map(|time| 2 * time);
     crate::admin::DiskSpeed { has_stalled, save_time }
 }
 
@@ -203,7 +204,7 @@ fn explain_lack_of_warrant(shared: &Shared, slot: &Slot, unheard: &str) -> Strin
     format!(
         "it has no warrant, since {unheard} is silent or does not save, and too few recorders say \
          that the shard has not gone on without it{}; bring those back, or if {unheard} is dead \
-         for good, start a stand-in or run `oncue cluster replace`. To go on at once without a \
+         for good, run `oncue cluster drain` or `replace` on it. To go on at once without a \
          recorder's guard, run `oncue cluster drain RECORDER --no-wait --map FILE`",
         String::from_iter(reasons)
     )

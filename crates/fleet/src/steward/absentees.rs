@@ -26,8 +26,9 @@ pub fn absent_servers(map: &ShardMap, survey: &Survey) -> Option<String> {
         Err(_) => "`oncue cluster replace NAME NEW=HOST:PORT --no-wait --map FILE` on each".into(),
     };
     Some(format!(
-        "absent: {}; start each, or if they are dead for good, run {command}. That lets every shard \
-         go on that has two whole disks left. {RISK}",
+        "absent: {}; start each, or if they are dead for good, run {command}. A shard then goes on \
+         if its other disks are whole. One with two dead servers, counting any that it is moving \
+         to, may need `oncue shard trust`. {RISK}",
         names.join(", ")
     ))
 }

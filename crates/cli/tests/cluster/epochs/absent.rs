@@ -1,11 +1,14 @@
 //! Starts beside machines that stay off, and beside an etcd that is silent or lost.
 
 use std::fs;
+use std::path::Path;
 use std::time::Instant;
 
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
-use oncue_cache::ShardMap;
+use oncue::{Config, Host, Secret};
+use oncue_cache::{MoveEntry, ShardMap};
 use oncue_fleet::MapSource;
+use oncue_fleet::steward::Survey;
 use oncue_rig::DiskState::{Kept, Old};
 use oncue_rig::Scratch;
 use oncue_testing::{Need, require, wait_until};
@@ -123,6 +126,47 @@ fn a_drain_ends_each_wait_for_a_dead_server_and_moves_its_replicas() {
         story.assert_all_are_read();
         story.await_emptied(&[2]);
     }
+}
+
+/// Shard 4 moves from s5 to s0 and keeps s6, which also holds shards 5 and 6.
+#[test]
+fn a_drain_ends_the_wait_although_the_power_failed_before_the_map_recorded_a_move() {
+    if !require(Need::Etcd) {
+        return;
+    }
+    let mut story = Story::settled(&["--servers", "7", "--shards", "7", "--etcd"]);
+    // The move cannot commit until s6 is back, and by then no steward can record it.
+    story.stop(6, SIGKILL);
+    let ask_for_move = |map: &mut ShardMap| {
+        let rank = map.caches[0].shards[4].iter().position(|&it| it == 5).unwrap();
+        map.caches[0].moves.insert(4, MoveEntry { rank, to: 0, is_called_off: false });
+        Ok(())
+    };
+    MapSource::open(story.cluster.map.as_ref(), None).unwrap().edit(ask_for_move).unwrap();
+    let map_of = |story: &Story, server| {
+        ShardMap::load(&story.disk(server).path().join("last.toml")).unwrap()
+    };
+    wait_until("they have saved that", || {
+        (0..6).all(|it| !map_of(&story, it).caches[0].moves.is_empty())
+    });
+    story.kill_etcd();
+    story.restart(6, Kept);
+    let secret = Secret::load(Path::new(&story.cluster.map).with_file_name("secret")).unwrap();
+    let config = Config { secret, ..Config::new(([127, 0, 0, 1], 0).into()) };
+    let (host, map) = (Host::bind(config).unwrap().start().unwrap(), map_of(&story, 0));
+    wait_until("the move has committed", || {
+        Survey::take(&host.client(), &map).has_unrecorded_replica(&map, &map.servers[0])
+    });
+    story.save("k", "second");
+
+    (0..7).for_each(|server| story.stop(server, SIGKILL));
+    let _etcd = story.start_first_etcd();
+    assert!(story.map().caches[0].moves.contains_key(&4));
+    (0..6).for_each(|server| story.reboot(server, Kept));
+    story.await_page(1, "s6");
+    assert_eq!(story.take_advice(), "cluster drain s6 --no-wait");
+    story.await_emptied(&[6]);
+    story.assert_all_are_read();
 }
 
 #[test]
