@@ -1,9 +1,10 @@
 //! Measures how fast read copies fill, what memory they take, and what CPU their writes cost.
 //!
 //! Four real servers run in this process, with their folders in memory. Three have the voters of
-//! every shard, and the fourth is then given a read copy of each.
+//! every shard, and the fourth is then given a read copy of each. `KEYS` is for each shard, and
+//! `WRITES` for each second.
 //!
-//!     cargo run --release -p oncue-cache --example copy_costs -- [SHARDS] [KEYS_A_SHARD] [WRITES_A_SECOND]
+//!     cargo run --release -p oncue-cache --example copy_costs -- [SHARDS] [KEYS] [WRITES]
 
 use std::error::Error;
 use std::time::{Duration, Instant};

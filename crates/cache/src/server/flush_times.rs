@@ -55,7 +55,8 @@ impl FlushTimes {
         times.get(times.len().saturating_sub(1) / 2).copied()
     }
 
-    /// The latest flushes, the shortest first, and the time from the first's start to the last's end.
+    /// The latest flushes, the shortest first, and the time from the first's start to the last's
+    /// end.
     fn recent(&self, now: Instant, count: usize) -> (Vec<Duration>, Duration) {
         let is_recent = |&(at, _): &(Instant, Duration)| now < at + AGE_MAX;
         let flushes =
