@@ -36,8 +36,8 @@ impl FlushTimes {
         Duration::from_nanos(self.usual_ns.load(Relaxed))
     }
 
-    /// The flush that most writes meet, unless there has been none of late. A stall is one flush
-    /// among several quick ones, but if stalls fill half the time, most writes arrive during one.
+    /// The flush that writes must expect, unless there has been none of late. A stall is one flush
+    /// among several quick ones, but if stalls fill much of the time, many writes arrive in one.
     pub(super) fn met_by_writes(&self, now: Instant) -> Option<Duration> {
         let (mut times, span) = self.recent(now, KEPT);
         // A sound disk has a slow flush now and then.
@@ -45,7 +45,8 @@ impl FlushTimes {
         let mut filled = Duration::ZERO;
         let stall = times.into_iter().rev().find(|&took| {
             filled += took;
-            2 * filled >= span
+            // A save with a stamp is noted as one flush, of half its time.
+            4 * filled >= span
         });
         self.median(now).max(stall)
     }
@@ -96,6 +97,6 @@ mod tests {
             assert_eq!(times.usual(), ms(1));
             times.met_by_writes(now).unwrap().as_millis()
         };
-        assert_eq!([met_ms(10, 0), met_ms(1, 0), met_ms(10, 20)], [60, 1, 1]);
+        assert_eq!([met_ms(10, 0), met_ms(1, 0), met_ms(10, 40)], [60, 1, 1]);
     }
 }
