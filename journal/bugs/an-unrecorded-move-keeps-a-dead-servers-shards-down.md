@@ -16,3 +16,5 @@
 **Cost.** A recorder that is unsure of such a shard calls each active server once, and again in each round while that does not agree. The rule was argued, and is in no model. The combined search has no roll call, so it does not reach it.
 
 **Tests.** `a_drain_ends_the_wait_although_the_power_failed_before_the_map_recorded_a_move` on real processes, and those of `canvass.rs`.
+
+**Seen on the way, and left.** Without the fix, the pair still answered reads just after the drain, before it stopped for lack of a warrant. By the code, a recovery election asks for no warrant, and its winner gives the lead up only afterwards. That was not traced. A stand-in for the dead server that had the pair's map would give it warrants outright, so by that reading a write-off allows no more than the stand-in that it replaces.
