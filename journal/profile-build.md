@@ -10,3 +10,15 @@
 - The training first had packet loss, which needs `nftables`. It was taken out.
 - Code that the training never runs counts as cold. That includes both gateways, which were not timed.
 
+## What it gains
+
+Three runs each of `peak`, in turn, on a noisy 32-vCPU guest. Steal was 0.5 to 5.3%, and no run held the SLO, so these show CPU and nothing about tails. The figures are % of the cores.
+
+| | ordinary | with the profile |
+|---|---|---|
+| slice with 16 copies and a tenth of the keys, at 2,000: handlers | 32.6, 31.9, 29.5 | 31.3, 30.6, 30.3 |
+| its transport | 45.3, 44.8, 46.0 | 40.6, 39.9, 40.4 |
+| builder with 8 copies | 34, 35, 37 | 34, 31, 32 |
+| cluster of 8 at 1,000: transport | 18.2, 17.1, 19.7 | 14.7, 14.7, 16.0 |
+
+So a server saves about 7% of its CPU. The command took five minutes on 32 cores, beside another build. Every figure in [rig-with-copies](rig-with-copies.md) is of the ordinary build.

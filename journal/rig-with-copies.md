@@ -40,3 +40,61 @@ Where the slice differs from a fleet:
 - Three logs share one disk, and its own is asked for more stamps than in a fleet.
 - `cpu` leaves out the store's threads, as it always has. With 16 copies those took 86% of a core, of which the copies' thread took 44. With eight it took 17.
 
+## The target is missed
+
+Five runs each in turn, with 16 copies, all their keys, and an ordinary release build. The server held 17.9 GiB, and applied and fed 92,000 to 95,000 writes.
+
+| | | | | | |
+|---|---|---|---|---|---|
+| slice: all calls in 2 ms, % | 99.71 | 98.38 | 95.03 | 99.75 | 99.79 |
+| its worst service | 99.82 | 98.17 | 91.44 | 99.86 | 100 |
+| its whole pages | 92.3 | 2.5 | 0 | 93.3 | 91.0 |
+| its median write, µs | 2,799 | 4,031 | 3,135 | 2,831 | 3,247 |
+| its CPU, % | 70.6 | 74.8 | 78.3 | 72.0 | 74.4 |
+| its steal, % | 0.04 | 0.72 | 0.11 | 0.04 | 0.21 |
+| builder: worst service | 99.97 | 99.91 | 99.99 | 99.91 | 99.99 |
+
+**The builder held the SLO in five runs of five, and the slice in none.** So the fleet was not simulated at these costs. The slice misses in three ways.
+
+1. **Writes.** They are 0.24% of the calls, so three in five must end within 2 ms, and well under half do. The three logs share one virtual disk, which makes about 5,000 flushes a second.
+   With the folders on a tmpfs, one run with all the keys held the whole SLO at 69% CPU, with a median write of 827 µs. That saves nothing, so it shows the cause and not the target.
+   With only the server on the disk, and its followers on a tmpfs with 400 µs added to each flush, the median was still 2.1 to 2.6 ms. So a disk for each replica may not be enough, while the store's threads wait for three shared cores.
+2. **Episodes of overload.** In some runs the server refuses thousands of calls that have waited 1 ms, and callers then shed more. Two runs above had 18,000 and 92,000 `Busy`. Steal brings them on, but they also come without it. We did not find what starts them.
+3. **CPU** is 74% where 72 is allowed. [A profile](profile-build.md) would probably mend that.
+
+## Capacity against copies
+
+These are single points of 5 s, and no search. They have **a tenth of the keys**, which spares a server up to 3 points of CPU. Steal was at most 0.1%. The memory is that of all the keys.
+
+| copies | memory, GiB | pages a second | CPU, % | on the disk: all calls, and worst service, in 2 ms | on a tmpfs: held |
+|---|---|---|---|---|---|
+| 3 | 3.5 | 1,600 | 67 to 74 | 99.91, 99.99; held | 2 of 2 |
+| 3 | | 1,800 | 76 to 78 | just under 99.9, 99.99 | 2 of 2 |
+| 6 | 6.8 | 1,800 | 70 to 76 | 99.86, 99.99 | 2 of 2 |
+| 6 | | 2,000 | 81 to 83 | 99.87, 100 | 2 of 2 |
+| 8 | 9.1 | 2,000 | 76 to 79 | 99.83, 99.99 | 2 of 2 |
+| 8 | | 2,200 | 82 to 86 | 99.77, 99.90 | 2 of 2 |
+| 16 | 17.9 | 2,200 | 75 to 78 | 99.80, 99.99 | 1 of 2 |
+| 16 | | 2,400 | 78 to 81 | 98.87, 98.67 | 1 of 2 |
+
+## Other changes, on the same rigs
+
+Each is three runs in turn. The cluster is of 8 servers at 1,000.
+
+| change | before | after |
+|---|---|---|
+| One flush: the cluster's median write, µs | 2,415, 1,911, 1,743 | 2,319, 1,431, 1,391 |
+| Congestion control and long calls: the builder's CPU with 8 copies, % | 28, 28, 29 | 29, 29, 28 |
+| The same, as first merged: the cluster's `Busy` | 0, 0, 0 | 65,213 under steal, 13,730, 6,764 |
+| With "Shed no pages for reordering, or for a light caller's loss on a noisy path" | | 0, 0, 0 |
+
+And all of them together, with three copies. The newer met more steal in the first two rounds, up to 1.2% against 0.6. The third had none.
+
+| | `0d5881fc` | now |
+|---|---|---|
+| `steady` slice at 1,200: CPU, % | 69.2, 64.1, 65.8 | 69.3, 68.0, 64.7 |
+| its median write, µs | 1,951, 1,631, 1,743 | 2,015, 1,391, 1,263 |
+| builder: worst service, % | 98.82, 99.30, 99.14 | 98.76, 99.01, 99.47 |
+| cluster: calls in 2 ms, % | 99.84, 99.88, 99.89 | 99.88, 99.81, 99.95 |
+| its transport, % of the cores | 14.6, 13.7, 13.1 | 15.3, 15.0, 14.4 |
+| `writes` slice, which is overloaded: writes in 10 ms, % | 71.1, 98.1, 98.2 | 58.1, 74.7, 96.4 |
