@@ -2,7 +2,7 @@
 
 **How it showed.** With the map in etcd and format 13, a gateway of `0d5881fc` shared `map.toml` with the server on its machine. After `oncue cluster copies 5`, commands on that file failed with "this copy and etcd's differ". The server, once rebooted, had none of its 6 shards after 60 s, with etcd healthy.
 
-**Who found it.** A tester of upgrades, on real processes, before format 13 was released.
+**Who found it.** A model that tested upgrades, on real processes, before format 13 was released.
 
 **Cause.** Every follower keeps its file up to date, and writes only the fields that it knows. The result had etcd's version and other contents, which is how an edit by hand looks. `use-etcd` on an empty etcd would also have published it, and a server without etcd would have run by it. Without `stays_counted` or `recorder_only`, that can mean weaker rules for warrants.
 

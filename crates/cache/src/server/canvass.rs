@@ -12,9 +12,8 @@ use futures_util::future::join_all;
 use oncue::Client;
 use oncue_store::Latest;
 
-use super::exchange::record_of;
+use super::exchange::{agrees, record_of};
 use super::holding::all_shards;
-use super::recorder::agrees;
 use super::records::Records;
 use super::shared::Shared;
 use crate::admin::{self, Exchange, Exchanged};

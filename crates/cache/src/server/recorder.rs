@@ -17,7 +17,7 @@ use oncue_store::{Epoch, HandedEpochs, Latest, RECORDS_REST_MAX, Withheld};
 
 use super::canvass::Canvass;
 use super::disk::Disk;
-use super::exchange::record_of;
+use super::exchange::{agrees, record_of};
 use super::records::Records;
 use super::shared::Shared;
 use crate::admin::{self, Exchange, Exchanged, ShardRecord};
@@ -118,14 +118,6 @@ fn compare_with_map(shared: &Shared, handed: &HandedEpochs) {
         in_map.is_none_or(|it| epoch <= it || epoch.is_foreign_to(it))
     };
     shared.map_has_handed_epochs.store(handed.iter().all(is_in_map), Ordering::Release);
-}
-
-/// Whether an answer has no later epoch or roster of a shard than the question had. No map names
-/// the first epoch of an imported shard.
-pub(super) fn agrees(&(shard_id, asked): &(u64, ShardRecord), news: &[(u64, ShardRecord)]) -> bool {
-    let known = Latest { epoch: asked.latest.epoch.max(Epoch::FIRST), ..asked.latest };
-    let is_later = |it: Latest| it.epoch > known.epoch || it.roster.version > known.roster.version;
-    !news.iter().any(|(id, record)| *id == shard_id && is_later(record.latest))
 }
 
 fn note_answer(

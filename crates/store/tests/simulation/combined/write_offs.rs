@@ -135,3 +135,9 @@ fn a_shard_whose_stayer_dies_as_a_move_ends_goes_on_or_waits_for_just_that_one()
     }
     assert!(waits > 0, "no death came in the last step");
 }
+
+#[test]
+#[ignore = "known bug: a-write-off-can-leave-a-move-stuck"]
+fn a_shard_goes_on_when_a_server_that_died_in_its_move_is_written_off() {
+    run(3_006_243_682);
+}
