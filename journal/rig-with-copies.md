@@ -98,3 +98,14 @@ And all of them together, with three copies. The newer met more steal in the fir
 | cluster: calls in 2 ms, % | 99.84, 99.88, 99.89 | 99.88, 99.81, 99.95 |
 | its transport, % of the cores | 14.6, 13.7, 13.1 | 15.3, 15.0, 14.4 |
 | `writes` slice, which is overloaded: writes in 10 ms, % | 71.1, 98.1, 98.2 | 58.1, 74.7, 96.4 |
+
+Congestion control does not seem to take stalls for congestion. Here a real-time spinner took each CPU for 5 to 20 ms at random, 3% of the time. Callers shed calls before it too, for other reasons. The slice was not tried in this way.
+
+| three runs in turn | before congestion control and long calls | now |
+|---|---|---|
+| builder with 8 copies: `Busy` | 334, 215, 138 | 82, 331, 300 |
+| its calls in 2 ms, % | 99.53, 99.66, 99.74 | 99.30, 99.48, 99.56 |
+| cluster: `Busy` | 431, 303, 63 | 431, 41, 171 |
+| its calls in 2 ms, % | 99.58, 99.71, 99.59 | 99.64, 99.64, 99.55 |
+
+The builder had 0.2 points more late calls in each pair, which we did not trace.
