@@ -56,7 +56,11 @@ impl Site {
             let launch = Launch::new(PYTHON).args([SERVER, address, &slots, &path("")]);
             launch.args(plan.has_health.then_some("health")).spawn().unwrap()
         }));
-        let (address, http) = (free_address(), free_address());
+        // A port that is held for TCP may be given to another test's UDP socket. So the host takes
+        // a port that the kernel never gives out, at an address that no other test has.
+        let http = free_address();
+        let [high, low] = http.port().to_be_bytes();
+        let address = SocketAddr::from(([127, 254, high, low], 7399));
         let flags = format!(
             "host --listen {address} --http {http} --slots {slots} --forward notes.Notes={}",
             addresses.join(",")
