@@ -62,7 +62,7 @@ pub use oncue_store::{
     Change, Claim, Conditional, Disk, Edit, Epoch, InvalidWrite, ItemRef, KEY_BYTES_MAX,
     KEY_OVERHEAD_BYTES_MAX, Latest, Marks, NewEpoch, PROMPT_TIME, Problem, REPLICAS_MAX,
     RETRY_TIME, Reply, Retry, Roster, Table, Timing, Ttl, VALUE_BYTES_MAX, Value, WARRANT_WAIT,
-    Write, key_overhead_bytes, shard_of,
+    Write, check_key, key_overhead_bytes, shard_of,
 };
 pub use scan::Scan;
 pub use server::disk::{Export, import, read_set_aside};

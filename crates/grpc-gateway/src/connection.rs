@@ -8,10 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use http::{Request, Response};
+use http_body_util::Either;
+use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use oncue::TIMEOUT_MAX;
+use oncue_tonic::WholeBody;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,13 +27,14 @@ use crate::Shared;
 use crate::forward::Client;
 use crate::intake::Intake;
 use crate::memory::Charge;
+use crate::page::{self, PAGE_PATH};
 use crate::reader::Reader;
 use crate::wear::{ERRORS_MAX, WINDOW_BYTES};
 
 /// Enough for several pages at once on one connection.
 pub(crate) const STREAMS_MAX: u32 = 1024;
 /// Half of the room that a message has beyond 4 MiB.
-const METADATA_BYTES_MAX: u32 = 32 << 10;
+pub(crate) const METADATA_BYTES_MAX: u32 = 32 << 10;
 
 /// A moment is this part of the gateway's patience, which makes it a second.
 pub(crate) const MOMENTS: u32 = 20;
@@ -80,7 +86,7 @@ pub(crate) async fn run(
 }
 
 async fn speak(
-    gateway: &Shared,
+    gateway: &Arc<Shared>,
     (mut stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader<'_>),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
@@ -121,21 +127,13 @@ async fn linger(
 }
 
 async fn serve(
-    gateway: &Shared,
+    gateway: &Arc<Shared>,
     (stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader<'_>),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
     let patience = gateway.limits.patience;
-    let forward = service_fn(|request| {
-        let (read_at, counts) = (Instant::now(), Arc::clone(&gateway.counts));
-        let response = client.forward(request);
-        async move {
-            let response = response.await;
-            counts.count_call(&response, read_at.elapsed());
-            Ok::<_, Infallible>(response)
-        }
-    });
+    let forward = service_fn(|request| respond((gateway, &client), request));
     let mut connection = pin!(
         Builder::new(TokioExecutor::new())
             .auto_date_header(false)
@@ -195,6 +193,25 @@ async fn serve(
     connection.as_mut().graceful_shutdown();
     let moments = if shuts_all_out { 1 } else { 3 * MOMENTS };
     finish(connection, (&client, reader), moment, moments).await
+}
+
+fn respond(
+    (gateway, client): (&Arc<Shared>, &Arc<Client>),
+    request: Request<Incoming>,
+) -> impl Future<Output = Result<Response<Either<WholeBody, page::Frames>>, Infallible>> + use<> {
+    let (read_at, counts) = (Instant::now(), Arc::clone(&gateway.counts));
+    let response = match request.uri().path() {
+        PAGE_PATH => page::send((gateway, client), request).right_future(),
+        _ => client.forward(request).map(Err).left_future(),
+    };
+    response.map(move |response| match response {
+        // Its calls are counted one by one.
+        Ok(page) => Ok(page.map(Either::Right)),
+        Err(whole) => {
+            counts.count_call(&whole, read_at.elapsed());
+            Ok(whole.map(Either::Left))
+        }
+    })
 }
 
 /// The last answers need no window, but a slow reader's socket may have no room for them yet.

@@ -29,11 +29,11 @@ use crate::unread::{RequestBody, Waits};
 use crate::unsent::{Room, Unsent};
 
 /// About what a call's task and its stream take.
-const CALL_BYTES: usize = 4 << 10;
+pub(crate) const CALL_BYTES: usize = 4 << 10;
 /// About what a field takes beyond its name and its value, though it may have come as one byte.
 const FIELD_BYTES: usize = 128;
 /// A refusal may quote its request, and is cut off here.
-const REFUSAL_CHARS_MAX: usize = 400;
+pub(crate) const REFUSAL_CHARS_MAX: usize = 400;
 /// A client's open calls, and as many again that it has given up and that are still running.
 const CALLS_MAX: usize = 2 * STREAMS_MAX as usize;
 
@@ -44,13 +44,13 @@ pub(crate) struct Client {
     pub(crate) account: Arc<Account>,
     pub(crate) backlog: Arc<Backlog>,
     waits: Arc<Waits>,
-    patience: Duration,
-    calls: Semaphore,
+    pub(crate) patience: Duration,
+    pub(crate) calls: Semaphore,
     calls_made: AtomicU64,
     /// Those that have certainly not run.
     calls_refused: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
-    is_closing: watch::Sender<bool>,
+    pub(crate) is_closing: watch::Sender<bool>,
     /// It is near a limit that HTTP/2 sets for its whole life.
     pub(crate) worn_out: Notify,
     /// Its further streams are to be kept from HTTP/2.
@@ -119,23 +119,12 @@ impl Client {
         self: &Arc<Self>,
         request: Request<Incoming>,
     ) -> impl Future<Output = Response<WholeBody>> + use<> {
-        self.calls_made.fetch_add(1, Relaxed);
         let (client, mut is_closing) = (Arc::clone(self), self.is_closing.subscribe());
-        let mut request = request.map(|it| RequestBody::new(self.backlog.watch(it), &self.waits));
-        // As it came, it would keep all that was read with it.
-        *request.uri_mut() = Uri::try_from(request.uri().path()).unwrap_or_default();
-        let admitted = match self.admit(&request) {
-            Ok(charge) => Ok((request, charge)),
-            // The room beyond the limit is kept for the outcomes of calls that may have run.
-            Err(refusal) => {
-                self.calls_refused.fetch_add(1, Relaxed);
-                Err(self.queue(*refusal, Charge::add_to_request))
-            }
-        };
+        let admitted = self.receive(request);
         async move {
             let (request, charge) = match admitted {
                 Ok(call) => call,
-                Err(refusal) => return refusal,
+                Err(refusal) => return *refusal,
             };
             let caller = Arc::clone(&client);
             let is_read = client.channel.is_read(request.uri().path());
@@ -152,6 +141,25 @@ impl Client {
                 _ = is_closing.changed() => client.fail(&Status::deadline_exceeded(
                     "the gateway closed this connection before an answer came; it may have run",
                 )),
+            }
+        }
+    }
+
+    /// Counts a call, and charges for it or for its refusal.
+    pub(crate) fn receive(
+        &self,
+        request: Request<Incoming>,
+    ) -> Result<(Request<RequestBody>, Charge), Box<Response<WholeBody>>> {
+        self.calls_made.fetch_add(1, Relaxed);
+        let mut request = request.map(|it| RequestBody::new(self.backlog.watch(it), &self.waits));
+        // As it came, it would keep all that was read with it.
+        *request.uri_mut() = Uri::try_from(request.uri().path()).unwrap_or_default();
+        match self.admit(&request) {
+            Ok(charge) => Ok((request, charge)),
+            // The room beyond the limit is kept for the outcomes of calls that may have run.
+            Err(refusal) => {
+                self.calls_refused.fetch_add(1, Relaxed);
+                Err(self.queue(*refusal, Charge::add_to_request).into())
             }
         }
     }
@@ -204,7 +212,7 @@ impl Client {
         Ok(self.unsent.track(response, (charge, Room::Found), Instant::now() + self.patience))
     }
 
-    fn fail(&self, status: &Status) -> Response<WholeBody> {
+    pub(crate) fn fail(&self, status: &Status) -> Response<WholeBody> {
         let is_refusal = matches!(
             status.code(),
             Code::InvalidArgument | Code::Unavailable | Code::Unimplemented
@@ -236,12 +244,12 @@ fn bytes_of(fields: &HeaderMap) -> usize {
     fields.iter().map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len()).sum()
 }
 
-fn no_room() -> Status {
+pub(crate) fn no_room() -> Status {
     Status::unavailable("the gateway is full; make fewer calls at once, or raise its --buffers-mib")
 }
 
 /// A host lists all that it runs when it is asked for something else. That is not for outsiders.
-fn without_catalogue(status: Status) -> Status {
+pub(crate) fn without_catalogue(status: Status) -> Status {
     match status.source().and_then(|source| source.downcast_ref()) {
         Some(Unanswered::Error(_)) if status.code() == Code::Unimplemented => {
             Status::unimplemented(
@@ -254,9 +262,9 @@ fn without_catalogue(status: Status) -> Status {
 }
 
 /// A request's body, which is charged for as it comes.
-struct Counted {
-    body: RequestBody,
-    charge: Arc<Charge>,
+pub(crate) struct Counted {
+    pub(crate) body: RequestBody,
+    pub(crate) charge: Arc<Charge>,
 }
 
 impl Body for Counted {

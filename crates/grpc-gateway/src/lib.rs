@@ -11,12 +11,19 @@ mod frames;
 mod intake;
 mod memory;
 mod metrics;
+mod page;
 mod reader;
 mod tables;
 mod unfinished;
 mod unread;
 mod unsent;
 mod wear;
+
+/// The page method's messages, from `proto/oncue_page.proto`.
+#[allow(missing_docs)]
+pub mod messages {
+    include!(concat!(env!("OUT_DIR"), "/oncue.v1.rs"));
+}
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,6 +41,7 @@ use tokio_rustls::TlsAcceptor;
 use self::memory::Memory;
 use self::metrics::Counts;
 pub use self::metrics::Monitor;
+pub use self::page::PAGE_PATH;
 use self::unread::Waits;
 
 /// A failure to accept is usually a want of files, which trying again at once would not mend.
@@ -65,6 +73,7 @@ impl Default for Limits {
 /// What all connections share.
 struct Shared {
     channel: Channel,
+    caches: page::Caches,
     tls: Option<TlsAcceptor>,
     limits: Limits,
     memory: Arc<Memory>,
@@ -80,10 +89,22 @@ pub struct Gateway(Arc<Shared>);
 impl Gateway {
     /// Its clients can call whatever `channel` can locate.
     pub fn new(channel: Channel, tls: Option<Tls>, limits: Limits) -> Self {
+        Self::with_caches(channel, [], tls, limits)
+    }
+
+    /// Their pages can also read these caches, by these names. Each session's client must be of the
+    /// same host as the channel's.
+    pub fn with_caches(
+        channel: Channel,
+        caches: impl IntoIterator<Item = (String, oncue_cache::Session)>,
+        tls: Option<Tls>,
+        limits: Limits,
+    ) -> Self {
+        let caches = caches.into_iter().collect();
         let memory = Arc::new(Memory::new(limits.buffer_bytes));
         let waits = Arc::new(Waits::new(limits.patience / connection::MOMENTS));
         let (tls, (turned_away, counts)) = (tls.map(|it| it.acceptor(&["h2"])), Default::default());
-        Self(Arc::new(Shared { channel, tls, limits, memory, waits, turned_away, counts }))
+        Self(Arc::new(Shared { channel, caches, tls, limits, memory, waits, turned_away, counts }))
     }
 
     /// A view of it, for as long as it serves.

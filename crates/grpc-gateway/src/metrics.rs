@@ -20,6 +20,7 @@ pub(crate) struct Counts {
     /// By their codes' numbers, from `OK`.
     calls: [AtomicU64; 1 + ErrorCode::COUNT],
     call_times: Durations,
+    pub(crate) page_times: Durations,
 }
 
 impl Counts {
@@ -28,8 +29,12 @@ impl Counts {
         let fields = [&response.body().trailers, response.headers()];
         let status = fields.into_iter().find_map(|fields| fields.get("grpc-status"));
         let code = status.map_or(Code::Unknown, |status| Code::from_bytes(status.as_bytes()));
-        self.calls[code as usize].fetch_add(1, Relaxed);
+        self.count_code(code);
         self.call_times.record(took);
+    }
+
+    pub(crate) fn count_code(&self, code: Code) {
+        self.calls[code as usize].fetch_add(1, Relaxed);
     }
 }
 
@@ -65,6 +70,8 @@ impl Monitor {
         }
         let help = "From a call's metadata being read to its response being ready.";
         page.histogram("gateway_call_seconds", help, &[], &counts.call_times.read());
+        let help = "From a page's metadata being read to its last call or read having ended.";
+        page.histogram("gateway_page_seconds", help, &[], &counts.page_times.read());
         page
     }
 }

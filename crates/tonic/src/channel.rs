@@ -39,14 +39,14 @@ const END_WAIT_MAX: Duration = Duration::from_millis(100);
 /// which a status that came from the service has not.
 #[derive(Clone)]
 pub struct Channel {
-    inner: Arc<Inner>,
-    default_timeout: Duration,
+    pub(crate) inner: Arc<Inner>,
+    pub(crate) default_timeout: Duration,
 }
 
-struct Inner {
-    client: Client,
+pub(crate) struct Inner {
+    pub(crate) client: Client,
     schema: Schema,
-    hosts: Box<dyn Locate>,
+    pub(crate) hosts: Box<dyn Locate>,
 }
 
 impl Channel {
@@ -113,7 +113,7 @@ impl Inner {
     }
 
     /// A path's service and method, and whether that is known to be unary.
-    fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, bool), Status> {
+    pub(crate) fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, bool), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;
@@ -131,7 +131,7 @@ impl Inner {
     }
 
     /// The client for a call that has `asked` for a timeout. `None` if nobody has set a time.
-    fn client(&self, asked: Option<Duration>) -> Option<Client> {
+    pub(crate) fn client(&self, asked: Option<Duration>) -> Option<Client> {
         let timeout = [asked, self.client.chosen_timeout()].into_iter().flatten().min();
         match (server::HANDLING.try_with(|context| context.adopt(&self.client)), timeout) {
             (Ok(nested), Some(timeout)) => Some(nested.with_timeout(timeout)),

@@ -26,6 +26,7 @@
 
 mod body;
 mod channel;
+mod entry;
 mod envelope;
 mod locate;
 mod page;
@@ -37,8 +38,9 @@ mod trace;
 
 pub use body::WholeBody;
 pub use channel::{Channel, DEFAULT_TIMEOUT};
+pub use entry::{Entered, Entry, Place};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use schema::Schema;
 pub use server::{Server, service_without_schema};
-pub use status::{busy, unchanged};
+pub use status::{busy, of_unanswered, unchanged};

@@ -18,6 +18,16 @@ pub trait Locate: Send + Sync + 'static {
     /// The shard of `service` that has `key`, or any if there is no key. It must be made by the
     /// channel's client. This is asked for every call, so it must not block.
     fn locate(&self, service: &str, key: Option<&[u8]>) -> Result<Shard, Status>;
+
+    /// The shard of `service` that has this `number`, if it has `count` of them.
+    fn numbered(&self, service: &str, number: usize, count: usize) -> Result<Shard, Status> {
+        match (number, count) {
+            (0, 1) => self.locate(service, None),
+            _ => Err(Status::invalid_argument(format!(
+                "{service} has no numbered shards here; give a key, or find it by name"
+            ))),
+        }
+    }
 }
 
 impl Locate for Shard {
@@ -35,15 +45,25 @@ impl Locate for Pool {
 /// A call with a [key](keyed) goes to that key's shard. One without needs a stateless service.
 impl Locate for Hosts {
     fn locate(&self, _: &str, key: Option<&[u8]>) -> Result<Shard, Status> {
-        key.map_or_else(|| self.any(), |key| self.for_key(key)).map_err(|error| {
-            let mut status = match error {
-                oncue_names::Error::NoHost(_) => Status::unavailable(error.to_string()),
-                _ => Status::invalid_argument(format!("{error}, in the metadata {TEXT_KEY}")),
-            };
-            status.set_source(Arc::new(error));
-            status
-        })
+        let shard = key.map_or_else(|| self.any(), |key| self.for_key(key));
+        shard.map_err(|error| status_of(error, format_args!(", in the metadata {TEXT_KEY}")))
     }
+
+    fn numbered(&self, _: &str, number: usize, count: usize) -> Result<Shard, Status> {
+        if number >= count {
+            return Err(Status::invalid_argument("a shard's number must be below the count"));
+        }
+        self.shard(number, count).map_err(|error| status_of(error, ""))
+    }
+}
+
+fn status_of(error: oncue_names::Error, advice: impl std::fmt::Display) -> Status {
+    let mut status = match error {
+        oncue_names::Error::NoHost(_) => Status::unavailable(error.to_string()),
+        _ => Status::invalid_argument(format!("{error}{advice}")),
+    };
+    status.set_source(Arc::new(error));
+    status
 }
 
 impl<Function> Locate for Function

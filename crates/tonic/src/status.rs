@@ -65,8 +65,8 @@ pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
     Status::internal(message).add_header(fields).expect("a message is escaped for its field");
 }
 
-/// The status has `unanswered` as its source.
-pub(crate) fn of_unanswered(unanswered: Unanswered) -> Status {
+/// The status of a call that ended so. It has `unanswered` as its source.
+pub fn of_unanswered(unanswered: Unanswered) -> Status {
     let code = match &unanswered {
         Unanswered::Busy(_) => Code::Unavailable,
         Unanswered::Timeout => Code::DeadlineExceeded,

@@ -72,6 +72,20 @@ const REDIS: Package = Package { name: "redis-server", probe: &["redis-server", 
 const PROMETHEUS: Package = Package { name: "prometheus", probe: &["promtool", "--version"] };
 const COMPILERS: Package = Package { name: "g++", probe: &["g++", "--version"] };
 const GO: Package = Package { name: "golang-go", probe: &["go", "version"] };
+const PROTOC: Package = Package { name: "protobuf-compiler", probe: &["protoc", "--version"] };
+const PYTHON_STUBS: Package =
+    Package { name: "protobuf-compiler-grpc", probe: &["which", "grpc_python_plugin"] };
+const GO_MESSAGES: Package = Package { name: "protoc-gen-go", probe: &["which", "protoc-gen-go"] };
+const GO_STUBS: Package =
+    Package { name: "protoc-gen-go-grpc", probe: &["which", "protoc-gen-go-grpc"] };
+const GO_GRPC: Package = Package {
+    name: "golang-google-grpc-dev",
+    probe: &["test", "-d", "/usr/share/gocode/src/google.golang.org/grpc"],
+};
+const GO_MEMCACHE: Package = Package {
+    name: "golang-github-bradfitz-gomemcache-dev",
+    probe: &["test", "-d", "/usr/share/gocode/src/github.com/bradfitz/gomemcache"],
+};
 const EXT4_TOOLS: Package = Package { name: "e2fsprogs", probe: &["mkfs.ext4", "-V"] };
 
 /// Every package that the tests use.
@@ -87,6 +101,12 @@ pub const PACKAGES: &[Package] = &[
     REDIS,
     COMPILERS,
     GO,
+    PROTOC,
+    PYTHON_STUBS,
+    GO_MESSAGES,
+    GO_STUBS,
+    GO_GRPC,
+    GO_MEMCACHE,
     ETCD,
     ETCDCTL,
     DNSMASQ,
@@ -136,6 +156,8 @@ pub enum Need {
     Compilers,
     /// `go`, with a C compiler for cgo.
     Go,
+    /// `protoc`, its gRPC generators for Python and Go, and Go's gRPC and memcached libraries.
+    GrpcStubs,
     /// Starting a process as another user.
     OtherUsers,
     /// Making a cgroup with a CPU quota, under [`cpu_cgroup_root`].
@@ -183,6 +205,9 @@ impl Need {
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Compilers => &[COMPILERS],
             Need::Go => &[GO, COMPILERS],
+            Need::GrpcStubs => {
+                &[GO, PROTOC, PYTHON_STUBS, GO_MESSAGES, GO_STUBS, GO_GRPC, GO_MEMCACHE]
+            }
             Need::OtherUsers => {
                 // Without the capability this would also succeed for that very user.
                 let probe = ["setpriv", "--reuid=65534", "--inh-caps=+dac_override", "true"];

@@ -7,14 +7,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use oncue::{Client, Config, Datapath, Host};
+use oncue::{Client, Config, Datapath, Host, Shard};
 use oncue_grpc_gateway::{Gateway, Limits};
 use oncue_names::Names;
 use oncue_tonic::{Channel, Locate, Schema};
 use tonic::Status;
 
 use super::gateway::room_for_connections;
-use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, SecretFlag, read_schema};
+use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, PageCacheFlags, SecretFlag, read_schema};
 use crate::node;
 use crate::signals::{Endpoints, Signals};
 
@@ -22,8 +22,11 @@ use crate::signals::{Endpoints, Signals};
 pub(crate) struct Arguments {
     /// A service to forward, by its full gRPC name. Alone, that name is looked up. After `=` give
     /// another name to look up, or its hosts' addresses. Clients can reach no other service.
-    #[arg(long = "service", value_name = "SERVICE[=NAME|=IP:PORT,..]", required = true)]
+    #[arg(long = "service", value_name = "SERVICE[=NAME|=IP:PORT,..]")]
+    #[arg(required_unless_present = "map")]
     services: Vec<String>,
+    #[command(flatten)]
+    caches: PageCacheFlags,
     // Off by default, as is `--dns`. Either follows hosts as they come and go; that gain has no
     // figure. They are off because they need a source of names. Turn one on unless each service's
     // addresses are fixed. See journal/names.md.
@@ -79,13 +82,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let host = Host::bind(Config { secret: arguments.secret.secret()?, ..config })?.start()?;
     let channel = Channel::new(&host.client(), &schema, arguments.routes(&host.client())?);
     let channel = channel.with_default_timeout(Duration::from_millis(arguments.timeout_ms));
+    let caches = arguments.caches.sessions(&host.client())?;
     let limits = Limits {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         ..Limits::default()
     };
     runtime.block_on(async {
-        let gateway = Gateway::new(channel, tls, limits);
+        let gateway = Gateway::with_caches(channel, caches, tls, limits);
         let (monitor, operator) = (gateway.monitor(), arguments.gateway.operator()?);
         let operator = operator.map(|it| it.with_metrics(move || monitor.metrics().to_string()));
         let stop = signals.begin_serving();
@@ -114,7 +118,7 @@ impl Arguments {
         Ok(schema.transpose()?.unwrap_or_default())
     }
 
-    fn routes(&self, client: &Client) -> Result<impl Locate + use<>> {
+    fn routes(&self, client: &Client) -> Result<Routes> {
         let names = self.names.as_ref().map(Names::open).transpose().context("change --names")?;
         let names = names.or(self.dns.as_ref().map(Names::dns));
         let mut routes = HashMap::new();
@@ -125,12 +129,30 @@ impl Arguments {
             let is_new = routes.insert(service.to_string(), hosts).is_none();
             ensure!(is_new, "--service {service} is given twice; keep one");
         }
-        Ok(move |service: &str, key: Option<&[u8]>| match routes.get(service) {
-            Some(hosts) => hosts.locate(service, key),
-            None => Err(Status::unimplemented(format!(
+        Ok(Routes(routes))
+    }
+}
+
+/// The hosts of each service that is forwarded.
+struct Routes(HashMap<String, Box<dyn Locate>>);
+
+impl Routes {
+    fn hosts(&self, service: &str) -> Result<&dyn Locate, Status> {
+        self.0.get(service).map(Box::as_ref).ok_or_else(|| {
+            Status::unimplemented(format!(
                 "the gateway does not forward {service}; check the name, or add it with --service"
-            ))),
+            ))
         })
+    }
+}
+
+impl Locate for Routes {
+    fn locate(&self, service: &str, key: Option<&[u8]>) -> Result<Shard, Status> {
+        self.hosts(service)?.locate(service, key)
+    }
+
+    fn numbered(&self, service: &str, number: usize, count: usize) -> Result<Shard, Status> {
+        self.hosts(service)?.numbered(service, number, count)
     }
 }
 

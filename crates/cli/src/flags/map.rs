@@ -86,20 +86,54 @@ impl CacheFlags {
     /// For a process with several sessions.
     pub(crate) fn open(&self, config: impl FnOnce(SocketAddr) -> Config) -> Result<(Host, Cache)> {
         let source = self.map.open(None)?;
-        let map = source.latest();
-        let locality = Locality { domain: self.domain.clone(), ..Locality::default() };
-        if let Some(domain) = &self.domain
-            && map.servers.iter().all(|server| server.domain != self.domain)
-        {
-            tracing::warn!(
-                "no server of the map is in the domain {domain:?}, so reads go anywhere"
-            );
-        }
-        let cache = Cache::near(&map, &self.cache, locality).context("change --cache")?;
-        let follower = cache.clone();
-        source.follow(move |map| follower.follow(map))?;
-        Ok((calling_host(&map, self.map.secret()?, config)?, cache))
+        let cache = follow_cache(&source, &self.cache, self.domain.as_deref())?;
+        Ok((calling_host(&source.latest(), self.map.secret()?, config)?, cache))
     }
+}
+
+/// The caches that a gRPC gateway's pages may read.
+#[derive(clap::Args)]
+pub(crate) struct PageCacheFlags {
+    // Off by default. Pages then read the store too. It is off because not every fleet has a store,
+    // and whoever reaches the gateway could read it. See journal/page-method.md.
+    /// The store's shard map, for pages that read it. `oncue up` writes one to DIR/map.toml.
+    #[arg(long, value_name = "FILE")]
+    map: Option<PathBuf>,
+    /// A cache that pages may read. Clients can reach no other.
+    #[arg(long = "cache", value_name = "NAME", default_value = DEFAULT_CACHE, requires = "map")]
+    caches: Vec<String>,
+    /// The failure domain that this process is in, as the map's servers name theirs. Reads then
+    /// stay there if they can.
+    #[arg(long, value_name = "NAME", env = "ONCUE_DOMAIN")]
+    domain: Option<String>,
+}
+
+impl PageCacheFlags {
+    /// One session of each, by its name.
+    pub(crate) fn sessions(&self, client: &oncue::Client) -> Result<Vec<(String, Session)>> {
+        let Some(map) = &self.map else { return Ok(Vec::new()) };
+        let source = MapSource::open(map, None).context(MAP_ADVICE)?;
+        let open = |name: &String| {
+            let cache = follow_cache(&source, name, self.domain.as_deref())?;
+            Ok((name.clone(), cache.session(client.clone())))
+        };
+        self.caches.iter().map(open).collect()
+    }
+}
+
+/// A cache that keeps up with the map.
+fn follow_cache(source: &MapSource, name: &str, domain: Option<&str>) -> Result<Cache> {
+    let map = source.latest();
+    if let Some(domain) = domain
+        && map.servers.iter().all(|server| server.domain.as_deref() != Some(domain))
+    {
+        tracing::warn!("no server of the map is in the domain {domain:?}, so reads go anywhere");
+    }
+    let locality = Locality { domain: domain.map(String::from), ..Locality::default() };
+    let cache = Cache::near(&map, name, locality).context("change --cache")?;
+    let follower = cache.clone();
+    source.follow(move |map| follower.follow(map))?;
+    Ok(cache)
 }
 
 /// What a new cache is like.

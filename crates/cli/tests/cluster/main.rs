@@ -27,6 +27,7 @@ mod monitoring;
 mod names;
 mod noreply;
 mod outage;
+mod page_method;
 mod pipelines;
 mod production;
 mod read_copies;

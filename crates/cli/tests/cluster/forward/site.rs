@@ -46,9 +46,16 @@ pub(crate) const PLAIN: Plan =
 impl Site {
     /// Returns once a call has been answered.
     pub(crate) fn start(plan: Plan) -> Self {
+        Self::start_with_secret(plan, None)
+    }
+
+    pub(crate) fn start_with_secret(plan: Plan, secret: Option<PathBuf>) -> Self {
         let folder = Scratch::new().unwrap();
         let path = |name| folder.path().join(name).display().to_string();
-        printed(oncue(&["secret", "new", &path("secret")]));
+        match secret {
+            Some(secret) => _ = std::fs::copy(secret, path("secret")).unwrap(),
+            None => _ = printed(oncue(&["secret", "new", &path("secret")])),
+        }
         std::fs::write(path("notes.bin"), DESCRIPTORS).unwrap();
         let addresses = Vec::from_iter((0..plan.processes).map(|_| free_address().to_string()));
         let slots = plan.slots.to_string();

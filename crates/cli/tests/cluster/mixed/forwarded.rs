@@ -33,7 +33,7 @@ enum Fault {
 }
 
 pub(super) struct Forwarded {
-    site: Site,
+    pub(super) site: Site,
     /// Each gives its writes, with their codes.
     callers: Vec<JoinHandle<Vec<(String, Code)>>>,
     is_over: Arc<AtomicBool>,
@@ -43,11 +43,12 @@ pub(super) struct Forwarded {
 }
 
 impl Forwarded {
-    pub(super) fn start() -> Self {
+    pub(super) fn start(secret: std::path::PathBuf) -> Self {
         use Fault::{CleanStop, FailHealthCheck, Kill, KillHost, Pause, PauseBoth, PauseHost};
         // It draws from a generator of its own, so that a seed gives the store the same faults.
         let mut random = SmallRng::seed_from_u64(oncue_testing::seed());
-        let (site, is_over) = (Site::start(PLAN), Arc::new(AtomicBool::new(false)));
+        let site = Site::start_with_secret(PLAN, Some(secret));
+        let is_over = Arc::new(AtomicBool::new(false));
         let callers = Vec::from_iter((0..CALLERS).map(|caller| {
             let own = SmallRng::from_rng(&mut random);
             site.runtime.spawn(call(site.notes.clone(), caller, own, Arc::clone(&is_over)))
@@ -92,11 +93,12 @@ impl Forwarded {
         assert_eq!(site.host.exit_status(), None, "the host ended by itself");
     }
 
-    pub(super) fn check(self) {
+    /// `paged` are further writes, which pages made.
+    pub(super) fn check(self, paged: &[(String, Code)]) {
         self.is_over.store(true, Relaxed);
         let ended = self.callers.into_iter().map(|it| self.site.runtime.block_on(it).unwrap());
         let (writes, runs) = (Vec::from_iter(ended.flatten()), self.site.runs());
-        for (text, code) in &writes {
+        for (text, code) in writes.iter().chain(paged) {
             let allowed = match code {
                 Code::Ok => 1..=1,
                 Code::Unavailable => 0..=0,

@@ -21,7 +21,7 @@ pub(super) struct Load<'a> {
     cluster: &'a Cluster,
     crew: Crew,
     /// The first is that of the default cache.
-    journals: [Arc<Journal>; KINDS.len()],
+    pub(super) journals: [Arc<Journal>; KINDS.len()],
     source: MapSource,
     host: Host,
 }

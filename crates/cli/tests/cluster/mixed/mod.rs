@@ -2,8 +2,9 @@
 //!
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
 //! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
-//! host forwards to. Where there are read copies, their number changes meanwhile too. For more
-//! rounds, and other pairs:
+//! host forwards to. A third strikes a gRPC gateway, whose pages call that server and read the
+//! caches. Where there are read copies, their number changes meanwhile too. For more rounds, and
+//! other pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture
@@ -16,6 +17,7 @@ mod forwarded;
 mod journal;
 mod load;
 mod operator;
+mod paged;
 mod releases;
 mod rivals;
 
@@ -30,6 +32,7 @@ use self::faults::{FAULTS, Fault, Machines};
 use self::forwarded::Forwarded;
 use self::load::Load;
 use self::operator::CHORES;
+use self::paged::Paged;
 use self::rivals::Rivals;
 use crate::read_copies::await_answers_of_copies;
 use crate::support::Cluster;
@@ -76,7 +79,9 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
-    let mut forwarded = require(Need::Grpcio).then(Forwarded::start);
+    let mut forwarded =
+        require(Need::Grpcio).then(|| Forwarded::start(folder.path().join("secret")));
+    let mut paged = forwarded.as_ref().map(|it| Paged::start(&cluster, &it.site, &load.journals));
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(faults.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (faults.to_vec(), CHORES);
@@ -93,18 +98,21 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
                     scope.spawn(move || operator.change_copies(&mut own));
                 }
                 forwarded.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
+                paged.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
                 std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
                 machines.inflict(fault, &mut random);
             })
         });
         load.await_progress(&mut machines);
+        paged.iter_mut().for_each(Paged::await_progress);
         if has_copies {
             await_answers_of_copies(&cluster, 100, || machines.assert_running());
         }
     }
+    let paged_writes = paged.zip(forwarded.as_ref()).map(|(paged, it)| paged.finish(&it.site));
     load.assert_no_error_passes_for_a_miss();
     load.check();
-    forwarded.into_iter().for_each(Forwarded::check);
+    forwarded.zip(paged_writes).into_iter().for_each(|(it, writes)| it.check(&writes));
 }
 
 /// Gives each once, in a new order, before it gives any again.

@@ -1,0 +1,88 @@
+//! The page method's reads of the store, through the command.
+
+use std::net::SocketAddr;
+
+use oncue_grpc_gateway::PAGE_PATH;
+use oncue_grpc_gateway::messages::{Busy, Outcome, Outcomes, Page, Read};
+use oncue_rig::{Launch, Process};
+use oncue_testing::{free_address, wait_until};
+use tokio::runtime::Runtime;
+use tonic::client::Grpc;
+use tonic::transport::Channel;
+use tonic::{Code, Request};
+
+use crate::support::{Cluster, ONCUE, kill, printed};
+
+pub(crate) fn start_gateway(cluster: &Cluster, flags: &str) -> (Process, SocketAddr) {
+    let (address, map) = (free_address(), &cluster.map);
+    let secret = std::path::Path::new(map).with_file_name("secret");
+    let words = format!("grpc-gateway --log-level=error --listen {address} --map {map} {flags}");
+    let launch = Launch::new(ONCUE).args(words.split_whitespace()).args(["--secret-file"]);
+    (launch.args([secret]).spawn().unwrap(), address)
+}
+
+pub(crate) fn connect(address: SocketAddr) -> Channel {
+    Channel::from_shared(format!("http://{address}")).unwrap().connect_lazy()
+}
+
+/// The outcomes of its calls and of its reads. Each comes once, unless the stream fails.
+pub(crate) async fn send(channel: Channel, page: Page) -> [Vec<Option<Outcome>>; 2] {
+    let mut seen = [page.calls.len(), page.reads.len()].map(|count| vec![None; count]);
+    let (mut client, codec) = (Grpc::new(channel), tonic_prost::ProstCodec::default());
+    let exchange = async {
+        client.ready().await.ok()?;
+        let sent = client.server_streaming(Request::new(page), PAGE_PATH.parse().unwrap(), codec);
+        let mut stream = sent.await.ok()?.into_inner();
+        while let Some(Outcomes { calls, reads }) = stream.message().await.ok()? {
+            for (seen, outcomes) in seen.iter_mut().zip([calls, reads]) {
+                let mut note = |it: Outcome| seen[it.index as usize].replace(it.clone());
+                assert!(outcomes.into_iter().all(|it| note(it).is_none()), "one came twice");
+            }
+        }
+        Some(())
+    };
+    let has_ended_well = exchange.await.is_some();
+    assert!(!has_ended_well || seen.iter().flatten().all(Option::is_some), "one never came");
+    seen
+}
+
+#[test]
+fn a_page_tells_hits_misses_and_failures_apart_and_reads_only_the_listed_caches() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(folder.path(), &["--shards", "2"]);
+    printed(cluster.run("cache add private --shards 1"));
+    cluster.connect(0).expect("set a 7 0 2\r\nhi\r\nset e 0 0 0\r\n\r\n", "STORED\r\nSTORED\r\n");
+    let ((_gateway, address), runtime) = (start_gateway(&cluster, ""), Runtime::new().unwrap());
+    wait_until("it listens", || std::net::TcpStream::connect(address).is_ok());
+    let read = |keys: &[(&str, &str)], linearizable, timeout_us| {
+        let read = |&(cache, key): &(&str, &str)| Read {
+            cache: cache.into(),
+            key: key.to_string().into(),
+            linearizable,
+        };
+        let page = Page { reads: keys.iter().map(read).collect(), timeout_us, ..Page::default() };
+        let [_, reads] = runtime.block_on(async { send(connect(address), page).await });
+        Vec::from_iter(reads.into_iter().map(Option::unwrap))
+    };
+    let code = |it: &Outcome| Code::from_i32(it.code as i32);
+    let keys =
+        [("", "a"), ("default", "e"), ("", "none"), ("private", "a"), ("", &"k".repeat(251))];
+    // The first sees the other client's writes, and the second is owed what the first saw.
+    for linearizable in [true, false] {
+        let reads = read(&keys, linearizable, 30_000_000);
+        let codes =
+            [Code::Ok, Code::Ok, Code::NotFound, Code::Unimplemented, Code::InvalidArgument];
+        assert_eq!(Vec::from_iter(reads.iter().map(code)), codes, "{reads:?}");
+        assert_eq!((&reads[0].value[..], reads[0].flags), (&b"hi"[..], 7));
+    }
+    cluster.nodes.servers.iter().for_each(|server| kill(server.pid));
+    for linearizable in [true, false] {
+        for outcome in read(&keys[..3], linearizable, 300_000) {
+            let expected = match outcome.busy() {
+                Busy::None => Code::DeadlineExceeded,
+                _ => Code::Unavailable,
+            };
+            assert_eq!(code(&outcome), expected, "{outcome:?}");
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! How an entry ended, as the page method says it.
+
+use std::error::Error;
+
+use bytes::Bytes;
+use http::HeaderMap;
+use oncue::{Refusal, Unanswered};
+use oncue_cache::ItemRef;
+use oncue_tonic::WholeBody;
+use tonic::{Code, Status};
+
+use super::{metadata, request};
+use crate::forward::REFUSAL_CHARS_MAX;
+use crate::messages::{Busy, Outcome};
+
+/// An entry's place in its page.
+#[derive(Clone, Copy)]
+pub(super) enum Index {
+    Call(u32),
+    Read(u32),
+}
+
+/// For a status that the gateway made.
+pub(super) fn of_failure(status: &Status) -> Outcome {
+    let busy = match status.source().and_then(|source| source.downcast_ref()) {
+        Some(&Unanswered::Busy(why)) => busy(why),
+        // Only a search for the service's hosts gives that code otherwise.
+        _ if status.code() == Code::Unavailable => Busy::NoHost,
+        _ => Busy::None,
+    };
+    let error = status.message().chars().take(REFUSAL_CHARS_MAX).collect();
+    Outcome { code: status.code() as u32, error, busy: busy.into(), ..Outcome::default() }
+}
+
+fn busy(why: Refusal) -> Busy {
+    match why {
+        Refusal::Overloaded => Busy::Overloaded,
+        Refusal::Deadline => Busy::Deadline,
+        Refusal::Declined => Busy::Declined,
+        Refusal::Unreachable => Busy::Unreachable,
+        Refusal::CallerOverloaded => Busy::CallerOverloaded,
+        Refusal::Stopped => Busy::Stopped,
+        Refusal::Full => Busy::Full,
+    }
+}
+
+pub(super) fn of_response((headers, body): (HeaderMap, WholeBody)) -> Outcome {
+    let mut outcome = Outcome::default();
+    match (status_in(&body.trailers).or_else(|| status_in(&headers)), request::message_in(&body)) {
+        (Some((Code::Ok, _)), Some(message)) => outcome.value = message,
+        (Some((Code::Ok, _)) | None, _) => {
+            let error = "the call has run, and its response is not one uncompressed message";
+            return of_failure(&Status::internal(error));
+        }
+        (Some((code, error)), _) => (outcome.code, outcome.error) = (code as u32, error),
+    }
+    for fields in [headers, body.trailers] {
+        metadata::of_response(fields, &mut outcome.metadata);
+    }
+    outcome
+}
+
+fn status_in(fields: &HeaderMap) -> Option<(Code, String)> {
+    let code = fields.get(Status::GRPC_STATUS)?;
+    // tonic is shown no details, since it panics at any that are not base64.
+    let mut status = HeaderMap::new();
+    if let Some(message) = fields.get(Status::GRPC_MESSAGE) {
+        status.insert(Status::GRPC_STATUS, code.clone());
+        status.insert(Status::GRPC_MESSAGE, message.clone());
+    }
+    let message = Status::from_header_map(&status).map(|it| it.message().into());
+    Some((Code::from_bytes(code.as_bytes()), message.unwrap_or_default()))
+}
+
+pub(super) fn of_read<Found>(
+    outcome: oncue::Outcome<Option<Found>>,
+    item: fn(&Found) -> ItemRef<'_>,
+) -> Outcome {
+    match outcome.into_result() {
+        Ok(Some(found)) => {
+            let ItemRef { value, flags, cas } = item(&found);
+            let value = Bytes::copy_from_slice(value);
+            Outcome { value, flags, version: cas, ..Outcome::default() }
+        }
+        Ok(None) => Outcome { code: Code::NotFound as u32, ..Outcome::default() },
+        Err(unanswered) => of_failure(&oncue_tonic::of_unanswered(unanswered)),
+    }
+}
