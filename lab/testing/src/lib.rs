@@ -82,6 +82,11 @@ const GO_GRPC: Package = Package {
     name: "golang-google-grpc-dev",
     probe: &["test", "-d", "/usr/share/gocode/src/google.golang.org/grpc"],
 };
+/// gRPC's package would otherwise bring 1.3, which cannot encode today's generated messages.
+const GO_PROTOBUF: Package = Package {
+    name: "golang-github-golang-protobuf-1-5-dev",
+    probe: &["test", "-f", "/usr/share/gocode/src/github.com/golang/protobuf/proto/wire.go"],
+};
 const GO_MEMCACHE: Package = Package {
     name: "golang-github-bradfitz-gomemcache-dev",
     probe: &["test", "-d", "/usr/share/gocode/src/github.com/bradfitz/gomemcache"],
@@ -106,6 +111,7 @@ pub const PACKAGES: &[Package] = &[
     GO_MESSAGES,
     GO_STUBS,
     GO_GRPC,
+    GO_PROTOBUF,
     GO_MEMCACHE,
     ETCD,
     ETCDCTL,
@@ -205,9 +211,16 @@ impl Need {
             Need::Memccapable => &[MEMCACHED_TOOLS],
             Need::Compilers => &[COMPILERS],
             Need::Go => &[GO, COMPILERS],
-            Need::GrpcStubs => {
-                &[GO, PROTOC, PYTHON_STUBS, GO_MESSAGES, GO_STUBS, GO_GRPC, GO_MEMCACHE]
-            }
+            Need::GrpcStubs => &[
+                GO,
+                PROTOC,
+                PYTHON_STUBS,
+                GO_MESSAGES,
+                GO_STUBS,
+                GO_GRPC,
+                GO_PROTOBUF,
+                GO_MEMCACHE,
+            ],
             Need::OtherUsers => {
                 // Without the capability this would also succeed for that very user.
                 let probe = ["setpriv", "--reuid=65534", "--inh-caps=+dac_override", "true"];

@@ -109,7 +109,7 @@ async fn a_bad_call_fails_only_itself_and_reaches_no_more_than_a_lone_one() {
         (many, Code::ResourceExhausted, "metadata"),
         (with("fail", b"", get()), Code::Aborted, "xxx"),
         (with("fail", b"", call("Put", 1)), Code::Internal, "half done"),
-        (call("Get", 4 << 20), Code::ResourceExhausted, "over 4 MiB"),
+        (call("Get", (4 << 20) - 5), Code::ResourceExhausted, "over 4 MiB"),
     ];
     for (bad, expected, reason) in cases {
         let (outcomes, _) = all(connect(&site), page([get(), bad, get()])).await;
