@@ -106,7 +106,7 @@ class Fleet:
         flags = f"host {common} --listen {ip}:7310 --core-wait-max-ms {wait_ms}"
         flags += f" --forward feed.Rank={','.join(self.start_rankers('oncue', ip))}"
         self.start("oncue", "forwarder", oncue, f"{flags} --slots {self.options.slots}")
-        flags = f"grpc-gateway {common} --listen {ip}:7100 --map store/map.toml"
+        flags = f"grpc-gateway {common} --listen {ip}:7100 --pages --map store/map.toml"
         flags += f" --names store/names.toml --service feed.Posts --service feed.Rank={ip}:7310"
         self.start("oncue", "gateway", oncue, flags)
 
@@ -119,7 +119,7 @@ class Fleet:
         self.start_rankers("grpc", ip)
 
     def measure(self, language: str, way: str) -> None:
-        """The CPU is that of every process on the way, idle or not, over the feeds that were due."""
+        """The CPU is that of every process on the way, idle or not, for each feed that was due."""
         options, ip = self.options, self.oncue_ip if way == "oncue" else self.grpc_ip
         python = [sys.executable, HERE / "python/builder.py"]
         program = python if language == "python" else [self.folder / "builder/builder"]
@@ -140,7 +140,8 @@ class Fleet:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bin", type=lambda it: Path(it).resolve(), default=ROOT / "target/release")
+    release = ROOT / "target/release"
+    parser.add_argument("--bin", type=lambda it: Path(it).resolve(), default=release)
     parser.add_argument("--builders", nargs="+", default=["python", "go"], choices=["python", "go"])
     parser.add_argument("--rate", type=int, default=20, help="feeds a second")
     parser.add_argument("--seconds", type=int, default=5)

@@ -41,7 +41,7 @@ use tokio_rustls::TlsAcceptor;
 use self::memory::Memory;
 use self::metrics::Counts;
 pub use self::metrics::Monitor;
-pub use self::page::PAGE_PATH;
+pub use self::page::{Caches, PAGE_PATH};
 use self::unread::Waits;
 
 /// A failure to accept is usually a want of files, which trying again at once would not mend.
@@ -73,7 +73,8 @@ impl Default for Limits {
 /// What all connections share.
 struct Shared {
     channel: Channel,
-    caches: page::Caches,
+    /// `None` if it takes no pages.
+    caches: Option<Caches>,
     tls: Option<TlsAcceptor>,
     limits: Limits,
     memory: Arc<Memory>,
@@ -89,18 +90,17 @@ pub struct Gateway(Arc<Shared>);
 impl Gateway {
     /// Its clients can call whatever `channel` can locate.
     pub fn new(channel: Channel, tls: Option<Tls>, limits: Limits) -> Self {
-        Self::with_caches(channel, [], tls, limits)
+        Self::with_pages(channel, None, tls, limits)
     }
 
-    /// Their pages can also read these caches, by these names. Each session's client must be of the
-    /// same host as the channel's.
-    pub fn with_caches(
+    /// Unless `caches` is `None`, they can also send pages, which can read those. Each session's
+    /// client must be of the same host as the channel's.
+    pub fn with_pages(
         channel: Channel,
-        caches: impl IntoIterator<Item = (String, oncue_cache::Session)>,
+        caches: Option<Caches>,
         tls: Option<Tls>,
         limits: Limits,
     ) -> Self {
-        let caches = caches.into_iter().collect();
         let memory = Arc::new(Memory::new(limits.buffer_bytes));
         let waits = Arc::new(Waits::new(limits.patience / connection::MOMENTS));
         let (tls, (turned_away, counts)) = (tls.map(|it| it.acceptor(&["h2"])), Default::default());

@@ -101,7 +101,8 @@ func connect(name, ip string) way {
 }
 
 func main() {
-	way, number := connect(os.Args[1], os.Args[2]), func(at int) int { return must(strconv.Atoi(os.Args[at])) }
+	way := connect(os.Args[1], os.Args[2])
+	number := func(at int) int { return must(strconv.Atoi(os.Args[at])) }
 	rate, seconds, timeout := number(3), number(4), time.Duration(number(5))*time.Millisecond
 	for viewer := uint64(0); viewer < 600 && !build(way, viewer, time.Now(), 5*time.Second); viewer++ {
 		time.Sleep(100 * time.Millisecond)

@@ -14,7 +14,7 @@ use oncue_tonic::{Channel, Locate, Schema};
 use tonic::Status;
 
 use super::gateway::room_for_connections;
-use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, PageCacheFlags, SecretFlag, read_schema};
+use crate::flags::{DaemonFlags, GatewayFlags, HostFlags, PageFlags, SecretFlag, read_schema};
 use crate::node;
 use crate::signals::{Endpoints, Signals};
 
@@ -26,7 +26,7 @@ pub(crate) struct Arguments {
     #[arg(required_unless_present = "map")]
     services: Vec<String>,
     #[command(flatten)]
-    caches: PageCacheFlags,
+    pages: PageFlags,
     // Off by default, as is `--dns`. Either follows hosts as they come and go; that gain has no
     // figure. They are off because they need a source of names. Turn one on unless each service's
     // addresses are fixed. See journal/names.md.
@@ -82,14 +82,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let host = Host::bind(Config { secret: arguments.secret.secret()?, ..config })?.start()?;
     let channel = Channel::new(&host.client(), &schema, arguments.routes(&host.client())?);
     let channel = channel.with_default_timeout(Duration::from_millis(arguments.timeout_ms));
-    let caches = arguments.caches.sessions(&host.client())?;
+    let caches = arguments.pages.sessions(&host.client())?;
     let limits = Limits {
         connections: room_for_connections(arguments.connections_max.into())? as usize,
         buffer_bytes: (arguments.buffers_mib as usize) << 20,
         ..Limits::default()
     };
     runtime.block_on(async {
-        let gateway = Gateway::with_caches(channel, caches, tls, limits);
+        let gateway = Gateway::with_pages(channel, caches, tls, limits);
         let (monitor, operator) = (gateway.monitor(), arguments.gateway.operator()?);
         let operator = operator.map(|it| it.with_metrics(move || monitor.metrics().to_string()));
         let stop = signals.begin_serving();

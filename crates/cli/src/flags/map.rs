@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
 use oncue_cache::{Cache, CacheEntry, Class, Locality, ServerEntry, Session, ShardMap};
 use oncue_fleet::MapSource;
+use oncue_grpc_gateway::Caches;
 
 use super::SECRET_FILE;
 use crate::node::calling_host;
@@ -91,13 +92,20 @@ impl CacheFlags {
     }
 }
 
-/// The caches that a gRPC gateway's pages may read.
+/// Whether a gRPC gateway takes pages, and the caches that they may read.
 #[derive(clap::Args)]
-pub(crate) struct PageCacheFlags {
+pub(crate) struct PageFlags {
+    // Off by default. A client then pays for one call in place of hundreds. It is off because a
+    // page's calls pass any proxy in front that denies methods by their paths. Turn it on unless
+    // there is such a proxy. See journal/page-method.md.
+    /// Serves the page method, /oncue.v1.Pages/Send, through which every forwarded method can be
+    /// called.
+    #[arg(long)]
+    pages: bool,
     // Off by default. Pages then read the store too. It is off because not every fleet has a store,
     // and whoever reaches the gateway could read it. See journal/page-method.md.
     /// The store's shard map, for pages that read it. `oncue up` writes one to DIR/map.toml.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "pages")]
     map: Option<PathBuf>,
     /// A cache that pages may read. Clients can reach no other.
     #[arg(long = "cache", value_name = "NAME", default_value = DEFAULT_CACHE, requires = "map")]
@@ -108,16 +116,16 @@ pub(crate) struct PageCacheFlags {
     domain: Option<String>,
 }
 
-impl PageCacheFlags {
-    /// One session of each, by its name.
-    pub(crate) fn sessions(&self, client: &oncue::Client) -> Result<Vec<(String, Session)>> {
-        let Some(map) = &self.map else { return Ok(Vec::new()) };
+impl PageFlags {
+    /// One session of each cache, or `None` if there are to be no pages.
+    pub(crate) fn sessions(&self, client: &oncue::Client) -> Result<Option<Caches>> {
+        let Some(map) = &self.map else { return Ok(self.pages.then(Caches::new)) };
         let source = MapSource::open(map, None).context(MAP_ADVICE)?;
         let open = |name: &String| {
             let cache = follow_cache(&source, name, self.domain.as_deref())?;
             Ok((name.clone(), cache.session(client.clone())))
         };
-        self.caches.iter().map(open).collect()
+        self.caches.iter().map(open).collect::<Result<_>>().map(Some)
     }
 }
 

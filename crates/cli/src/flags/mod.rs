@@ -18,7 +18,7 @@ pub(crate) use self::forward::{ForwardFlags, Listing};
 pub(crate) use self::gateway::GatewayFlags;
 pub(crate) use self::host::HostFlags;
 use self::log::LogFlags;
-pub(crate) use self::map::{CacheFlags, DEFAULT_CACHE, MapFlag, NewCacheFlags, PageCacheFlags};
+pub(crate) use self::map::{CacheFlags, DEFAULT_CACHE, MapFlag, NewCacheFlags, PageFlags};
 pub(crate) use self::secret::{SECRET_FILE, SecretFlag};
 
 /// Where `oncue host` listens, and `oncue call` looks, unless they are told otherwise.

@@ -9,15 +9,17 @@ use oncue_testing::{free_address, wait_until};
 use tokio::runtime::Runtime;
 use tonic::client::Grpc;
 use tonic::transport::Channel;
-use tonic::{Code, Request};
+use tonic::{Code, Request, Status, Streaming};
 
-use crate::support::{Cluster, ONCUE, kill, printed};
+use crate::support::{Cluster, ONCUE, kill, oncue, printed};
 
 pub(crate) fn start_gateway(cluster: &Cluster, flags: &str) -> (Process, SocketAddr) {
     let (address, map) = (free_address(), &cluster.map);
     let secret = std::path::Path::new(map).with_file_name("secret");
-    let words = format!("grpc-gateway --log-level=error --listen {address} --map {map} {flags}");
-    let launch = Launch::new(ONCUE).args(words.split_whitespace()).args(["--secret-file"]);
+    let words = format!("grpc-gateway --log-level=error --listen {address} --pages --map {map}");
+    let launch = Launch::new(ONCUE)
+        .args(words.split(' ').chain(flags.split_whitespace()))
+        .args(["--secret-file"]);
     (launch.args([secret]).spawn().unwrap(), address)
 }
 
@@ -25,14 +27,18 @@ pub(crate) fn connect(address: SocketAddr) -> Channel {
     Channel::from_shared(format!("http://{address}")).unwrap().connect_lazy()
 }
 
+async fn open(channel: Channel, page: Page) -> Result<Streaming<Outcomes>, Status> {
+    let (mut client, codec) = (Grpc::new(channel), tonic_prost::ProstCodec::default());
+    client.ready().await.map_err(|error| Status::from_error(error.into()))?;
+    let sent = client.server_streaming(Request::new(page), PAGE_PATH.parse().unwrap(), codec);
+    Ok(sent.await?.into_inner())
+}
+
 /// The outcomes of its calls and of its reads. Each comes once, unless the stream fails.
 pub(crate) async fn send(channel: Channel, page: Page) -> [Vec<Option<Outcome>>; 2] {
     let mut seen = [page.calls.len(), page.reads.len()].map(|count| vec![None; count]);
-    let (mut client, codec) = (Grpc::new(channel), tonic_prost::ProstCodec::default());
     let exchange = async {
-        client.ready().await.ok()?;
-        let sent = client.server_streaming(Request::new(page), PAGE_PATH.parse().unwrap(), codec);
-        let mut stream = sent.await.ok()?.into_inner();
+        let mut stream = open(channel, page).await.ok()?;
         while let Some(Outcomes { calls, reads }) = stream.message().await.ok()? {
             for (seen, outcomes) in seen.iter_mut().zip([calls, reads]) {
                 let mut note = |it: Outcome| seen[it.index as usize].replace(it.clone());
@@ -44,6 +50,23 @@ pub(crate) async fn send(channel: Channel, page: Page) -> [Vec<Option<Outcome>>;
     let has_ended_well = exchange.await.is_some();
     assert!(!has_ended_well || seen.iter().flatten().all(Option::is_some), "one never came");
     seen
+}
+
+/// A proxy that denies some methods by their paths would not see those of a page.
+#[test]
+fn a_gateway_takes_no_page_unless_it_is_told_to() {
+    let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
+    let secret = folder.path().join("secret").display().to_string();
+    printed(oncue(&["secret", "new", &secret]));
+    let host = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let words =
+        format!("grpc-gateway --listen {address} --service a={}", host.local_addr().unwrap());
+    let launch = Launch::new(ONCUE).args(words.split(' ')).args(["--secret-file", &secret]);
+    let _gateway = launch.spawn().unwrap();
+    wait_until("it listens", || std::net::TcpStream::connect(address).is_ok());
+    let refusal =
+        Runtime::new().unwrap().block_on(async { open(connect(address), Page::default()).await });
+    assert!(refusal.unwrap_err().message().contains("--pages"));
 }
 
 #[test]

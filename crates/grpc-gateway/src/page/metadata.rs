@@ -69,7 +69,7 @@ fn bytes_of(fields: &HeaderMap) -> usize {
 
 pub(super) fn too_large() -> Status {
     Status::resource_exhausted(format!(
-        "the call's method and metadata are over {METADATA_BYTES_MAX} bytes; put data in its request"
+        "the call's method and metadata are over {METADATA_BYTES_MAX} bytes; shorten them"
     ))
 }
 

@@ -37,7 +37,7 @@ use crate::unread::RequestBody;
 pub const PAGE_PATH: &str = "/oncue.v1.Pages/Send";
 
 /// The caches that pages may read, by name.
-pub(crate) type Caches = HashMap<String, Session>;
+pub type Caches = HashMap<String, Session>;
 
 /// About what an entry takes beside its own bytes, with an outcome that says why it has no room.
 const ENTRY_BYTES: usize = 1 << 10;
@@ -76,6 +76,9 @@ async fn start<'a>(
     charge: &Arc<Charge>,
     is_closing: watch::Receiver<bool>,
 ) -> Result<Round<'a>, Status> {
+    if gateway.caches.is_none() {
+        return Err(Status::unimplemented("the gateway takes no pages; start it with --pages"));
+    }
     let ((mut head, body), began_at) = (request.into_parts(), oncue::now());
     let caller = gateway.channel.client_for(&mut head.headers)?;
     let time = match caller.chosen_timeout() {
@@ -83,8 +86,10 @@ async fn start<'a>(
         None => gateway.channel.default_timeout(),
     };
     let body = WholeBody::first_message(Counted { body, charge: Arc::clone(charge) });
-    let body = timeout(time, body).await.map_err(|_| {
-        Status::deadline_exceeded(format!("the page was not whole after {time:?}; none of it ran"))
+    // A page may give itself longer than the default.
+    let wait = if caller.chosen_timeout().is_some() { time } else { client.patience };
+    let body = timeout(wait, body).await.map_err(|_| {
+        Status::deadline_exceeded(format!("the page was not whole after {wait:?}; none of it ran"))
     })??;
     let asked = Asked::decode(&body)?;
     let inherited = metadata::Inherited::new(head.headers, &client.address);

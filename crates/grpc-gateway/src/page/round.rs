@@ -120,12 +120,12 @@ impl<'a> Round<'a> {
     }
 
     fn session(&self, cache: &str) -> Result<&'a Session, Status> {
-        let caches = &self.gateway.caches;
-        caches.get(cache).ok_or_else(|| {
-            Status::unimplemented(match caches.is_empty() {
-                true => "the gateway has no store; start it with --map".into(),
-                false => format!("the gateway does not read this cache; add --cache {cache:.80}"),
-            })
+        let caches = self.gateway.caches.as_ref().filter(|it| !it.is_empty());
+        let no_store = || Status::unimplemented("the gateway has no store; start it with --map");
+        caches.ok_or_else(no_store)?.get(cache).ok_or_else(|| {
+            Status::unimplemented(format!(
+                "the gateway reads no such cache; add --cache {cache:.80}"
+            ))
         })
     }
 
