@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use oncue_grpc_gateway::messages::call::Place;
-use oncue_grpc_gateway::messages::{Busy, Call, Metadata, Outcome, Outcomes, Page, Read, Shard};
+use oncue_grpc_gateway::messages::{
+    Busy, Call, Metadata, Outcome, Outcomes, Page, Priority, Read, Shard,
+};
 use oncue_grpc_gateway::{Limits, PAGE_PATH};
 use oncue_tonic::Schema;
 use oncue_tonic_fixture::{DESCRIPTORS, Note};
@@ -14,7 +16,7 @@ use tonic::client::Grpc;
 use tonic::transport::Channel;
 use tonic::{Code, IntoRequest, Request, Status, Streaming};
 
-use crate::{NO_HEADER, PATIENCE, Site, note, status_of};
+use crate::{NO_HEADER, PATIENCE, Site, crowded, note, status_of};
 
 fn call(method: &str, bytes: usize) -> Call {
     let request = note(bytes).encode_to_vec().into();
@@ -254,4 +256,41 @@ async fn a_stopping_gateway_says_that_a_pages_open_writes_may_have_run() {
     drop(site.stop.take());
     assert_eq!(stream.message().await.unwrap().unwrap().calls.len(), 1);
     assert_eq!(stream.message().await.unwrap_err().code(), Code::DeadlineExceeded);
+}
+
+#[tokio::test]
+async fn a_client_that_reads_nothing_is_cut_off_in_a_crowded_gateway_and_its_outcomes_are_freed() {
+    let site = Site::new(None, crowded(Duration::from_millis(500))).await;
+    let (raw, _) = site.raw().await;
+    let large = framed(&page(vec![call("Peek", 1); 10]).encode_to_vec());
+    let mut body = raw.call(PAGE_PATH, NO_HEADER, &large).await.into_body();
+    while !site.monitor.metrics().to_string().contains("gateway_buffer_bytes 0\n") {
+        sleep(Duration::from_millis(10)).await;
+    }
+    while body.data().await.expect("it ended as if it were whole").is_ok() {}
+}
+
+#[tokio::test]
+async fn handlers_get_the_pages_priority_its_views_rank_and_the_earlier_of_its_deadlines() {
+    let site = Site::new(None, Limits::default()).await;
+    let terms = async |(priority, view): (Priority, u64), timeout_us, stream_seconds| {
+        let calls = page([with("terms", b"", call("Get", 1))]);
+        let mut request =
+            Request::new(Page { priority: priority.into(), view, timeout_us, ..calls });
+        request.set_timeout(Duration::from_secs(stream_seconds));
+        let error = all(connect(&site), request).await.0.remove(0).error;
+        let [class, rank, seconds] = error.split(' ').collect::<Vec<_>>()[..] else {
+            panic!("{error}")
+        };
+        assert!(seconds.parse::<u64>().unwrap() <= 20, "{error}");
+        (class.to_string(), rank.to_string())
+    };
+    let first = terms((Priority::Normal, 7), 20_000_000, 45).await;
+    assert_eq!(
+        (&*first.0, &first),
+        ("Normal", &terms((Priority::Normal, 7), 45_000_000, 20).await)
+    );
+    assert_ne!(first, terms((Priority::Normal, 8), 0, 20).await);
+    assert_eq!(terms((Priority::Background, 0), 0, 20).await.0, "Background");
+    assert_eq!(terms((Priority::Critical, 7), 0, 20).await.0, "Critical");
 }
