@@ -22,6 +22,19 @@ Entries end a little before the stream's deadline. A stock client stops listenin
 
 A `Page` can be given up only as a whole. A write that its client has given up must go on counting against that client, so such a page's reads are cancelled only once its writes have ended.
 
+## First figures
+
+These are from `examples/feed/run.py` in the dev profile, **on 32 cores with a load average of 50 to 230**, so they settle only the large differences. Each figure is one turn.
+
+| builder | median feed in ms, with pages | with plain gRPC | ms of CPU a feed, with pages | with plain gRPC |
+|---|---|---|---|---|
+| Python, 10 feeds a second | 20, 32 | 213, 161 | 39, 33 | 109, 110 |
+| Go, 20 a second, with the settings of the next table | 181, 15, 63, 42 | 31, 50, 45, 35 | 34, 34, 53, 44 | 38, 50, 45, 41 |
+
+The builder's own CPU fell from 84 ms to 5 in Python, and from 24 to 30 ms to 4 to 7 in Go. In Go the gateway, the forwarding host and the store's three servers take back about all of that.
+
+With rankings of 20 ms and a second for each feed, 12 feeds a second were at least twice the rankers' capacity. Of 144 feeds, 29 and 19 were then whole with pages, and 7 and 4 with plain gRPC. Of 60 at 5 a second, 29 and 25 were whole, against 38 and 18.
+
 ## What forwarding costs
 
 [Forwarding](forwarding.md) took about 0.5 ms of CPU a call, and had not been profiled. These are of the forwarding host in the feed example, at 20 feeds a second, in the dev profile, **on 32 cores with a load average of 120 to 230**. Each row is one run of 5 to 8 s, and the rows are from different minutes.

@@ -47,10 +47,13 @@ def fill(address: tuple[str, int]) -> None:
     users = [user for user in range(USERS) if user % 10]
     for first in range(0, len(users), 100):
         profiles = {f"user:{it}": b"%0200d" % it for it in users[first : first + 100]}
-        try:
-            store.set_many(profiles)
-        except MemcacheServerError:  # A cluster's first writes can time out on a loaded machine.
-            store.set_many(profiles)
+        for tries_left in reversed(range(50)):
+            try:
+                store.set_many(profiles)
+                break
+            except MemcacheServerError:  # Writes can be refused or late on a loaded machine.
+                if not tries_left:
+                    raise
     store.close()
 
 
