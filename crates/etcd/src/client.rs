@@ -24,6 +24,7 @@ pub struct Etcd {
     /// At most one for each endpoint: that which answered last, and those that were tried since.
     connections: Mutex<Vec<Arc<Connection>>>,
     signed_token: SignedToken,
+    tls: Mutex<security::KeptTls>,
 }
 
 impl Etcd {
@@ -32,8 +33,8 @@ impl Etcd {
         security::check(&entry).map_err(|text| Error { text, kind: ErrorKind::Refused })?;
         // At random, so that a fleet's watches spread over the members.
         let favourite = usize::from(rand::random::<u16>()).into();
-        let (silences, connections, signed_token) = Default::default();
-        Ok(Self { entry, favourite, silences, connections, signed_token })
+        let (silences, connections, signed_token, tls) = Default::default();
+        Ok(Self { entry, favourite, silences, connections, signed_token, tls })
     }
 
     /// The settings that it was made with.
@@ -110,7 +111,12 @@ impl Etcd {
         if let Some(kept) = connections.iter().find(|it| it.endpoint == endpoint) {
             return Ok((Arc::clone(kept), true));
         }
-        let fresh = Arc::new(Connection::open(endpoint, &self.entry, self.signed_token.clone())?);
+        let fresh = Arc::new(Connection::open(
+            endpoint,
+            &self.entry,
+            &self.tls,
+            self.signed_token.clone(),
+        )?);
         connections.push(Arc::clone(&fresh));
         Ok((fresh, false))
     }

@@ -15,6 +15,7 @@ use tower::{ServiceExt, service_fn};
 
 use crate::api::{Client, Token};
 use crate::failure::Failure;
+use crate::security::KeptTls;
 use crate::{EtcdEntry, security};
 
 const CONNECT_TIME: Duration = Duration::from_secs(1);
@@ -37,9 +38,10 @@ impl Connection {
     pub(crate) fn open(
         endpoint: &str,
         entry: &EtcdEntry,
+        tls: &Mutex<KeptTls>,
         signed: SignedToken,
     ) -> Result<Self, Failure> {
-        let channel = connect(endpoint.into(), security::tls(entry).map_err(Failure::Local)?);
+        let channel = connect(endpoint.into(), tls.lock().renew(entry).map_err(Failure::Local)?);
         let login = security::login(entry).map_err(Failure::Local)?;
         let client = async move {
             let mut client =

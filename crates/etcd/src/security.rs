@@ -2,12 +2,13 @@
 //!
 //! Whoever can write the map's key, or pose as etcd, can make servers delete data.
 
+use std::error::Error;
 use std::fs::File;
 use std::net::IpAddr;
 use std::path::Path;
 
 use http::Uri;
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use crate::EtcdEntry;
 
@@ -58,13 +59,48 @@ fn is_loopback(uri: &Uri) -> bool {
 }
 
 /// The files are read for each connection, so replacing them needs no restart.
-pub(crate) fn tls(entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> {
+fn tls(entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> {
     let Some(ca_file) = &entry.ca_file else { return Ok(None) };
-    let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(ca_file)?));
+    let authorities = read(ca_file)?;
+    // tonic takes a file with none for a wish to trust nobody.
+    if !authorities.contains("-----END CERTIFICATE-----") {
+        return Err(format!("{} has no certificate; give one as PEM", ca_file.display()));
+    }
+    let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authorities));
     if let (Some(certificate), Some(key)) = (&entry.certificate_file, &entry.private_key_file) {
         tls = tls.identity(Identity::from_pem(read(certificate)?, read_secret(key)?));
     }
+    // This parses the files and matches the key with the certificate. It connects to nothing.
+    Endpoint::from_static("https://etcd").tls_config(tls.clone()).map_err(|error| {
+        let cause = error.source().unwrap_or(&error);
+        format!("cannot use the TLS files ({cause}); give certificates and their key, as PEM")
+    })?;
     Ok(Some(tls))
+}
+
+/// The last TLS files that could be used. Each new connection reads the files again.
+#[derive(Default)]
+pub(crate) struct KeptTls {
+    last: Option<ClientTlsConfig>,
+    /// What was last logged, since connections are tried without end while etcd is down.
+    problem: Option<String>,
+}
+
+impl KeptTls {
+    /// The files as they are now, or else as they last were while they could be used.
+    pub(crate) fn renew(&mut self, entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> {
+        match tls(entry) {
+            Ok(last) => *self = Self { last, problem: None },
+            Err(problem) if self.last.is_none() => return Err(problem),
+            Err(problem) => {
+                if self.problem.as_ref() != Some(&problem) {
+                    tracing::warn!("keeping the former TLS files for etcd: {problem}");
+                }
+                self.problem = Some(problem);
+            }
+        }
+        Ok(self.last.clone())
+    }
 }
 
 /// The user and the password.
@@ -99,6 +135,32 @@ mod tests {
         let (user, password_file) = (Some("u".into()), Some(file.path().into()));
         let entry = EtcdEntry { user, password_file, ..EtcdEntry::default() };
         assert_eq!(login(&entry), Ok(Some(("u".into(), "word".into()))));
+    }
+
+    #[test]
+    fn renewed_tls_files_are_taken_and_bad_ones_leave_the_former_in_use() {
+        let files = [(); 3].map(|()| tempfile::NamedTempFile::new().unwrap());
+        let [ca_file, certificate_file, private_key_file] =
+            files.each_ref().map(|it| Some(it.path().into()));
+        let entry =
+            EtcdEntry { ca_file, certificate_file, private_key_file, ..EtcdEntry::default() };
+        let [old, new] = [(); 2].map(|()| {
+            let own = rcgen::generate_simple_self_signed(["oncue".into()]).unwrap();
+            [own.cert.pem(), own.cert.pem(), own.signing_key.serialize_pem()]
+        });
+        let mut kept = KeptTls::default();
+        let mut renew = |texts: &[String; 3]| {
+            files.iter().zip(texts).for_each(|(file, text)| std::fs::write(file, text).unwrap());
+            kept.renew(&entry).map(|it| format!("{it:?}"))
+        };
+        assert!(renew(&Default::default()).is_err());
+        let first = renew(&old).unwrap();
+        for (file, text) in [(0, ""), (1, ""), (1, &new[1][..99]), (2, "rubbish"), (2, &new[2])] {
+            let mut texts = old.clone();
+            texts[file] = text.into();
+            assert_eq!(renew(&texts).unwrap(), first, "{file}: {text}");
+        }
+        assert_ne!(renew(&new).unwrap(), first);
     }
 
     #[test]

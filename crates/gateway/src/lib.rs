@@ -45,11 +45,11 @@ use std::time::Duration;
 use futures_lite::FutureExt;
 use oncue::Time;
 use oncue_cache::{RETRY_TIME, Session};
+use oncue_operate::Acceptor;
 pub use oncue_operate::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 
 use arrival::Pulse;
 use authors::Authors;
@@ -140,7 +140,7 @@ struct Shared {
     timeout: Duration,
     connections_max: usize,
     threads: usize,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Acceptor>,
     refuses_flush_all: bool,
     failed_reads: FailedReads,
     is_volatile: bool,

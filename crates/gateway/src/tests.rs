@@ -110,7 +110,7 @@ struct Rig {
 }
 
 impl Rig {
-    fn new(tls: Option<TlsAcceptor>) -> Self {
+    fn new(tls: Option<Acceptor>) -> Self {
         Self::with(|shared| Shared { tls, ..shared })
     }
 
@@ -190,7 +190,7 @@ async fn send(client: &mut (impl AsyncWrite + Unpin), requests: String) {
 }
 
 #[allow(deprecated, reason = "ring is the provider that the gateway has")]
-fn tls_pair() -> (TlsAcceptor, TlsConnector) {
+fn tls_pair() -> (Acceptor, TlsConnector) {
     let own = rcgen::generate_simple_self_signed(["gateway".into()]).unwrap();
     let (provider, mut roots) = (Arc::new(ring::default_provider()), RootCertStore::empty());
     roots.add(own.cert.der().clone()).unwrap();
@@ -205,7 +205,7 @@ fn tls_pair() -> (TlsAcceptor, TlsConnector) {
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    (Arc::new(server).into(), Arc::new(client).into())
+    (tokio_rustls::TlsAcceptor::from(Arc::new(server)).into(), Arc::new(client).into())
 }
 
 #[tokio::test]

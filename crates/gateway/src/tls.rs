@@ -6,9 +6,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_lite::future::poll_once;
+use oncue_operate::Acceptor;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::Error;
 use tokio_rustls::server::TlsStream;
 
@@ -53,7 +53,7 @@ impl Stream for &mut Secured<'_> {
 }
 
 pub(crate) async fn accept<'a>(
-    acceptor: &TlsAcceptor,
+    acceptor: &Acceptor,
     stream: &'a mut TcpStream,
 ) -> io::Result<Box<Secured<'a>>> {
     let handshake = tokio::time::timeout(HANDSHAKE_TIME, acceptor.accept(stream));

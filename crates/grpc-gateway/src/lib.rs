@@ -31,12 +31,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use oncue_operate::Acceptor;
 pub use oncue_operate::Tls;
 use oncue_tonic::Channel;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 
 use self::memory::Memory;
 use self::metrics::Counts;
@@ -75,7 +75,7 @@ struct Shared {
     channel: Channel,
     /// `None` if it takes no pages.
     caches: Option<Caches>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Acceptor>,
     limits: Limits,
     memory: Arc<Memory>,
     waits: Arc<Waits>,

@@ -33,7 +33,7 @@ pub use report::{Report, Usage};
 #[cfg(feature = "opentelemetry")]
 pub use spans::record_spans;
 #[cfg(feature = "tls")]
-pub use tls::Tls;
+pub use tls::{Acceptor, Tls};
 pub use visitors::{displaced_connections, serve_http};
 
 /// Operates `host`, with its endpoints at `http`. They have no authentication.

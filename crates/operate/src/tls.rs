@@ -1,27 +1,124 @@
 //! A gateway's certificate, and whose it accepts.
 
 use std::fmt::Display;
-use std::path::Path;
-use std::sync::Arc;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use oncue::Error;
-use tokio_rustls::TlsAcceptor;
+use parking_lot::RwLock;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::{Accept, TlsAcceptor};
 
-/// What a gateway needs to speak TLS.
-pub struct Tls(ServerConfig);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a gateway needs to speak TLS. It keeps up with its files.
+pub struct Tls(Arc<RwLock<ServerConfig>>);
 
 impl Tls {
     /// Reads PEM files. With `client_authority`, a client must show a certificate that it signed.
+    ///
+    /// The files are read again within a second of a change, for the connections that come later.
+    /// While they cannot be used together, it logs why and keeps the last that could.
     pub fn load(
         certificate: &Path,
         private_key: &Path,
         client_authority: Option<&Path>,
     ) -> Result<Self, Error> {
+        let files = Files {
+            certificate: certificate.into(),
+            private_key: private_key.into(),
+            client_authority: client_authority.map(PathBuf::from),
+        };
+        let marks = files.marks();
+        let config = Arc::new(RwLock::new(files.read()?));
+        let followed = Arc::downgrade(&config);
+        let follow = oncue_log::vital(move || files.follow(marks, &followed));
+        let thread = std::thread::Builder::new().name("oncue-tls".into()).spawn(follow);
+        thread.map_err(|error| Error::System("start a thread", error))?;
+        Ok(Self(config))
+    }
+
+    /// What makes handshakes, offering these application protocols.
+    pub fn acceptor(self, protocols: &[&str]) -> Acceptor {
+        Acceptor { tls: self, protocols: protocols.iter().map(|it| it.as_bytes().into()).collect() }
+    }
+}
+
+/// Makes each handshake with the files as they were last read.
+pub struct Acceptor {
+    tls: Tls,
+    protocols: Vec<Vec<u8>>,
+}
+
+impl Acceptor {
+    /// Begins a client's handshake.
+    pub fn accept<Stream: AsyncRead + AsyncWrite + Unpin>(&self, stream: Stream) -> Accept<Stream> {
+        let mut config = ServerConfig::clone(&self.tls.0.read());
+        config.alpn_protocols.clone_from(&self.protocols);
+        TlsAcceptor::from(Arc::new(config)).accept(stream)
+    }
+}
+
+/// One with no files.
+impl From<TlsAcceptor> for Acceptor {
+    fn from(fixed: TlsAcceptor) -> Self {
+        let config = ServerConfig::clone(fixed.config());
+        Self { protocols: config.alpn_protocols.clone(), tls: Tls(Arc::new(config.into())) }
+    }
+}
+
+struct Files {
+    certificate: PathBuf,
+    private_key: PathBuf,
+    client_authority: Option<PathBuf>,
+}
+
+/// Changes when a file is written or replaced, or a link on the way to it leads elsewhere.
+type Mark = Option<(u64, u64, i64, i64)>;
+
+impl Files {
+    fn marks(&self) -> Vec<Mark> {
+        let paths =
+            [&self.certificate, &self.private_key].into_iter().chain(&self.client_authority);
+        let mark = |it: Metadata| (it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+        paths.map(|path| path.metadata().ok().map(mark)).collect()
+    }
+
+    fn follow(&self, mut in_use: Vec<Mark>, config: &Weak<RwLock<ServerConfig>>) {
+        let mut refused = Vec::new();
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            // The marks come first, so that a change during the reading causes another.
+            let (Some(config), marks) = (config.upgrade(), self.marks()) else { return };
+            if marks == in_use {
+                continue;
+            }
+            match self.read() {
+                Ok(new) => {
+                    (*config.write(), in_use) = (new, marks);
+                    tracing::info!("using the changed TLS files");
+                }
+                // It tries again all the same, since the cause may be a lack of descriptors.
+                Err(_) if marks == refused => {}
+                Err(error) => {
+                    tracing::warn!("keeping the former TLS files: {error}");
+                    refused = marks;
+                }
+            }
+        }
+    }
+
+    /// The result has a new cache of sessions, so a client that is no longer trusted resumes none.
+    fn read(&self) -> Result<ServerConfig, Error> {
+        let Self { certificate, private_key, client_authority } = self;
         #[allow(
             deprecated,
             reason = "etcd's client builds ring anyway, and aws-lc is slow to build"
@@ -41,22 +138,16 @@ impl Tls {
             .map_err(unusable(private_key, "a private key that other users cannot read"))?;
         let key = PrivateKeyDer::from_pem_reader(key)
             .map_err(unusable(private_key, "a private key, as PEM and with no password"))?;
-        let config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("the default provider has the default versions")
             .with_client_cert_verifier(verifier)
             .with_single_cert(certificates(certificate)?, key)
             .map_err(unusable(private_key, "the key that belongs to the certificate"))?;
-        Ok(Self(config))
-    }
-
-    /// What makes handshakes, offering these application protocols.
-    pub fn acceptor(mut self, protocols: &[&str]) -> TlsAcceptor {
-        self.0.alpn_protocols = protocols.iter().map(|it| it.as_bytes().into()).collect();
         // A client that only writes would leave these unread. Its kernel then takes its close for
         // an abort, and drops the writes that it has yet to send.
-        self.0.send_tls13_tickets = 0;
-        Arc::new(self.0).into()
+        config.send_tls13_tickets = 0;
+        Ok(config)
     }
 }
 
