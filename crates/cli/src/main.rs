@@ -96,8 +96,13 @@ fn run(CommandLine { command, as_next_release }: CommandLine) -> anyhow::Result<
     if as_next_release {
         oncue_cache::act_as_next_release();
     }
-    if matches!(command, Command::Gateway(_) | Command::GrpcGateway(_) | Command::Host(_)) {
+    let is_front =
+        matches!(command, Command::Gateway(_) | Command::GrpcGateway(_) | Command::Host(_));
+    if is_front {
         node::stop_taking_huge_pages();
+    }
+    if is_front || matches!(command, Command::Serve(_)) {
+        signals::ignore_hangups()?;
     }
     match command {
         #[cfg(feature = "lab")]

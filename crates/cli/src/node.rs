@@ -37,6 +37,11 @@ pub(crate) fn address_facing(server: SocketAddr) -> Result<IpAddr> {
     Ok(probe.local_addr()?.ip())
 }
 
+/// Whether this machine has that IP address.
+pub(crate) fn is_here(address: SocketAddr) -> bool {
+    UdpSocket::bind((address.ip(), 0)).is_ok()
+}
+
 /// Listens on the address that `flag` gave.
 pub(crate) async fn listen(address: SocketAddr, flag: &str) -> Result<TcpListener> {
     let bind = || {

@@ -1,4 +1,4 @@
-//! How a gateway stops.
+//! How a gateway stops, and the signal that stops nothing.
 //!
 //! The kernel gives process 1 no signal that it has not asked for, so a gateway asks before it does
 //! anything that may take long, such as reaching etcd.
@@ -7,11 +7,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
+use nix::sys::signal::{SigSet, Signal};
 use oncue::Host;
 use oncue_operate::{Operated, Operator};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
+
+/// Tools that rotate logs or renew certificates send SIGHUP, and files are followed without it.
+///
+/// Call it before any thread starts. A blocked signal interrupts no system call, and stays blocked
+/// when a server starts again in its own process.
+pub(crate) fn ignore_hangups() -> Result<()> {
+    SigSet::from(Signal::SIGHUP).thread_block().context("cannot block SIGHUP")
+}
 
 /// The first SIGTERM or SIGINT drains a gateway that serves. Any other ends the process at once.
 #[derive(Default)]

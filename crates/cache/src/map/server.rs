@@ -93,6 +93,13 @@ impl ServerEntry {
         }
     }
 
+    /// Whether it has had an address. Until its host name first has one, it holds a place in
+    /// 0.0.0.0/8, where no machine is.
+    pub fn is_located(&self) -> bool {
+        let is_nowhere = matches!(self.address, SocketAddr::V4(it) if it.ip().octets()[0] == 0);
+        self.host.is_none() || !is_nowhere
+    }
+
     /// What rosters call it.
     pub fn id(&self) -> u32 {
         xxh3_64(self.name.as_bytes()) as u32

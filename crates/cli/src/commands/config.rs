@@ -1,13 +1,14 @@
 //! `oncue config check` and `oncue config map`.
 
 use std::io::Write;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use oncue::Cores;
 use oncue_cache::{ServerEntry, ShardMap};
 
-use super::cluster::{RecorderFlag, SERVER_SYNTAX, parse_server};
+use super::cluster::{RecorderFlag, SERVER_SYNTAX, parse_future_server};
 use super::serve;
 use crate::flags::NewCacheFlags;
 
@@ -25,7 +26,7 @@ pub(crate) enum Command {
         /// Where to write it.
         file: PathBuf,
         /// Each server's name, where it takes calls, and its failure domain, such as its rack.
-        #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_server)]
+        #[arg(value_name = SERVER_SYNTAX, required = true, value_parser = parse_future_server)]
         servers: Vec<ServerEntry>,
         #[command(flatten)]
         recorders: RecorderFlag,
@@ -44,6 +45,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 "{} exists, and data may depend on it; name another",
                 file.display()
             );
+            hold_places(&mut servers);
             let map = cache.map(servers);
             super::cache::warn_of_small_shards(&map.caches[0]);
             map.save(&file)?;
@@ -54,6 +56,15 @@ pub(crate) fn run(command: Command) -> Result<()> {
                 "start the servers with this map, and then run `{found}`"
             )?)
         }
+    }
+}
+
+/// No two servers may have one address, even while their names have none.
+fn hold_places(servers: &mut [ServerEntry]) {
+    for (number, server) in (1..).zip(servers).filter(|(_, it)| !it.is_located()) {
+        server.address.set_ip(Ipv4Addr::from_bits(number).into());
+        let (name, host) = (&server.name, server.host.as_deref().unwrap_or_default());
+        oncue_log::say!("warning: {host} has no address yet, so {name} will wait for one");
     }
 }
 

@@ -1,6 +1,6 @@
 //! The flags that lead to a cluster of the store: its map, and a cache in it.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use oncue_fleet::MapSource;
 use oncue_grpc_gateway::Caches;
 
 use super::SECRET_FILE;
-use crate::node::calling_host;
+use crate::node::{calling_host, is_here};
 
 const MAP_ADVICE: &str = "point --map at a shard map, such as DIR/map.toml of `oncue up`";
 
@@ -43,7 +43,6 @@ impl MapFlag {
     /// The same for a server, which does not wait for a silent etcd if its folder has kept a map,
     /// and the latest copy gives it an address of this machine.
     pub(crate) fn open_for_server(&self, name: &str, kept_map: &Path) -> Result<MapSource> {
-        let is_here = |address: SocketAddr| UdpSocket::bind((address.ip(), 0)).is_ok();
         let is_enough =
             |it: &MapSource| kept_map.exists() && it.own_address(name).is_ok_and(is_here);
         MapSource::open_promptly(&self.map, Some(kept_map), is_enough).context(MAP_ADVICE)

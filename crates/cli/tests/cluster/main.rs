@@ -18,6 +18,7 @@ mod grpc_gateway;
 mod homes;
 mod hostile;
 mod identity;
+mod kubernetes;
 mod late_writes;
 mod logs;
 mod memory;

@@ -164,7 +164,8 @@ pub(super) fn check_unedited(own: &ShardMap, latest: &ShardMap) -> Result<(), Er
     let is_kept = |ours: &ServerEntry| {
         let theirs = latest.server_index(&ours.name).map(|index| &latest.servers[index]);
         theirs.is_ok_and(|it| {
-            (it.address, &it.host, &it.domain) == (ours.address, &ours.host, &ours.domain)
+            (&it.host, &it.domain) == (&ours.host, &ours.domain)
+                && (it.address == ours.address || !ours.is_located())
         })
     };
     let servers = own.servers.iter().filter(|it| !is_kept(it)).map(|it| &it.name);

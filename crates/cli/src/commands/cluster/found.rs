@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use oncue::Config;
 use oncue_fleet::{Founded, MapSource, Terms};
 
@@ -47,6 +47,8 @@ pub(crate) fn found(
 
 pub(super) fn run(arguments: &Arguments) -> Result<()> {
     let source = arguments.map.open(None)?;
+    // Such an etcd would take no founding, and the servers may have left this copy's addresses.
+    source.etcd_lag().map_or(Ok(()), |advice| Err(anyhow!(advice)))?;
     let wait = Duration::from_secs(arguments.wait_seconds.min(u32::MAX.into()));
     let terms = Terms { force: arguments.force, wait, ..Terms::default() };
     let Founded { shards: founded, given_up } =

@@ -10,7 +10,7 @@ mod upgrade;
 mod use_etcd;
 
 use std::io::Write;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -108,7 +108,7 @@ pub(crate) struct Change {
 pub(crate) struct RecorderFlag {
     /// A server that holds no data, and only records how far the shards have come. Beside three
     /// servers, one gives the safety of four. It may be given more than once.
-    #[arg(long, value_name = SERVER_SYNTAX, value_parser = parse_server)]
+    #[arg(long, value_name = SERVER_SYNTAX, value_parser = parse_future_server)]
     recorder: Vec<ServerEntry>,
 }
 
@@ -118,13 +118,42 @@ impl RecorderFlag {
     }
 }
 
-pub(crate) fn parse_server(text: &str) -> Result<ServerEntry> {
+/// A server that joins a running cluster. A mistyped name there would count as a dead server.
+fn parse_server(text: &str) -> Result<ServerEntry> {
+    parse_future_server(text).and_then(check_located)
+}
+
+fn check_located(server: ServerEntry) -> Result<ServerEntry> {
+    let host = server.host.as_deref().unwrap_or_default();
+    ensure!(server.is_located(), "{host} has no address; correct it, or wait until DNS has it");
+    Ok(server)
+}
+
+/// One whose host name may have no address yet.
+pub(crate) fn parse_future_server(text: &str) -> Result<ServerEntry> {
     let (name, place) = text.split_once('=').context("write one such as s0=10.0.0.1:7400@rack1")?;
     let (address, domain) = place.split_once('@').map_or((place, None), |(it, at)| (it, Some(at)));
     let host = address.rsplit_once(':').filter(|_| address.parse::<SocketAddr>().is_err());
+    let address = match (address.to_socket_addrs(), host) {
+        (Ok(mut found), _) => found.next().context("the host has no address")?,
+        (Err(_), Some((host, port))) if is_host_name(host) => {
+            (Ipv4Addr::UNSPECIFIED, port.parse().context("the port is no number up to 65535")?)
+                .into()
+        }
+        (Err(error), _) => return Err(error.into()),
+    };
     let host = host.map(|(host, _)| host.into());
-    let address = address.to_socket_addrs()?.next().context("the host has no address")?;
     Ok(ServerEntry { host, domain: domain.map(String::from), ..ServerEntry::new(name, address) })
+}
+
+/// A mistyped IP address is none.
+fn is_host_name(text: &str) -> bool {
+    text.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+        && text
+            .trim_end_matches('.')
+            .rsplit('.')
+            .next()
+            .is_some_and(|last| last.starts_with(|it: char| it.is_ascii_alphabetic()))
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
@@ -133,7 +162,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
         Command::Status(arguments) => return status::run(&arguments),
         Command::CanStop(arguments) => can_stop::run(&arguments)?,
         Command::Add { mut servers, recorders, change } => {
-            servers.extend(recorders.entries());
+            servers.extend(recorders.entries().map(check_located).collect::<Result<Vec<_>>>()?);
             add(&servers, &change)?
         }
         Command::Drain { servers, change } => {

@@ -2,7 +2,7 @@
 
 use std::path::{PathBuf, absolute};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use oncue_cache::{EtcdEntry, ShardMap};
 use oncue_fleet::MapSource;
 
@@ -11,26 +11,26 @@ use crate::flags::MapFlag;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// etcd's client URLs.
-    #[arg(value_name = "https://HOST:PORT", required = true)]
+    /// etcd's client URLs [default: all the settings of the map's own `[etcd]` table].
+    #[arg(value_name = "https://HOST:PORT")]
     endpoints: Vec<String>,
     /// The key that holds the map.
-    #[arg(long, default_value = DEFAULT_KEY)]
+    #[arg(long, default_value = DEFAULT_KEY, requires = "endpoints")]
     key: String,
     // TLS and the logins below are off by default. They keep strangers from the map; their cost was
     // not measured. They are off because they need files that only an operator has. Turn them on
     // for any etcd beyond loopback. See journal/etcd-client.md.
     /// The authorities that may sign etcd's certificate, in PEM. The map keeps only files' paths.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "endpoints")]
     ca_file: Option<PathBuf>,
     /// The certificate to show to etcd, in PEM.
-    #[arg(long, value_name = "FILE", requires = "private_key_file")]
+    #[arg(long, value_name = "FILE", requires_all = ["private_key_file", "endpoints"])]
     certificate_file: Option<PathBuf>,
     /// That certificate's key, in PEM, which other users may not read.
     #[arg(long, value_name = "FILE", requires = "certificate_file")]
     private_key_file: Option<PathBuf>,
     /// The name to log in to etcd with.
-    #[arg(long, value_name = "NAME", requires = "password_file")]
+    #[arg(long, value_name = "NAME", requires_all = ["password_file", "endpoints"])]
     user: Option<String>,
     /// That user's password, which other users may not read.
     #[arg(long, value_name = "FILE", requires = "user")]
@@ -39,7 +39,7 @@ pub(crate) struct Arguments {
     // off because whoever can write the map can make servers delete data. Turn it on only where the
     // network keeps strangers from etcd. See journal/etcd-client.md.
     /// Allows an etcd beyond loopback without TLS or a login. Whoever reaches it can delete data.
-    #[arg(long)]
+    #[arg(long, requires = "endpoints")]
     insecure: bool,
     #[command(flatten)]
     map: MapFlag,
@@ -60,6 +60,11 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
     };
     let path = arguments.map.path();
     let own = ShardMap::load(path)?;
+    let entry = if entry.endpoints.is_empty() {
+        own.etcd.clone().context("the map has no [etcd] table; give etcd's URLs")?
+    } else {
+        entry
+    };
     let survey = if own.etcd.is_none() {
         let source = arguments.map.open(None)?;
         let survey = super::survey(&arguments.map, &source.latest());

@@ -1,10 +1,12 @@
 //! Stopping without failing a call.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag::register_conditional_shutdown;
 use signal_hook::iterator::Signals;
 
 use super::Running;
@@ -17,9 +19,27 @@ const FINISH_TIME_MAX: Duration = Duration::from_secs(10);
 /// killed or cut off must not take a drain past half a second.
 const SILENCE_MAX: Duration = Duration::from_millis(100);
 
-/// Until this is called, SIGTERM and SIGINT end the process at once.
-pub(super) fn catch_signals() -> Result<Signals> {
-    Signals::new([SIGTERM, SIGINT]).context("cannot catch signals")
+/// While this is kept, SIGTERM and SIGINT end the process at once.
+pub(super) struct Starting(Arc<AtomicBool>);
+
+impl Starting {
+    /// The kernel gives a container's first process no signal that it has not asked for.
+    pub(super) fn begin() -> Result<Self> {
+        let is_starting = Arc::new(AtomicBool::new(true));
+        if std::process::id() == 1 {
+            for signal in [SIGTERM, SIGINT] {
+                register_conditional_shutdown(signal, 0, Arc::clone(&is_starting))
+                    .context("cannot catch signals")?;
+            }
+        }
+        Ok(Self(is_starting))
+    }
+
+    pub(super) fn catch_signals(self) -> Result<Signals> {
+        let signals = Signals::new([SIGTERM, SIGINT]).context("cannot catch signals")?;
+        self.0.store(false, Relaxed);
+        Ok(signals)
+    }
 }
 
 /// Moves first the lead and then the calls to other servers.

@@ -8,7 +8,7 @@ mod memory;
 mod metrics;
 mod snapshot;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -23,6 +23,8 @@ use oncue_fleet::{MapSource, steward};
 pub(crate) use self::snapshot::Snapshot;
 use crate::flags::{AttachFlags, DaemonFlags, MapFlag};
 use crate::node;
+
+const NAME_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -86,6 +88,26 @@ impl Arguments {
         config.check()?;
         Ok((source, config))
     }
+
+    /// The same, once the server's host name leads to this machine. A new pod's name is missing
+    /// from DNS at first, or has the address of the pod before it.
+    fn resolve_once_named(&self) -> Result<(MapSource, Config)> {
+        loop {
+            let (source, config) = self.resolve()?;
+            let map = source.latest();
+            let host = map.servers[map.server_index(&self.name)?].host.as_deref();
+            let Some(host) = host.filter(|_| !node::is_here(config.listen)) else {
+                return Ok((source, config));
+            };
+            tracing::warn!("waiting until the name {host} has an address of this machine");
+            loop {
+                std::thread::sleep(NAME_POLL_INTERVAL);
+                if (host, 0).to_socket_addrs().is_ok_and(|mut all| all.any(node::is_here)) {
+                    break;
+                }
+            }
+        }
+    }
 }
 
 /// A server that has loaded its disk and takes calls.
@@ -102,6 +124,7 @@ struct Running {
 
 /// Runs until it is told to stop. Whatever it has confirmed is on disk, so killing it is safe too.
 pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
+    let starting = drain::Starting::begin()?;
     arguments.daemon.log.start();
     crate::program::raise_file_limit()?;
     crate::program::keep_files_private();
@@ -113,7 +136,7 @@ pub(crate) fn run(arguments: Arguments, as_next_release: bool) -> Result<()> {
     let started = start(arguments, running.clone(), as_next_release)?;
     let started = running.get_or_init(|| started);
     runtime.spawn(events::log_changes(running.clone()));
-    let mut signals = drain::catch_signals()?;
+    let mut signals = starting.catch_signals()?;
     let (follower, waiting) = (running.clone(), signals.handle());
     let mut has_heard = false;
     started.source.follow(move |map| {
@@ -165,7 +188,7 @@ fn start_again() -> Result<()> {
 
 #[cfg_attr(not(feature = "lab"), expect(unused_mut, unused_variables))]
 fn start(arguments: Arguments, running: http::Shared, as_next_release: bool) -> Result<Running> {
-    let ((source, mut config), name) = (arguments.resolve()?, &arguments.name);
+    let ((source, mut config), name) = (arguments.resolve_once_named()?, &arguments.name);
     config.wire_versions.newest += u8::from(as_next_release);
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(name, version, address = %config.listen, cores = ?config.cores, "starting");
