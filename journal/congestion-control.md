@@ -56,7 +56,7 @@ A later test put real processes behind a relay between two TUN devices, which ad
 | 4% of loss | 0 | 55 | 0 |
 | 4% of loss, in runs of four | not run | 55 | 0 |
 | 4% of loss, as the round trip grows by 1 ms | not run | 78 | up to 15 |
-| 4% of loss, as it grows by 10 ms | 0 | 55 | 58, which is [an open bug](bugs/a-longer-lossy-path-sheds-pages.md) |
+| 4% of loss, as it grows by 10 ms | 0 | 55 | 58, [mended later](bugs/a-longer-lossy-path-sheds-pages.md) |
 
 - **A gap that was filled counted twice.** Three overtaken datagrams were a run of three, and each then took back a *single* loss, which added three more. Now each overtaken datagram excuses three losses. A network that reorders a third of its datagrams therefore has no congestion control.
 - **Noise passed for a standing queue.** Five samples of a light caller are easily all 100 µs over the least, and always span 10 ms. Shedding then changed nothing, so it never ended. Now losses count only while the mean queue is twice the mean time between datagrams, which is TCP Vegas's lower bound. A link that is filled only by callers that light is not controlled. The kernel's own drops, on loopback with no relay, shed nothing before either.

@@ -112,7 +112,6 @@ fn a_light_caller_sheds_nothing_for_loss_on_a_noisy_path() {
 }
 
 #[test]
-#[ignore = "known bug: a-longer-lossy-path-sheds-pages"]
 fn a_path_that_becomes_both_longer_and_lossy_sheds_nothing() {
     let trouble = |world: &mut World| {
         (world.weather.loss, world.one_way) = (0.04, micros(world.random.random_range(3000..3200)));

@@ -1,9 +1,10 @@
 //! What one session's round trips say of the queues between its two hosts.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use crate::Time;
-use crate::tuning::{BASE_DELAY_MEMORY, BLOAT_PARTS, QUEUE_NOISE, STANDING_FOR};
+use crate::tuning::{BASE_DELAY_MEMORY, BLOAT_PARTS, NEWS_MEMORY, QUEUE_NOISE, STANDING_FOR};
 
 /// A queue is *present* after this many samples in a row, and can *stand* after the second number.
 const STREAK_SAMPLES: (u8, u8) = (3, 5);
@@ -33,6 +34,9 @@ struct Streak {
     samples: u8,
     /// How many of them were clearly higher than all before.
     rises: u8,
+    /// While it is a *step*, its first sample. A step comes all at once, and then grows by no more
+    /// than jitter, as the delay of a new route does. A queue fills, or moves when callers shed.
+    step: Option<Duration>,
 }
 
 impl Default for PathDelay {
@@ -61,19 +65,24 @@ impl PathDelay {
         self.least[0] = self.least[0].min(round_trip);
         // A longer path has more jitter.
         let least = self.least[0].min(self.least[1]);
-        self.queue = round_trip.saturating_sub(least + least / 8);
+        let before = replace(&mut self.queue, round_trip.saturating_sub(least + least / 8));
         let streak = &mut self.streak;
         if self.queue < QUEUE_NOISE || self.queue < streak.highest / 2 {
             *streak = Streak::default();
             return self.queue;
         }
         if streak.samples == 0 {
-            streak.began_at = now;
+            (streak.began_at, streak.step) = (now, (before < self.queue / 4).then_some(self.queue));
         }
+        streak.step = streak.step.filter(|&first| self.queue < first + first / 2);
         if self.queue > streak.highest + QUEUE_NOISE {
             (streak.highest, streak.rises) = (self.queue, streak.rises.saturating_add(1));
         }
         (streak.length, streak.samples) = (now - streak.began_at, streak.samples.saturating_add(1));
+        if streak.step.is_some() && streak.length >= NEWS_MEMORY {
+            (self.least, self.queue, self.streak) =
+                ([round_trip; 2], Duration::ZERO, Streak::default());
+        }
         self.queue
     }
 
@@ -88,7 +97,7 @@ impl PathDelay {
 
     /// Whether it was seen to fill. If not, the path may only have become longer.
     pub(super) fn queue_has_grown(&self) -> bool {
-        self.streak.rises > 1
+        self.streak.rises > 1 && self.streak.step.is_none()
     }
 
     /// Whether its queue has grown until it endangers deadlines. A deep buffer loses nothing first.
@@ -137,5 +146,20 @@ mod tests {
             path.add(Time::ZERO + BASE_DELAY_MEMORY * periods, Duration::from_millis(millis))
         };
         assert_eq!([add(0, 1), add(1, 5), add(2, 5)].map(|it| it.as_millis()), [0, 3, 0]);
+    }
+
+    #[test]
+    fn a_step_that_stays_is_soon_the_paths_own_and_a_queue_that_filled_is_not() {
+        let queue_ms = |round_trip_us: fn(u64) -> u64| {
+            let mut path = PathDelay::default();
+            let add = |ms| {
+                let round_trip = Duration::from_micros(round_trip_us(ms));
+                path.add(Time::from_nanos(ms * 1_000_000), round_trip).as_millis()
+            };
+            let queues = Vec::from_iter((0..1000).map(add));
+            [queues[200], queues[300], queues[999]]
+        };
+        assert_eq!(queue_ms(|ms| if ms < 10 { 50 } else { 6100 + ms * 7919 % 800 }), [6, 0, 0]);
+        assert_eq!(queue_ms(|ms| 50 + (500 * ms).min(6100)), [6, 6, 6]);
     }
 }
