@@ -26,8 +26,7 @@ pub struct Cache {
     pub(super) class: Class,
     pub(super) methods: Methods,
     pub(super) shards: Arc<[ShardPlace]>,
-    /// The last map that it took, so that it need look only at what the next one changes.
-    map: Arc<Mutex<ShardMap>>,
+    followed: Arc<Mutex<Followed>>,
     reads: Arc<Reads>,
     pub(super) gates: Arc<Gates>,
     /// Those of linearizable reads. They take less time than writes, so are judged apart.
@@ -39,6 +38,13 @@ pub struct Cache {
     timeouts: Option<(Duration, Duration)>,
 }
 
+/// The last map that a cache took.
+struct Followed {
+    /// It is kept so that only what the next one changes need be looked at.
+    map: ShardMap,
+    near_servers: Vec<SocketAddr>,
+}
+
 /// Where a caller's reads start.
 struct Reads {
     locality: Locality,
@@ -47,11 +53,13 @@ struct Reads {
 }
 
 impl Reads {
-    /// For each shard.
-    fn first_calls(&self, map: &ShardMap, cache: &CacheEntry) -> impl Iterator<Item = FirstCalls> {
+    /// The near servers, and each shard's first calls. In a large fleet this takes tens of
+    /// milliseconds.
+    fn plan(&self, map: &ShardMap, cache: &CacheEntry) -> (Vec<SocketAddr>, Vec<FirstCalls>) {
         let layout = map.copy_layout(cache);
         let order = ReadOrder::new(map, &layout, &self.locality);
-        (0..cache.shards.len()).map(move |shard| {
+        let near = map.servers.iter().enumerate().filter(|it| order.is_near(&layout, it.0));
+        let first_calls = (0..cache.shards.len()).map(|shard| {
             let is_it = |&copy: &usize| Some(map.servers[copy].address) == self.server;
             let confined = self.server.and_then(|_| layout.read_copies(shard).find(is_it));
             let Readers { servers, near } = match confined {
@@ -64,7 +72,8 @@ impl Reads {
                     None => Holder::Copy(map.servers[server].address),
                 };
             FirstCalls { holders: servers.into_iter().map(holder).collect(), near }
-        })
+        });
+        (near.map(|(_, server)| server.address).collect(), first_calls.collect())
     }
 }
 
@@ -95,14 +104,15 @@ impl Cache {
             place.take_epoch_from_map(cache.epoch(shard));
             place
         };
-        let shards = reads.first_calls(map, cache).enumerate().map(place).collect();
+        let (near_servers, first_calls) = reads.plan(map, cache);
+        let shards = first_calls.into_iter().enumerate().map(place).collect();
         pause::start();
         Ok(Self {
             name: Methods::of(name).service,
             class: cache.class,
             methods: Methods::of(cache.service()),
             shards,
-            map: Arc::new(Mutex::new(map.clone())),
+            followed: Arc::new(Mutex::new(Followed { map: map.clone(), near_servers })),
             reads: Arc::new(reads),
             gates: Arc::default(),
             barrier_gates: Arc::default(),
@@ -115,8 +125,8 @@ impl Cache {
     /// Takes a later map, for all its sessions. They also learn of moves and epochs from the
     /// servers, but only from those that they reach.
     pub fn follow(&self, map: &ShardMap) -> Result<(), Error> {
-        let mut before = self.map.lock();
-        map.check_since(Some(&before))?;
+        let Followed { map: before, near_servers } = &mut *self.followed.lock();
+        map.check_since(Some(before))?;
         let (name, count) = (self.name, self.shards.len());
         let cache = map.cache(name)?;
         if cache.shards.len() != count || map.shard_id(cache, 0) != self.shards[0].id {
@@ -125,7 +135,7 @@ impl Cache {
                 "{name} has its cluster and {count} shards; {advice}"
             )));
         }
-        let changed = map.changed_shards(cache, &before);
+        let changed = map.changed_shards(cache, before);
         let places = changed.iter().map(|&shard| (shard, &self.shards[shard]));
         if places.clone().any(|(shard, place)| place.known().is_foreign_to(cache.epoch(shard))) {
             return Err(Error::Invalid(format!(
@@ -138,8 +148,10 @@ impl Cache {
         }
         // Most changes of a map are moves, and most caches have only voters, which are all alike.
         let has_copies = |map: &ShardMap| map.cache(name).is_ok_and(|it| it.copies.is_some());
-        if has_copies(map) || has_copies(&before) || self.reads.locality.domain.is_some() {
-            let places = self.shards.iter().zip(self.reads.first_calls(map, cache));
+        if has_copies(map) || has_copies(before) || self.reads.locality.domain.is_some() {
+            let (near, first_calls) = self.reads.plan(map, cache);
+            *near_servers = near;
+            let places = self.shards.iter().zip(first_calls);
             places.for_each(|(place, first_calls)| place.follow_copies(first_calls));
         }
         self.dates_writes.store(map.has_format_13(), Ordering::Relaxed);
@@ -150,11 +162,7 @@ impl Cache {
     /// The servers of the cell that it reads, by its latest map, or none if it has no read copies.
     /// A page takes the fewest sends if it also calls other services on those machines.
     pub fn near_servers(&self) -> Vec<SocketAddr> {
-        let map = self.map.lock();
-        let layout = map.copy_layout(map.cache(self.name).expect("it takes no map without it"));
-        let order = ReadOrder::new(&map, &layout, &self.reads.locality);
-        let near = map.servers.iter().enumerate().filter(|it| order.is_near(&layout, it.0));
-        near.map(|(_, server)| server.address).collect()
+        self.followed.lock().near_servers.clone()
     }
 
     /// Gives reads and writes this long, instead of 20 and 22 ms. Linearizable reads count as
