@@ -45,15 +45,3 @@ pub use run::{Simulation, measure};
 /// Later than anything that happens. Names that end in `_ns` are on the simulation's own clock,
 /// which no host can read; a `Time` is a reading of one host's.
 const NEVER: u64 = u64::MAX;
-
-/// A trial: read copies hold only each shard's most popular keys.
-fn is_cold(key: oncue_bench::plan::Key) -> bool {
-    static WARM: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("ONCUE_TRIAL_WARM_KEYS").map_or(u32::MAX, |it| it.parse().unwrap())
-    });
-    key.index() >= *WARM
-}
-
-/// Callers know which keys those are.
-static KNOWS_COLD: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("ONCUE_TRIAL_KNOWS_COLD").is_some());

@@ -80,7 +80,6 @@ impl Builder {
         let now = context.store_now();
         let backoffs = &self.client(self.pending[pending].client, context).copy_backoffs;
         let shuns_copies = backoffs.get(&shard_id).is_some_and(|it| it.is_on(|| now));
-        let shuns_copies = shuns_copies || *crate::KNOWS_COLD && crate::is_cold(key);
         let target = if shuns_copies && target == Target::Any { Target::VOTERS } else { target };
         let to = Destination { service: key.service(), shard: key.shard(), target };
         self.send(pending, to, (join(&[request.as_bytes(), &key.name()]), read.deadline), context);
@@ -165,7 +164,7 @@ impl Builder {
         let client = self.client(self.pending[pending].client, context);
         let position = &mut client.positions[shard_id as usize];
         *position = header.seen.get().max(*position);
-        if is_passed_on(header, rest) && !crate::is_cold(read.key) {
+        if is_passed_on(header, rest) {
             client.copy_backoffs.entry(shard_id).or_default().note_passed_on(now);
         }
         let reading = self.rereads.remove(&pending).map(|it| it.reading).unwrap_or_default();

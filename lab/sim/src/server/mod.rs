@@ -160,7 +160,6 @@ impl Server {
             ),
             None => {
                 let view = engine.copies.as_ref().and_then(|copies| copies.readable(shard_id, now));
-                let view = view.filter(|_| !crate::is_cold(Key::from_name(get.key).unwrap()));
                 ([NO_RANK; 2], view.filter(|view| may_answer(view, &get, &[get.key], now)))
             }
         };
