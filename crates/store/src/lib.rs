@@ -76,14 +76,3 @@ pub type Time = std::time::Duration;
 pub fn shard_of(key: &[u8], shard_count: usize) -> usize {
     ((u128::from(xxhash_rust::xxh3::xxh3_64(key)) * shard_count as u128) >> 64) as usize
 }
-
-/// A trial's switch.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:literal) => {{
-        static IT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("ONCUE_TRIAL_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}

@@ -224,7 +224,7 @@ impl Replica {
         logged.sort_unstable();
         flush_micros.sort_unstable();
         // A third log that comes within this is no later than two stamps would have been.
-        let grace = (Duration::from_micros(flush_micros[1].into()) * crate::knob!("GRACE", 10) / 10)
+        let grace = Duration::from_micros(flush_micros[1].into())
             .clamp(Duration::from_micros(1), GRACE_MAX);
         // Two flushes in a row spread further than one, which must not keep stamps from waiting.
         let grace = if self.leading.laggard.may_stamps_wait { grace } else { grace * 7 / 5 };

@@ -90,7 +90,6 @@ impl Disk {
             let mut took_ns = |is_needed| if is_needed { random.sample(times) as u64 } else { 0 };
             let logged_at_ns = now_ns + hardware.wake_ns + took_ns(has_batch);
             let stamped_at_ns = logged_at_ns + took_ns(!after.is_empty());
-            if oncue_store::knob!("TRACE", 0) == 1 { eprintln!("F {now_ns} {} {} {}", has_batch as u8, !after.is_empty() as u8, stamped_at_ns - now_ns); }
             let steps = [(logged_at_ns, before), (stamped_at_ns, after)].into();
             self.flush = Some(Flush { saves: self.unflushed.len(), steps });
         }

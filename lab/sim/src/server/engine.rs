@@ -350,7 +350,6 @@ impl Surroundings for Outlets<'_> {
 
     fn answer(&mut self, answers: impl Iterator<Item = (Waiter, oncue_store::Answer)>) {
         for ((ticket, visit), answer) in answers {
-            if oncue_store::knob!("TRACE", 0) == 1 { eprintln!("A {} {} {}", self.context.now_ns, (visit.taken_at - visit.arrived_at).as_micros(), (self.context.store_now() - visit.taken_at).as_micros()); }
             let mut response = encode(&answer);
             self.usher.answer(visit, self.context.store_now()).add_to(&mut response);
             self.answers.push((ticket, Answer::Response(Status::Ok, response.into())));
