@@ -52,7 +52,7 @@ At that rate the 13 GB of a server with 16 copies fill in 55 s, and the pace wou
 
 A trickle of writes is the dearest for its size: 10 a second kept one holder at 280 pulls a second.
 
-Not tried: copies that hold only warm keys, and filling a former voter's copy from the keys that it has.
+Not tried: filling a former voter's copy from the keys that it has.
 
 ## The search
 
@@ -73,3 +73,20 @@ Nine breakages were then made on purpose, and each run on 60 seeds:
 | **no hash is compared, and a feed keeps its gaps** | **0** |
 
 The last needs two logs in one epoch, which takes two bad disks, and the search allows one. `a_copy_whose_voters_come_to_have_another_log_*` swaps in the voters of a forked world, and fails without the hash.
+
+## Copies that hold only warm keys
+
+They would save most of the memory, so we tried them in the simulator, in the commit "Try read copies that hold only warm keys, in the simulator". A copy held exactly the most popular keys of its shard, which no real eviction achieves, and passed on a read of any other.
+Each row is one run of `oncue bench workloads/peak.toml --on sim --servers 384 --copies 6 --seconds 0.05`, whose cells are of 64 servers. The memory is what 16 copies would take, against three.
+
+| a copy holds | memory | a builder's sends a page | calls a page | servers' transport, % of cores | worst service in 2 ms, % |
+|---|---|---|---|---|---|
+| all keys | 5.3 | 115 | 302 | 19.7 | 99.988 |
+| the warmer half | 3.2 | 136 | 319 | 22.7 | 99.969 |
+| the same, and callers know which | 3.2 | 148 | 305 | 24.5 | 99.980 |
+| the warmest fifth | 1.9 | 151 | 335 | 24.9 | 99.969 |
+| the same, and callers know which | 1.9 | 171 | 307 | 27.6 | 99.982 |
+| no copies | 1 | 169 | 301 | 27.0 | 99.982 |
+
+They lose to fewer whole copies. Half of the keys keep 61% of the saving in sends. Eight whole copies take less memory than that, at 2.7, and [keep about as much](rig-with-copies.md#the-builder): 57%.
+Two of `peak`'s four caches have a flat popularity, and each cold read is a send to a server that the page would not have touched. We had guessed that callers which knew would do better. They made more sends, which we did not trace.
