@@ -78,3 +78,29 @@ On a slice at 2,000 pages a second, with its CPUs 84 to 92% busy, the same runs 
 
 With the library left to commit at two logs, 21 of the combined search's first 40 seeds fail. The store's simulation holds every commit of every search to three logs or two stamps. Its disks can undo what they have not stamped, which the combined search does in power cuts, and `random_power_cuts_with_two_bad_disks_lose_no_write_unnoticed` does beside a second bad disk.
 On real files, `an_undone_flush_beside_an_empty_disk_stops_the_shard` is the case that undid the first single flush.
+
+## A grace of one flush fed itself
+
+The simulated fleet of 1,000, with 16 copies, kept 99.99% of every service's reads in time and still missed the SLO: its median write took 2,207 µs, on a flush of 370. `oversubscribed` at 93% of its uplinks missed for the same reason, which we had put down to the network.
+
+A count of the log thread's turns showed that **72% of them also flushed a stamp.** A disk that serves three replicas of each cache is busy, so a third log is often a flush behind only because it waited for the flush before. That was late, so its shard asked for stamps. Those doubled the turns of three disks, and made other shards' third logs later.
+The model that chose the grace had one shard and no queue.
+
+A write also waited twice. A leader began no round until its own disk had flushed the last, and only then did the followers' disks begin their wait.
+
+Each row is one run of `peak --on sim --servers 64 --copies 16 --seconds 0.1`, from the commit "Try a longer grace for the third log, and rounds that wait for no flush".
+
+| grace, in flushes | rounds that go at once | turns with a stamp, % | median write, µs | p99 | writes in 2 ms, % |
+|---|---|---|---|---|---|
+| 1 | 1 | 72 | 2,063 | 3,503 | 45 |
+| 2 | 1 | 5 | 1,767 | 2,927 | 74 |
+| 3 | 1 | 1.4 | 1,751 | 2,815 | 76 |
+| 6 | 1 | 1.1 | 1,759 | 2,831 | 76 |
+| 1 | 4 | 63 | 1,911 | 2,847 | 61 |
+| 3 | 2 | 1.4 | 1,719 | 2,639 | 81 |
+| **3** | **4** | 1.5 | 1,695 | 2,559 | 84 |
+
+A first rule let any round go while those under way were light. Two of the overload tests failed: a full round then started behind a probe's small one. So the line must be light too, and there must be no backlog.
+
+A longer grace alone would make every write wait for a third replica that is always two flushes away, where stamps cost one. So the two questions are now apart. One write waits three flushes, which is about what asking costs. Stamps stop waiting altogether while the third's *mean* lag is over one flush.
+The price is that the first write after a follower stalls or dies waits two flushes longer, and that a lightly loaded shard sends a message for each write, up to four at a time.

@@ -16,6 +16,8 @@ use crate::{Refusal, Time};
 
 /// Unless they are small even together, as on a long path with few writes.
 const ROUNDS_UNDER_WAY_MAX: usize = 2;
+/// Each round is a message to each follower, so beyond this many, writes gather again.
+const LIGHT_WRITES_MAX: usize = 4;
 /// As in the transport, this part of a request's time is kept for its answer to arrive in.
 const ANSWER_TIME_DIVISOR: u32 = 8;
 /// Looking for requests that are late means reading the whole line, so it is not done more often.
@@ -101,6 +103,18 @@ impl Rounds {
         self.backlog.take_if(|backlog| backlog.last_full_at + patience < now);
     }
 
+    fn bytes_under_way(&self) -> usize {
+        self.under_way.iter().map(|round| round.fill.weight_bytes).sum()
+    }
+
+    /// Whether it has so few writes, in line and under way, that gathering them would save little.
+    fn is_light(&self) -> bool {
+        let waiting = self.line.iter().map(|(_, request)| request.weight_bytes);
+        self.backlog.is_none()
+            && self.under_way.len() + self.line.len() <= LIGHT_WRITES_MAX
+            && self.bytes_under_way() + waiting.sum::<usize>() < BYTES_MIN
+    }
+
     fn is_overloaded(&self, now: Time) -> bool {
         self.backlog.is_some_and(|it| it.has_made_late && it.since + OVERLOAD_TIME <= now)
     }
@@ -182,17 +196,16 @@ impl Replica {
     }
 
     /// A round goes when the last is committed, or flushed here: so the disk does not idle while
-    /// answers travel, and a slow disk of the leader's own holds nothing up.
+    /// answers travel, and a slow disk of the leader's own holds nothing up. Under a light load it
+    /// goes at once, or a write would wait for the leader's disk and then for the followers'.
     fn is_round_due(&self) -> bool {
         let under_way = &self.rounds.under_way;
-        let has_room = || {
-            under_way.len() < ROUNDS_UNDER_WAY_MAX
-                || under_way.iter().map(|round| round.fill.weight_bytes).sum::<usize>() < BYTES_MIN
-        };
+        let has_room =
+            || under_way.len() < ROUNDS_UNDER_WAY_MAX || self.rounds.bytes_under_way() < BYTES_MIN;
         !self.rounds.line.is_empty()
             && self.leads()
             && self.node.raft.lead_transferee.is_none()
-            && (under_way.is_empty() || self.is_flushed() && has_room())
+            && (under_way.is_empty() || self.is_flushed() && has_room() || self.rounds.is_light())
     }
 
     /// The library sends one message for each proposal, so each holds what fits in one.
