@@ -100,7 +100,7 @@ Each row is one run of `peak --on sim --servers 64 --copies 16 --seconds 0.1`, f
 | 3 | 2 | 1.4 | 1,719 | 2,639 | 81 |
 | **3** | **4** | 1.5 | 1,695 | 2,559 | 84 |
 
-A first rule let any round go while those under way were light. Two of the overload tests failed: a full round then started behind a probe's small one. So the line must be light too, and there must be no backlog.
+A first rule let any round go while those under way were light. Two of the overload tests failed: a full round then started behind a probe's small one. So the line must be light too, and there must be no backlog. And reads stopped beside two disks of 1.2 s: their followers had committed early entries, so the leader took them for fast and handed over. A leader whose disk is slow therefore gathers its writes as before.
 
 A longer grace alone would make every write wait for a third replica that is always two flushes away, where stamps cost one. So the two questions are now apart. One write waits three flushes, which is about what asking costs. Stamps stop waiting altogether while the third's *mean* lag is over one flush.
 The price is that the first write after a follower stalls or dies waits two flushes longer, and that a lightly loaded shard sends a message for each write, up to four at a time.

@@ -202,10 +202,13 @@ impl Replica {
         let under_way = &self.rounds.under_way;
         let has_room =
             || under_way.len() < ROUNDS_UNDER_WAY_MAX || self.rounds.bytes_under_way() < BYTES_MIN;
+        // A slow leader judges the other disks by how they keep up with its own flushes.
+        let is_light =
+            || self.rounds.is_light() && !self.is_disk_stalled() && !self.was_disk_slow();
         !self.rounds.line.is_empty()
             && self.leads()
             && self.node.raft.lead_transferee.is_none()
-            && (under_way.is_empty() || self.is_flushed() && has_room() || self.rounds.is_light())
+            && (under_way.is_empty() || self.is_flushed() && has_room() || is_light())
     }
 
     /// The library sends one message for each proposal, so each holds what fits in one.
