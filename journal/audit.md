@@ -259,7 +259,7 @@ an etcd from a backup.
 14. **`oncue shard trust` could found a ghost, and the status advised it.** With etcd down, two former servers start on old
     disks, and an operator with their old map trusts one. 10 of 60 writes that were saved afterwards were erased. The command
     now refuses if it finds the shard running elsewhere, and the same steps lose nothing. **If the shard's new servers are
-    silent it still makes a ghost**, and 10 of 10 writes were lost. That is [a stated limit](../docs/fleet.md#old-maps).
+    silent it still makes a ghost**, and 10 of 10 writes were lost. That is [a stated limit](../docs/recovery.md#old-maps).
 
 The tests that were changed or added after `aed34ae` were read. No check of an answer or of a saved write became weaker.
 Four checks ask less in other ways, each for a sound reason:

@@ -53,7 +53,7 @@ shard, which is deleted when etcd returns. The model has one move, so it could n
 All three must have asked, and not just the candidate, which may be a leaver that has been frozen since before the move. A stayer
 forgets a move only by restarting, and then reads a map that records it; until it is recorded, the stayer is a present member and its disk counts.
 The first fix had a hole of its own. By their old map the founders are the stewards, so they would fill an empty etcd with that map and then
-believe it. Now a steward too waits until etcd has shown it a map. An etcd that is as old as the disks [cannot be told](../docs/fleet.md#old-maps).
+believe it. Now a steward too waits until etcd has shown it a map. An etcd that is as old as the disks [cannot be told](../docs/recovery.md#old-maps).
 
 **The operator's ghost.** `oncue shard trust` skipped that rule, on the ground that an operator vouches for the map. The audit showed
 that the operator has the same old map, and that our own status sent them there. A warning would be read after the loss. Refusing always

@@ -8,7 +8,7 @@ Each step ran once, on loopback on a busy machine. The `oncue` command was a rel
 
 ### A service and a caller
 
-A crate outside the repository had two programs, made from the README's example and [Making calls](../docs/services.md#making-calls). Both compiled at the first try.
+A crate outside the repository had two programs, made from the README's example and [Making calls](../docs/pages.md#making-a-call). Both compiled at the first try.
 The caller sent pages of 20 calls to the other process, and all 60 answers of the three pages that it waited for were right.
 With another secret every call timed out, and the caller's warning named the likely cause.
 

@@ -20,4 +20,4 @@ crash may take the one kind from a sound log, and a new leader the other. So a m
 **The price.** Two old disks beside a third that had everything used to mend themselves, and now wait for an operator. The third cannot know
 that the others saved nothing while it was cut off, and two empty disks already stopped a shard for that reason.
 
-[store.md](../docs/store.md#two-logs) says what still cannot be seen. The marks were later made to [stop proved replicas too](restart-rule.md#one-rule-for-evidence).
+[store.md](../docs/recovery.md#diverged-logs) says what still cannot be seen. The marks were later made to [stop proved replicas too](restart-rule.md#one-rule-for-evidence).

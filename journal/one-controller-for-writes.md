@@ -1,6 +1,6 @@
 # Grants in place of the gates
 
-**Problem.** A write's handler only hands it on, so the transport cannot see its queue. A second controller, the [gates and their ushers](../docs/control.md#gates), holds writes back instead.
+**Problem.** A write's handler only hands it on, so the transport cannot see its queue. A second controller, the [gates and their ushers](../docs/control.md#concurrency-limits-for-writes), holds writes back instead.
 It is 1,100 lines with 58 constants, and it [refuses part of a light load](bugs/gates-close-on-servers-that-wait-for-cpus.md) where servers wait for CPUs. Simply removing it left a tenth of the saved writes in a flood.
 
 **Outcome.** The design below lost, and the gates stay. Commit `13521c5a` has it, with `NO_GATE=0` to run the gates in the same program.

@@ -297,7 +297,7 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
 | A stranger's datagram runs no handler and draws no reply. | `another_secret_another_version_and_noise_*`, `on_the_direct_path_noise_draws_nothing_*` |
 | A recording never runs a write again, and no nonce repeats. | `old_datagrams_are_played_again_across_restarts`†, `no_nonce_is_used_twice_through_restarts_and_replays`‡ |
 | A restored memory image exits when the hypervisor tells of it, and repeats no nonce. | `a_restored_host_runs_and_answers_nothing_more_*`, `a_restored_host_exits_*`, `a_restored_server_exits_under_load_*`, `the_generation_follows_*`, `each_send_of_one_session_has_a_new_salt`, `every_bit_of_the_salt_changes_the_nonce`, `copies_whose_kernels_repeat_themselves_*` |
-| What oncue makes on disk is its owner's alone, and [another user's folder, secret or lock](../docs/security.md#files) is refused. | `all_that_a_cluster_keeps_on_disk_*`, `a_folder_that_another_user_has_made_*`, `what_another_user_has_laid_*`, `neither_side_uses_a_socket_*`, `nothing_is_emptied_through_a_link` |
+| What oncue makes on disk is its owner's alone, and [another user's folder, secret or lock](../docs/security-reference.md#files) is refused. | `all_that_a_cluster_keeps_on_disk_*`, `a_folder_that_another_user_has_made_*`, `what_another_user_has_laid_*`, `neither_side_uses_a_socket_*`, `nothing_is_emptied_through_a_link` |
 | HTTP clients hold at most 128 descriptors, and one that takes no answer for 30 s is closed. | `a_crowd_that_comes_at_once_*`, `a_client_that_is_silent_trickles_*`, `idle_http_connections_*` |
 | With [credentials](../docs/security.md#credentials), a handler runs only for a workload that the policy lists, and no workload can call another under a false name. | `a_callee_is_sent_no_call_*`, `a_handler_knows_its_caller_*`, `an_unlisted_or_renamed_credential_runs_no_handler`, `a_workloads_key_opens_nothing_*`, `notes_are_taken_only_from_*` |
 | Rotating the secret fails no call. | `a_rotation_under_load_fails_no_call_and_shuts_the_old_secret_out`, `a_step_that_is_repeated_*` |

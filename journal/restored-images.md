@@ -68,10 +68,10 @@ may repeat itself after a restore, but two sends that differ still have that sam
 
 ## What no replica can tell
 
-This is the limit for a shard with nobody outside it: one in a cluster of three servers, or one whose [recorders](../docs/store.md#the-stewards-record) cannot reach it, or saw nothing of what it lost.
+This is the limit for a shard with nobody outside it: one in a cluster of three servers, or one whose [recorders](../docs/recovery.md#recorders) cannot reach it, or saw nothing of what it lost.
 
 Two machines that are restored from images of their memory are two bad disks, which promises 1 to 4 do not cover. Even so, they refuse a client that has seen what they lost, and a third replica that has it stops them,
-for as long as they [remember](../docs/store.md#two-logs) an entry between the fork and that position. A hash that differs is missed once in 65,536.
+for as long as they [remember](../docs/recovery.md#diverged-logs) an entry between the fork and that position. A hash that differs is missed once in 65,536.
 
 No replica can do so for ever. Nothing in an image says when it was taken, so a fork may be at any entry. Suppose that a replica's state accepted every position of its own log, and no other.
 Then its whole log could be read back from that state: from the start, try each possible next entry, and ask whether the position that it gives is accepted. So the state would be as large as all the writes that were ever made.

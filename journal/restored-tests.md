@@ -11,7 +11,7 @@ Another model has checked the rows that call an old test wrong, or its mechanism
 | 2 | two of a restart beside a dead replica | 400 ms and a lease | **Both fail** at their first seed. One is marked: [such a restart waits](bugs/a-restart-beside-a-dead-replica-waits.md). |
 | 3 | three of expiry through an outage | softer faults | **All fail**, since the shard waits, and not by a wrong answer. Two are one marked test of the same bug. `restart_waits.rs` also has all three with their first faults, after which the last replica returns. Those pass. |
 | 4 | silent witnesses | one witness's disk is emptied | **Restored**, and passed 7 runs of 7. The emptied disk is a test of its own. Among seven servers or more, a few silent ones can still be passed over. |
-| 5 | the fuzzer's nonces | a forged server's sessions are checked one by one | **Open.** The old check is not put back, since the product has not changed, and a fix needs a longer header. [The manual](../docs/security.md#the-construction) states the limit again. |
+| 5 | the fuzzer's nonces | a forged server's sessions are checked one by one | **Open.** The old check is not put back, since the product has not changed, and a fix needs a longer header. [The manual](../docs/security-reference.md#the-construction) states the limit again. |
 | 6 | `Rot::strike` | spares `owner` | **The old form was wrong.** It needs a server to take a folder that names nobody, which [was a bug](bugs/a-folder-without-an-owner-is-taken.md). `servers_come_back_with_a_corrupt_owner_file` harms `owner` alone under load, and has a folder that is harmed all over named by an operator. `a_server_whose_log_and_owner_file_are_corrupt_exits_until_it_is_named` starts one with both harms and no name. |
 | 7 | uplinks with their usual buffers | 0.35 and 0.25, and then marked | **Restored** to 0.4 and 0.3, and not run. It is still the marked test of [its bug](bugs/full-uplinks-collapse.md). |
 | 8 | background pages are shed first | no case at 200% | **Restored**, and passes. |

@@ -19,7 +19,7 @@ So every change takes 4 s, in which calls go on. Repeating a finished command st
 | Wait only if the count in use has a shard without a host | One replica of each shard can be back before the others. |
 | Keep the hosts' addresses in the record | Every start and stop would write the one key that all hosts watch. |
 
-**What is left.** A host that needs over 4 s to reach etcd again counts as cut off, which is [a stated limit](../../docs/names.md#limits).
+**What is left.** A host that needs over 4 s to reach etcd again counts as cut off, which is [a stated limit](../../docs/names-reference.md#limits).
 
 **A delay that was found with it.** After etcd was restored to before a host's restart, the command waited 20 s for that live host, in 4 trials of 4. The host took its earlier run's key for a later announcement of its address, and left it alone. It now replaces a key whose revision is below that of its own last write.
 

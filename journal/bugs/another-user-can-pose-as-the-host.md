@@ -5,7 +5,7 @@ A host also listened in another user's folder there, where a link in its socket'
 
 **Who found it.** The review of `98c567c` noted that a service did not check who owns its socket. Who found the host's part is not recorded.
 
-**Cause.** The socket's path was not held to [the rules for files](../../docs/security.md#files).
+**Cause.** The socket's path was not held to [the rules for files](../../docs/security-reference.md#files).
 
 **Fix.** Both sides check the path. The service does so once it is connected, and requires that whoever listens is the socket's owner, its own user, or root.
 

@@ -9,7 +9,7 @@ with that user's secret.
 truncates.
 
 **Fix.** `oncue-files` opens all three, and the results that commands write. It refuses what is another user's, and any path with a step
-that another user has made in a folder that is open to all. [The rules](../../docs/security.md#files) let root still look after
+that another user has made in a folder that is open to all. [The rules](../../docs/security-reference.md#files) let root still look after
 `/etc/oncue`.
 
 At first a step that was missing passed. By reading, its owner could then move it aside for each check, and back for what followed. Now only a path's last step may be missing

@@ -6,7 +6,7 @@
 
 **Cause.** Writes have the top rank, which the bound on a lane's mail exempts, and nothing else limited how many a process had open.
 
-**Fix.** Writes pass [gates](../../docs/control.md#gates). A process keeps only as many waiting as it can refuse in time, and refuses the rest on the thread that offers them.
+**Fix.** Writes pass [gates](../../docs/control.md#concurrency-limits-for-writes). A process keeps only as many waiting as it can refuse in time, and refuses the rest on the thread that offers them.
 A first version bounded each gate alone, and refused for as long as any was due. That kept the caller's one core at one gate for the whole flood.
 
 **Test.** `a_flooded_caller_holds_few_writes_and_ends_them_all` bounds the writes that are open at once, on any machine, and

@@ -17,7 +17,7 @@ which no window can reach, and closed to about three places. A caller cannot tel
 
 **Fix.** It is still open in part. There have been two changes.
 
-- [The server says how many places may be kept](../../docs/control.md#gates). It fits its attempts' times to the number that are open, so it knows whether fewer would be quicker.
+- [The server says how many places may be kept](../../docs/control.md#concurrency-limits-for-writes). It fits its attempts' times to the number that are open, so it knows whether fewer would be quicker.
   A fixed 20 places for each server raised the rates as much, but up to 4% timed out when the machine was slowest. A gate with too many silences gives the places up in a flood.
 - A pipeline's first write to a shard left alone, and the others waited a whole attempt for it, after which they were refused for want of time. Where attempts are slow, they now wait up to a millisecond and go together.
 

@@ -8,7 +8,7 @@
 The usher gave no turns, since it counts a write's time from its last byte. A gate did rest after a silence, but the next save ended that.
 Meanwhile the engine sent back more than two writes for each that was saved, and each of those crossed the link again.
 
-**Fix.** In part. Once a large attempt has failed at a gate of one place, the gate [leaves a gap between them](../../docs/control.md#gates), which failures widen and saves narrow. Small writes have lines of their own, and pass.
+**Fix.** In part. Once a large attempt has failed at a gate of one place, the gate [leaves a gap between them](../../docs/control.md#concurrency-limits-for-writes), which failures widen and saves narrow. Small writes have lines of their own, and pass.
 
 These are steps of 1.5 or 2 s on real processes. They had a first form of the fix, in which a gap did not fade while unused, a long one narrowed more slowly, and failures that came together each counted.
 

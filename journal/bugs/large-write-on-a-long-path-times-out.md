@@ -6,7 +6,7 @@
 
 **Cause.** The time was fixed.
 
-**Fix.** An attempt also gets eight of the round trips that [its server's gate](../../docs/control.md#gates) has measured, or four times an attempt's mean.
+**Fix.** An attempt also gets eight of the round trips that [its server's gate](../../docs/control.md#concurrency-limits-for-writes) has measured, or four times an attempt's mean.
 
 **Test.** `a_large_write_on_a_long_path_needs_only_one_attempt`, on a simulated clock. It was not run on a real long path.
 

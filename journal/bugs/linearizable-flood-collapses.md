@@ -7,7 +7,7 @@ another caller's sparse writes failed.
 
 **Cause.** That of [the flood of writes](write-flood-collapses.md). Their calls to the leader have the top rank, nothing limited how many were open, and each silence or refusal made another.
 
-**Fix.** They wait at their sender, at [gates](../../docs/control.md#gates) apart from those of writes. A refusal for load no longer sends one to another replica.
+**Fix.** They wait at their sender, at [gates](../../docs/control.md#concurrency-limits-for-writes) apart from those of writes. A refusal for load no longer sends one to another replica.
 
 **Test.** `a_linearizable_read_waits_at_a_full_gate_and_gives_its_place_back`.
 

@@ -1,6 +1,6 @@
 # Patient callers starved at a closed gate
 
-**How it showed.** [Gates](../../docs/control.md#gates) brought it. With ten threads for each CPU, `a_large_busy_shard_catches_up` and `servers_die_and_freeze_in_a_flood_of_writes` gave up:
+**How it showed.** [Gates](../../docs/control.md#concurrency-limits-for-writes) brought it. With ten threads for each CPU, `a_large_busy_shard_catches_up` and `servers_die_and_freeze_in_a_flood_of_writes` gave up:
 writers with a timeout of a second had a few writes saved in each. On a simulated clock, with servers that wait 25 ms for a CPU, 107 of 2,917 were saved.
 
 **Who found it.** Two tests that were already there, on a crowded machine.

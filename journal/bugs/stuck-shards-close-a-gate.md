@@ -1,7 +1,7 @@
 # Stuck shards closed their server's gate to its healthy ones
 
 **How it showed.** On a simulated clock, five shards of a live server took writes and answered none. At 30 to 3,000 writes a second in all, only 21 to 63% of the
-writes to its other shards were saved, for as long as that lasted. Without [gates](../../docs/control.md#gates) all were. With patient callers one stuck shard was enough.
+writes to its other shards were saved, for as long as that lasted. Without [gates](../../docs/control.md#concurrency-limits-for-writes) all were. With patient callers one stuck shard was enough.
 
 **Who found it.** Not recorded.
 

@@ -7,7 +7,7 @@ That happened with old disks whose successors had proofs, and with restored imag
 
 **Cause.** Marks are bare indices, which a fork outgrows. Raft compares only indices and terms, and a restored image goes on in its old term. A snapshot replaced whatever a follower had.
 
-**Fix.** `store/src/replica/forks.rs`; [store.md](../../docs/store.md#two-logs) has the rule. Standings and appends carry a running hash, the replica that is further on judges, and two that differ both stop.
+**Fix.** `store/src/replica/forks.rs`; [store.md](../../docs/recovery.md#diverged-logs) has the rule. Standings and appends carry a running hash, the replica that is further on judges, and two that differ both stop.
 A snapshot waits for that verdict, and what cannot be judged is set aside first, where no scrub deletes it. `trust` takes a log that has diverged, and repair leaves it alone.
 
 The model no longer assumes that the third knew of both admissions. It found a flaw in the first form of the fix: where each log had an admission that the other lacked, each blamed the other and went on.

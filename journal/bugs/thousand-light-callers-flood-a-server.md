@@ -9,7 +9,7 @@ transport, and it has not been tried on real ones.
 **Cause.** Each process learns only from its own attempts, and here it has ten a second for each server. That is too slow for a queue that must stay under 10 ms,
 so the load swings. Each swing's silences also send later writes to followers.
 
-**Fix.** [The server gives them turns](../../docs/control.md#gates). Each answer to a caller of one place says how long to rest, so that all together send at 90% of the rate that it was serving.
+**Fix.** [The server gives them turns](../../docs/control.md#concurrency-limits-for-writes). Each answer to a caller of one place says how long to rest, so that all together send at 90% of the rate that it was serving.
 The first turns are put off further, since most callers have yet to hear of the flood. A silence at a server that has told of a flood sends no write to a follower.
 A caller no longer works out rests for itself, except after a silence. Turns that were spaced wider as the queue grew overshot, and left 74% saved.
 

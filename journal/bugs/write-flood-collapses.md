@@ -9,7 +9,7 @@ there were elections. It happened with the servers full, and with only the gatew
 attempts: one was abandoned after 12 ms and repeated at a follower, and the transport's `Busy` was taken for "not the leader". Each turn of the engine also sent a
 small frame, up to 32 a stream, and those queued with the flood.
 
-**Fix.** Writes wait at their sender, at [a gate for each server](../../docs/control.md#gates), and a link keeps few small frames on their way.
+**Fix.** Writes wait at their sender, at [a gate for each server](../../docs/control.md#concurrency-limits-for-writes), and a link keeps few small frames on their way.
 
 **Test.** All of `crates/store/tests/flood/main.rs`, which also shows the collapse without the gates, and
 `a_receiver_that_is_slow_to_start_calls_gets_few_frames_and_all_envelopes_soon`.

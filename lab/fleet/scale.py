@@ -12,7 +12,7 @@ alone. The steps are:
     idle        CPU, threads, memory and sends of a server; what etcd sends
     change      one change of the map that moves nothing
     repair-one  kill one server; the time is from its being given up until its replicas are back
-    rolling     restart five servers in turn, as docs/fleet.md says
+    rolling     restart five servers in turn, as docs/upgrades.md says
     power       kill all, lose their proofs, and start all
     absent      the same, but 1% stay off; the time is until 99% of the shards without those serve
     repair-10   kill a tenth, of which no two share a shard

@@ -1,4 +1,4 @@
-/* oncue for C and C++: services that attach to a host, and clients. See docs/services.md.
+/* oncue for C and C++: services that attach to a host, and clients. See docs/attached.md.
  *
  * Build the library with `cargo build --release -p oncue-c`, and link with -loncue_c.
  *

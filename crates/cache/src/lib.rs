@@ -34,7 +34,7 @@
 //! # Ok(()) }) }
 //! ```
 //!
-//! `docs/store.md` states what is promised.
+//! `docs/store-client.md` is the guide, and `docs/promises.md` states what is promised.
 
 pub mod admin;
 mod client;

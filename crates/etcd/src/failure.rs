@@ -14,7 +14,7 @@ const ADVICE: [(&str, &str); 11] = [
     ("user name is empty", "etcd wants a login, so set `user` and `password_file`"),
     (
         "permission denied",
-        "grant this user's role `readwrite` on the keys that docs/fleet.md names, with `etcdctl role`",
+        "grant this user's role `readwrite` on the keys that docs/etcd.md names, with `etcdctl role`",
     ),
     ("not valid for name", "call etcd by a name or address that its certificate has"),
     ("invalid peer certificate", "check that `ca_file` signed etcd's certificate, and its dates"),

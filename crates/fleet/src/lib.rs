@@ -14,7 +14,7 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A map in etcd needs the `etcd` feature. `docs/fleet.md` has that, and is for operators too.
+//! A map in etcd needs the `etcd` feature. `docs/etcd.md` has that, and is for operators too.
 
 pub mod edits;
 pub mod epochs;

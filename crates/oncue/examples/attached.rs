@@ -1,4 +1,4 @@
-//! A service as its own process. `docs/services.md` says how to run it.
+//! A service as its own process. `docs/attached.md` says how to run it.
 
 use oncue::{Attachment, Method, Service};
 

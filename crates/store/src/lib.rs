@@ -6,7 +6,7 @@
 //! client's half of the write protocol, and a [`Reading`] of a read. An [`Engine`] runs a group
 //! of one server's replicas, and a [`copy::Holder`] its read copies.
 //!
-//! `docs/store.md` states the promises and the restart rule.
+//! `docs/promises.md` states the promises, and `docs/recovery.md` the restart rule.
 
 pub mod batch;
 mod checkpoint;

@@ -191,7 +191,7 @@ class Cluster:
             self.give_etcd_the_map()
 
     def give_etcd_the_map(self):
-        """What docs/fleet.md asks for if etcd has lost the map, and the stewards have restarted too."""
+        """What docs/etcd.md asks for if etcd has lost the map, and the stewards have restarted too."""
         print("the operator gives etcd the latest map", flush=True)
         with open(f"{self.folder}/map.toml", "w") as file:
             file.write(self.latest_map())

@@ -15,7 +15,7 @@ use oncue_testing::{is_in_own_process, wait_until};
 
 use crate::support::{ONCUE, http, oncue, printed, run_with_map, signal};
 
-/// As in `docs/operating.md`: the servers one by one, and then the founding.
+/// As in `docs/deploy.md`: the servers one by one, and then the founding.
 #[test]
 fn a_cluster_that_is_started_by_hand_logs_no_warning() {
     let (folder, memory) = (Scratch::new().unwrap(), Scratch::in_memory().unwrap());

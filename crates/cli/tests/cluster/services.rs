@@ -1,4 +1,4 @@
-//! `oncue host`, `call` and `services`, as `docs/services.md` uses them.
+//! `oncue host`, `call` and `services`, as `docs/attached.md` uses them.
 
 use std::io::{BufRead, BufReader};
 

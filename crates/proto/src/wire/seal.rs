@@ -1,4 +1,4 @@
-//! Encrypts and authenticates datagrams, with AEGIS-256. `docs/security.md` has the reasoning.
+//! Encrypts and authenticates datagrams, with AEGIS-256. `docs/security-reference.md` says why.
 //!
 //! The nonce is wide enough for the sender's whole incarnation, so one key serves every session.
 //! Sealing and opening therefore touch no session, and a host does both outside its locks.

@@ -1,4 +1,4 @@
-//! Which replicas may vote. `docs/store.md` explains the rule, and `lab/model` checks it.
+//! Which replicas may vote. `docs/recovery.md` explains the rule, and `lab/model` checks it.
 //!
 //! Raft assumes that a disk remembers every vote and acknowledgement. So the log names the disks
 //! that it relies on, and a disk keeps its name across a restart only if the host can prove that it

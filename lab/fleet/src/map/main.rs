@@ -1,7 +1,7 @@
 //! Measures what changes of a large fleet's map cost those who follow it.
 //!
 //! It runs a real etcd, one real server and one real gateway, and makes the changes itself. The
-//! fleet's other servers are a socket that nobody reads. `docs/fleet.md` has the results.
+//! fleet's other servers are a socket that nobody reads. `docs/results.md` has the results.
 
 mod changes;
 

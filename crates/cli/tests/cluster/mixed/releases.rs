@@ -123,7 +123,7 @@ impl Rollout<'_, '_> {
         printed(self.cluster.run("verify --seconds=2 --timeout-ms=5000"));
     }
 
-    /// Follows docs/fleet.md.
+    /// Follows docs/upgrades.md.
     fn restart(&mut self, server: usize, reboots: bool, while_stopped: impl FnOnce()) {
         let (cluster, entry) = (self.cluster, &self.cluster.nodes.servers[server]);
         println!("{} {}", entry.name, if reboots { "reboots" } else { "restarts" });
