@@ -226,7 +226,7 @@ Each was run once. The two narrow races show only in the simulation, so it is no
 
 **Commit `4ab3006`: no wrong answer and no lost write.** The three runs that had shown those findings are clean, as are
 three of the four runs of 60 s (seed 16836104 and those after it). In the fourth, etcd came back from a backup, and then
-every server was killed. All shards stopped, which is [the fix's documented price](../docs/fleet.md#the-map). The black
+every server was killed. All shards stopped, which is [the fix's documented price](../docs/etcd.md#when-etcd-fails). The black
 box now does what that page asks, after 15 s. The same seed then stopped in the same place, went on, and was clean.
 
 13. **In that state some advice is wrong.** `cluster status` says "version 41, in etcd" of a copy that etcd does not

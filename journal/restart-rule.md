@@ -13,7 +13,7 @@ It was safe, but at `c8fc864` it failed eight of nine scenarios with real proces
 
 ## The rule now
 
-A disk that is proved current resumes; any other is admitted as before; epochs come from the map. `docs/store.md` states it.
+A disk that is proved current resumes; any other is admitted as before; epochs come from the map. `docs/recovery.md` states it.
 
 | where the proof could live | covers | against |
 |---|---|---|
