@@ -86,6 +86,8 @@ fn replace_by(
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         old => Some(old?),
     };
+    // Now, since a folder that cannot be read, and so not flushed, must not be given the file.
+    let folder = File::open(path.with_file_name("."))?;
     let (draft, mut file) = make_draft(path)?;
     let finish = || {
         old.map_or(Ok(()), |old| old.pass_to(&file, keep))?;
@@ -98,7 +100,7 @@ fn replace_by(
         let _ = fs::remove_file(&draft);
         return Err(error);
     }
-    File::open(path.with_file_name("."))?.sync_all()
+    folder.sync_all()
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use oncue_cache::{CacheEntry, ReplicaStatus, ShardMap, VALUE_BYTES_MAX};
 use oncue_fleet::edits;
 use oncue_fleet::steward::Survey;
 
+use super::backup::keys;
 use super::cluster::{found, open_to_change};
 use crate::flags::{MapFlag, NewCacheFlags};
 use crate::{node, output, rights};
@@ -48,6 +49,8 @@ pub(crate) enum Command {
     },
     /// Shows each cache's class, quota, size and evictions.
     List(MapFlag),
+    /// Prints a cache's keys, one on each line. Bytes other than visible ASCII are written as %XX.
+    Keys(keys::Arguments),
 }
 
 pub(crate) fn run(command: Command) -> Result<()> {
@@ -72,6 +75,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             format!("the map is at version {}, and servers heed it once they have it", map.version)
         }
         Command::List(flag) => list(&flag)?,
+        Command::Keys(arguments) => return keys::run(arguments),
     };
     Ok(writeln!(std::io::stdout(), "{done}")?)
 }

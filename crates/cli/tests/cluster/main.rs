@@ -30,6 +30,7 @@ mod noreply;
 mod outage;
 mod page_method;
 mod pipelines;
+mod pipes;
 mod production;
 mod read_copies;
 mod readiness;

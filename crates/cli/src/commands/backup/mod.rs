@@ -2,6 +2,8 @@
 
 mod archive;
 mod coverage;
+mod input;
+pub(crate) mod keys;
 mod order;
 mod progress;
 mod reader;
@@ -9,3 +11,6 @@ mod replaced;
 pub(crate) mod restore;
 mod room;
 pub(crate) mod take;
+
+/// In place of a file's name, this is standard output for a backup and standard input for a restore.
+const STANDARD_STREAM: &str = "-";

@@ -65,25 +65,41 @@ impl Reader {
     pub(super) fn count(&self, name: &str, cache: &Cache, enough: u64) -> Result<u64> {
         let mut total = 0;
         for shard in 0..cache.shard_count() {
-            let add = |attempt, patience: &mut Patience| {
-                let (mut scan, mut total) = (self.begin((name, cache), shard, attempt)?, total);
-                while !scan.is_done() && total < enough {
-                    total += self.next_keys(&mut scan)?.len() as u64;
-                    patience.renew();
-                }
-                Ok(total)
-            };
-            let (mut patience, mut attempt) = (Patience::default(), 0);
-            total = loop {
-                match add(attempt, &mut patience) {
-                    Ok(total) if total >= enough => return Ok(total),
-                    Ok(total) => break total,
-                    Err(why) => patience.bear(&why, name, shard)?,
-                }
-                attempt += 1;
-            };
+            total = self.fold((name, cache), shard, &total, |total, keys| {
+                *total += keys.len() as u64;
+                *total < enough
+            })?;
+            if total >= enough {
+                break;
+            }
         }
         Ok(total)
+    }
+
+    /// Gives `add` a shard's keys for as long as it returns true. If the scan breaks off, it begins
+    /// again from `start`.
+    pub(super) fn fold<Sum: Clone>(
+        &self,
+        (name, cache): (&str, &Cache),
+        shard: usize,
+        start: &Sum,
+        mut add: impl FnMut(&mut Sum, Vec<Saved>) -> bool,
+    ) -> Result<Sum> {
+        let mut read = |attempt, patience: &mut Patience| {
+            let (mut scan, mut sum) = (self.begin((name, cache), shard, attempt)?, start.clone());
+            while !scan.is_done() && add(&mut sum, self.next_keys(&mut scan)?) {
+                patience.renew();
+            }
+            Ok(sum)
+        };
+        let (mut patience, mut attempt) = (Patience::default(), 0);
+        loop {
+            match read(attempt, &mut patience) {
+                Ok(sum) => return Ok(sum),
+                Err(why) => patience.bear(&why, name, shard)?,
+            }
+            attempt += 1;
+        }
     }
 
     /// Each attempt goes to another replica, the usual leader last.

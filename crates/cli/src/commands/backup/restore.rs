@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::{BufReader, Read, Seek};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use oncue_fleet::MapSource;
 use pollster::block_on;
 
 use super::archive::{self, Frame, Saved};
+use super::input::Input;
 use super::order;
 use super::progress::{Amount, Pace, Progress, unix_ms};
 use super::reader::{CALL_TIME, Reader};
@@ -36,7 +37,7 @@ const KEY_COST_BYTES: u64 = 512;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// What `oncue backup` wrote.
+    /// What `oncue backup` wrote. `-` is standard input, which is first copied to TMPDIR.
     file: PathBuf,
     #[command(flatten)]
     map: MapFlag,
@@ -98,14 +99,18 @@ struct Restore<'a> {
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let shown = arguments.file.display();
-    let mut file = File::open(&arguments.file).with_context(|| format!("cannot open {shown}"))?;
+    let mut input = Input::open(&arguments.file).with_context(|| format!("cannot open {shown}"))?;
+    ensure!(
+        !(input.is_stream() && arguments.replace) || arguments.keep_in.is_some(),
+        "{UNCHANGED}, since the old keys cannot be kept beside a pipe; add --keep-in"
+    );
     let source = arguments.map.open(None)?;
     let map = source.latest();
     let shards_of = |name: &str| {
         map.cache(arguments.into.as_deref().unwrap_or(name)).map_or(1, |cache| cache.shards.len())
     };
-    let Contents { mut caches, scans, quotas_mib } = examine(&file, shards_of)
-        .and_then(|contents| Ok(file.rewind().map(|()| contents)?))
+    let (Contents { mut caches, scans, quotas_mib }, file) = examine(&mut input, shards_of)
+        .and_then(|contents| Ok((contents, input.rewound()?)))
         .with_context(|| format!("nothing was changed, since {shown} cannot be used"))?;
     if let Some(name) = &arguments.cache {
         let names = Vec::from_iter(caches.keys());
@@ -257,7 +262,7 @@ fn unexpired(mut keys: Vec<Saved>) -> Vec<Saved> {
     keys
 }
 
-fn examine(file: &File, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
+fn examine(file: impl Read, shards_of: impl Fn(&str) -> usize) -> Result<Contents> {
     let (mut contents, mut progress) = (Contents::default(), Progress::new());
     let (caches, scans) = order::read(BufReader::new(file), |name, keys, spread: &mut Spread| {
         progress.add(Amount::of(&keys), " checked");

@@ -1,7 +1,8 @@
 //! `oncue backup`: each shard as of one moment, from a running cluster, into one file.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IsTerminal};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -12,20 +13,21 @@ use oncue_cache::{Cache, ShardMap};
 use parking_lot::Mutex;
 
 use super::archive::{self, Frame, SavedCache, Writer};
-use super::coverage;
 use super::progress::{Amount, Pace, Progress};
 use super::reader::{Patience, Reader};
+use super::{STANDARD_STREAM, coverage};
 use crate::flags::MapFlag;
 use crate::{node, output};
 
 pub(super) const RATE_MIB: u32 = 100;
 const STREAMS_MAX: usize = 8;
 /// Reading a key costs a server about as much as sending this many bytes.
-const KEY_COST_BYTES: u64 = 64;
+pub(super) const KEY_COST_BYTES: u64 = 64;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Where to write it. The file appears, or is replaced, only once the backup is whole.
+    /// Where to write it. The file appears, or is replaced, only once the backup is whole. `-` is
+    /// standard output.
     file: PathBuf,
     #[command(flatten)]
     map: MapFlag,
@@ -73,7 +75,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let (names, followers) = (Vec::from_iter(caches.iter().map(|it| it.0.clone())), caches.clone());
     source.follow(move |map| followers.iter().try_for_each(|(_, cache)| cache.follow(map)))?;
     let (client, file) = (host.client(), arguments.file.display());
-    let unwritten = || format!("no backup was written to {file}");
+    let is_piped = arguments.file == Path::new(STANDARD_STREAM);
+    let unwritten = || match is_piped {
+        true => "the output is no whole backup, and a restore will refuse it".into(),
+        false => format!("no backup was written to {file}"),
+    };
     let has_every_cache = !arguments.cache.is_empty()
         || coverage::check(&map, &source, &client).with_context(unwritten)?;
     // Only at the end, since a shard that cannot be read says better what is wrong.
@@ -82,8 +88,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let reader = Reader::new(&source, &client);
     let saved = save(&arguments.file, (&map, &caches), (&reader, arguments.rate_mib), approve)
         .with_context(unwritten)?;
-    output::print_line(format_args!("saved {saved} of {} in {file}", names.join(", ")))?;
-    Ok(())
+    if is_piped {
+        oncue_log::say!("wrote {saved} of {}", names.join(", "));
+        return Ok(());
+    }
+    output::print_line(format_args!("saved {saved} of {} in {file}", names.join(", ")))
 }
 
 /// Backs these caches up. The file appears only if `approve` passes once they have been read.
@@ -112,11 +121,20 @@ pub(super) fn save(
         saved = output.saved;
         output.writer.put(&Frame::End)
     };
-    oncue_files::replace_for_owner(path, write)?;
+    if path == Path::new(STANDARD_STREAM) {
+        // Past the buffer of `stdout`, which is made for lines.
+        write(&mut io::stdout().as_fd().try_clone_to_owned()?.into())?;
+    } else {
+        oncue_files::replace_for_owner(path, write)?;
+    }
     Ok(saved)
 }
 
 fn check_path(path: &Path) -> Result<()> {
+    if path == Path::new(STANDARD_STREAM) {
+        ensure!(!io::stdout().is_terminal(), "it is a terminal; send it to a pipe, or name a file");
+        return Ok(());
+    }
     ensure!(
         !path.exists() || path.is_file() && archive::is_backup(File::open(path)?)?,
         "it exists, and is not a backup; name another file"
