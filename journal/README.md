@@ -95,6 +95,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [gateway-speed](gateway-speed.md): a call for each shard, against twemproxy.
 - [gateway-pipelines](gateway-pipelines.md): ordering by key, reading only what can be finished, and the meta commands.
 - [bulk-loads](bulk-loads.md): one window for all loaders, and why their writes keep their timeout.
+- [kubernetes](kubernetes.md): a map before its pods, a job that cannot found twice, and certificates that reload.
 - [gateways-in-production](gateways-in-production.md): the binary protocol, TLS, readiness and stopping as process 1.
 - [gateway-retries](gateway-retries.md): trying `noreply` writes for a minute, at most once and in order.
 - [quiet-writes](quiet-writes.md): what `noreply` and quiet writes are owed, and the two inventions that were dropped.

@@ -1,5 +1,6 @@
 //! `oncue cluster use-etcd`.
 
+use std::net::ToSocketAddrs;
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, Result};
@@ -73,7 +74,7 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
         source.check_not_set_back(of_files.map(|seen| seen.version).max().unwrap_or(0))?;
         survey
     } else {
-        super::survey(&arguments.map, &own)
+        super::survey(&arguments.map, &located(own))
     };
     MapSource::move_to_etcd_after(&survey, path, entry)?.edit(|map| {
         map.repair_after_seconds.get_or_insert(REPAIR_AFTER_SECONDS);
@@ -83,4 +84,14 @@ pub(super) fn run(arguments: Arguments) -> Result<String> {
         "the map is in etcd; give {} and any files that it names to every node",
         path.display()
     ))
+}
+
+/// A copy from before its servers' names resolved must still hear of the later map that they have.
+fn located(mut map: ShardMap) -> ShardMap {
+    for server in map.servers.iter_mut().filter(|it| !it.is_located()) {
+        let name = (server.host.as_deref().unwrap_or_default(), server.address.port());
+        server.address =
+            name.to_socket_addrs().ok().and_then(|mut all| all.next()).unwrap_or(server.address);
+    }
+    map
 }

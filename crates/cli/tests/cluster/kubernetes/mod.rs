@@ -10,11 +10,12 @@ use oncue_testing::{Need, require};
 
 use self::clients::{Client, GATEWAY_NAME, Load, echoes};
 use self::pods::Pod;
-use self::site::{Files, Site, issue};
+use self::site::{Files, Site, issue, server_host};
 use crate::support::printed;
 
 const JOB: &str = "oncue-bootstrap";
 const GATEWAY_TLS: &str = "oncue-gateway-tls";
+const SECRET_FLAG: &str = "--secret-file=/etc/oncue/secret/secret";
 const AWAITS_NAME: &str = "waiting until the name";
 
 fn server_set() -> StatefulSetSpec {
@@ -73,6 +74,17 @@ fn the_manifests_found_a_cluster_that_rolls_to_new_addresses_under_load() {
         servers.splice(..0, start_servers(&site, &[name]));
         wait_until_ready(&mut servers[..1]);
     }
+    // A fourth pod ends until the map has it.
+    let mut early = Pod::start(&site, "oncue", "oncue-3");
+    assert!(!early.finish() && early.log().contains("oncue cluster add"));
+    site.publish(&early);
+    let (host, flags) =
+        (server_host("oncue-3"), format!("--map=/etc/oncue/map/map.toml {SECRET_FLAG}"));
+    servers[0].exec(&format!("oncue cluster add oncue-3={host}:7400 --no-wait {flags}"));
+    servers.extend(start_servers(&site, &["oncue-3".into()]));
+    servers[0].exec(&format!("oncue cluster add oncue-3={host}:7400 {flags}"));
+    wait_until_ready(&mut servers);
+
     // Its map is the one that was made before any pod existed.
     let mut successor = start(&site, "oncue-gateway");
     wait_until_ready([&mut successor]);
@@ -101,6 +113,22 @@ fn the_job_founds_no_second_cluster_whichever_volumes_are_lost() {
     let mut servers = start_servers(&site, &server_names());
     expect_end(start(&site, JOB), true, "founded 0 of 30 shards");
     wait_until_ready(&mut servers);
+    load.wait_for_a_round();
+
+    // Only the servers' volumes are left. The manual says how to give etcd the map again.
+    drop(servers);
+    empty(JOB);
+    site.start_empty_etcd();
+    let mut servers = start_servers(&site, &server_names());
+    servers.iter_mut().for_each(|it| it.wait_until("has loaded its disk", Pod::has_metrics));
+    expect_end(start(&site, JOB), false, "a server has read version");
+    assert_eq!(printed(site.etcdctl("get /oncue/map")), "");
+    servers[0].exec(&format!(
+        "cp /var/lib/oncue/data/last.toml /run/oncue/map.toml && \
+         oncue cluster use-etcd --map=/run/oncue/map.toml {SECRET_FLAG}"
+    ));
+    wait_until_ready(&mut servers);
+    expect_end(start(&site, JOB), true, "founded 0 of 30 shards");
     load.finish();
 
     drop((servers, gateway));

@@ -164,11 +164,25 @@ impl<'a> Pod<'a> {
         port_number(self.container(), &IntOrString::String(name.into()))
     }
 
+    fn answers(&self, port: u16, path: &str) -> bool {
+        let response = self.node.enter(|| support::http((self.node.ip(), port).into(), path));
+        response.unwrap().starts_with("HTTP/1.0 200")
+    }
+
     fn passes(&self, probe: &Option<Probe>) -> bool {
         let get = probe.clone().unwrap().http_get.unwrap();
-        let address = (self.node.ip(), port_number(self.container(), &get.port)).into();
-        let response = self.node.enter(|| support::http(address, &get.path.unwrap())).unwrap();
-        response.starts_with("HTTP/1.0 200")
+        self.answers(port_number(self.container(), &get.port), &get.path.unwrap())
+    }
+
+    pub(super) fn has_metrics(&self) -> bool {
+        self.answers(self.port("http"), "/metrics")
+    }
+
+    /// As `kubectl exec` does. The script must succeed.
+    #[track_caller]
+    pub(super) fn exec(&self, script: &str) {
+        let command = ["sh", "-c", script].map(String::from).into();
+        assert!(self.run(self.container(), command).wait().success(), "{script}");
     }
 
     pub(super) fn is_live(&self) -> bool {

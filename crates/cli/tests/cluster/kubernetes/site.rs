@@ -177,6 +177,6 @@ fn in_dns(name: &str) -> String {
     )
 }
 
-fn server_host(pod: &str) -> String {
+pub(super) fn server_host(pod: &str) -> String {
     in_dns(&format!("{pod}.{}", super::server_set().service_name.unwrap()))
 }
