@@ -47,6 +47,8 @@ SIGHUP is blocked, and not handled: a handler would interrupt system calls, and 
 
 `k8s-openapi` ignores unknown fields and fills in missing ones, so parsing alone accepts a misspelt probe. The test writes each object out again and compares.
 
+The manifests were also applied once to `kube-apiserver` and `kube-controller-manager` 1.34.3, which need no container engine. They took every object, and made all ten pods in a namespace that enforces `restricted`. That is not in CI, since the programs are large and are not in Debian.
+
 The containers' commands run under `unshare`, `chroot` and `setpriv`, on the rig's switch. In the first run, on a busy machine of 32 CPUs, founding and a rolling restart of three servers took 17 s, and none of 3,885 increments failed.
 
 The mixed recorder has no pods, and the simulator no DNS, files or signals, so neither covers these changes.

@@ -1,6 +1,6 @@
 //! What is around the pods: a network with no way out, DNS, etcd, and what the operator supplies.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::IpAddr;
@@ -8,13 +8,14 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::{Command, Output};
 
+use nix::sys::signal::Signal;
 use oncue_rig::{Launch, Link, Network, Node, Process, Role, Scratch};
 use oncue_testing::wait_until;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
 use super::manifests;
 use super::pods::{Pod, make_volume};
-use crate::support::{ONCUE, printed};
+use crate::support::{ONCUE, printed, signal};
 
 const PLACES: usize = 32;
 
@@ -33,7 +34,7 @@ pub(super) fn issue(host: &str) -> Files {
 }
 
 pub(super) struct Site {
-    dns: RefCell<Option<Process>>,
+    dns: OnceCell<Process>,
     etcd: RefCell<Option<Process>>,
     records: RefCell<BTreeMap<String, IpAddr>>,
     objects: RefCell<BTreeMap<String, Files>>,
@@ -47,7 +48,7 @@ pub(super) struct Site {
 impl Site {
     pub(super) fn new() -> Self {
         let site = Self {
-            dns: RefCell::default(),
+            dns: OnceCell::new(),
             etcd: RefCell::default(),
             records: RefCell::default(),
             objects: RefCell::default(),
@@ -92,14 +93,26 @@ impl Site {
         self.own().enter(|| command.output()).unwrap().unwrap()
     }
 
+    /// Returns once DNS gives the new address.
     fn set_record(&self, name: &str, ip: IpAddr) {
-        self.records.borrow_mut().insert(name.into(), ip);
-        let records = self.records.borrow().clone().into_iter();
-        let flags = ["--no-daemon", "--no-resolv", "--no-hosts", "--local=/#/", "--conf-file="];
-        let launch = Launch::new("dnsmasq").args(flags).on(self.own()).log_to("/dev/null");
-        let launch = launch.args(records.map(|(name, ip)| format!("--host-record={name},{ip}")));
-        drop(self.dns.take());
-        self.dns.replace(Some(launch.spawn().unwrap()));
+        let mut records = self.records.borrow_mut();
+        records.insert(name.into(), ip);
+        let lines = records.iter().map(|(name, ip)| format!("{ip} {name}\n"));
+        fs::write(self.path("hosts"), lines.collect::<String>()).unwrap();
+        match self.dns.get() {
+            Some(dns) => signal(dns.pid(), Signal::SIGHUP),
+            None => {
+                let flags = "--no-daemon --no-resolv --no-hosts --local=/#/ --conf-file=";
+                let launch = Launch::new("dnsmasq").args(flags.split(' ')).on(self.own());
+                let launch =
+                    launch.args([format!("--addn-hosts={}", self.path("hosts").display())]);
+                self.dns.set(launch.log_to("/dev/null").spawn().unwrap()).unwrap();
+            }
+        }
+        wait_until("DNS has it", || {
+            let answer = self.run("getent", &format!("hosts {name}")).stdout;
+            answer.starts_with(format!("{ip} ").as_bytes())
+        });
     }
 
     /// As the headless service does.
