@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use oncue::{Config, Host, Secret};
 use oncue_cache::{Cache, CacheEntry, Class, Locality, ServerEntry, Session, ShardMap};
 use oncue_fleet::MapSource;
+use oncue_grpc_gateway::Caches;
 
 use super::SECRET_FILE;
 use crate::node::calling_host;
@@ -86,20 +87,61 @@ impl CacheFlags {
     /// For a process with several sessions.
     pub(crate) fn open(&self, config: impl FnOnce(SocketAddr) -> Config) -> Result<(Host, Cache)> {
         let source = self.map.open(None)?;
-        let map = source.latest();
-        let locality = Locality { domain: self.domain.clone(), ..Locality::default() };
-        if let Some(domain) = &self.domain
-            && map.servers.iter().all(|server| server.domain != self.domain)
-        {
-            tracing::warn!(
-                "no server of the map is in the domain {domain:?}, so reads go anywhere"
-            );
-        }
-        let cache = Cache::near(&map, &self.cache, locality).context("change --cache")?;
-        let follower = cache.clone();
-        source.follow(move |map| follower.follow(map))?;
-        Ok((calling_host(&map, self.map.secret()?, config)?, cache))
+        let cache = follow_cache(&source, &self.cache, self.domain.as_deref())?;
+        Ok((calling_host(&source.latest(), self.map.secret()?, config)?, cache))
     }
+}
+
+/// Whether a gRPC gateway takes pages, and the caches that they may read.
+#[derive(clap::Args)]
+pub(crate) struct PageFlags {
+    // Off by default. A client then pays for one call in place of hundreds. It is off because a
+    // page's calls pass any proxy in front that denies methods by their paths. Turn it on unless
+    // there is such a proxy. See journal/page-method.md.
+    /// Serves the page method, /oncue.v1.Pages/Send, through which every forwarded method can be
+    /// called.
+    #[arg(long)]
+    pages: bool,
+    // Off by default. Pages then read the store too. It is off because not every fleet has a store,
+    // and whoever reaches the gateway could read it. See journal/page-method.md.
+    /// The store's shard map, for pages that read it. `oncue up` writes one to DIR/map.toml.
+    #[arg(long, value_name = "FILE", requires = "pages")]
+    map: Option<PathBuf>,
+    /// A cache that pages may read. Clients can reach no other.
+    #[arg(long = "cache", value_name = "NAME", default_value = DEFAULT_CACHE, requires = "map")]
+    caches: Vec<String>,
+    /// The failure domain that this process is in, as the map's servers name theirs. Reads then
+    /// stay there if they can.
+    #[arg(long, value_name = "NAME", env = "ONCUE_DOMAIN")]
+    domain: Option<String>,
+}
+
+impl PageFlags {
+    /// One session of each cache, or `None` if there are to be no pages.
+    pub(crate) fn sessions(&self, client: &oncue::Client) -> Result<Option<Caches>> {
+        let Some(map) = &self.map else { return Ok(self.pages.then(Caches::new)) };
+        let source = MapSource::open(map, None).context(MAP_ADVICE)?;
+        let open = |name: &String| {
+            let cache = follow_cache(&source, name, self.domain.as_deref())?;
+            Ok((name.clone(), cache.session(client.clone())))
+        };
+        self.caches.iter().map(open).collect::<Result<_>>().map(Some)
+    }
+}
+
+/// A cache that keeps up with the map.
+fn follow_cache(source: &MapSource, name: &str, domain: Option<&str>) -> Result<Cache> {
+    let map = source.latest();
+    if let Some(domain) = domain
+        && map.servers.iter().all(|server| server.domain.as_deref() != Some(domain))
+    {
+        tracing::warn!("no server of the map is in the domain {domain:?}, so reads go anywhere");
+    }
+    let locality = Locality { domain: domain.map(String::from), ..Locality::default() };
+    let cache = Cache::near(&map, name, locality).context("change --cache")?;
+    let follower = cache.clone();
+    source.follow(move |map| follower.follow(map))?;
+    Ok(cache)
 }
 
 /// What a new cache is like.
