@@ -125,6 +125,18 @@ impl Dialer {
         }
     }
 
+    /// Counts the calls of a batch, which a lane has seen only as one request.
+    pub fn count_batched<'a>(
+        &self,
+        method: MethodId,
+        endings: impl Iterator<Item = &'a Ending>,
+        (took, is_given_up): (Duration, bool),
+    ) {
+        let mut tallies = self.tallies.own().lock();
+        let row = tallies.row(method);
+        endings.for_each(|ending| tallies.count(row, ending, took, is_given_up));
+    }
+
     /// Counts an error that a response reports in its own bytes, as gRPC's do.
     #[cold]
     pub fn count_error(&self, method: MethodId, code: ErrorCode) {

@@ -1,8 +1,10 @@
 //! The code that a host runs for its users.
 
 use std::any::Any;
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use oncue_proto::{Answer, Buffer, FindDenial, Status, Time};
 use oncue_sched::ServiceSpec;
@@ -36,6 +38,30 @@ pub enum Started {
     Done(Answer),
     /// This gives the answer. It is polled on the host's cores, in its service's share.
     Later(Pin<Box<dyn Future<Output = Answer> + Send>>),
+    /// This gives the answer, in turns that several cores may take at once.
+    Divided(Arc<dyn Divided>),
+}
+
+/// Work that never waits, and can be done in short turns in any order. It must not panic.
+pub trait Divided: Send + Sync {
+    /// About how many turns it still needs. Zero only once all that is left is being done.
+    fn turns_left(&self) -> u32;
+
+    /// Does some of the work. The one turn that completes it gives the answer.
+    fn take_turn(&self) -> Option<Answer>;
+}
+
+impl dyn Divided {
+    /// Takes its turns one after another, for a request that may have only one core.
+    pub fn on_one_core(self: Arc<Self>) -> Pin<Box<dyn Future<Output = Answer> + Send>> {
+        Box::pin(poll_fn(move |context| match self.take_turn() {
+            Some(answer) => Poll::Ready(answer),
+            None => {
+                context.waker().wake_by_ref();
+                Poll::Pending
+            }
+        }))
+    }
 }
 
 /// One method's code. It runs on a polling core, so it must not block.

@@ -72,6 +72,26 @@ impl From<Ending> for Outcome<Buffer> {
     }
 }
 
+impl From<Outcome<Buffer>> for Ending {
+    fn from(outcome: Outcome<Buffer>) -> Self {
+        let CallError { kind, message } = match outcome {
+            Outcome::Response(Ok(body)) => return Self::Response(Status::Ok, body),
+            Outcome::Response(Err(error)) => error,
+            Outcome::Busy(why) => return Self::Busy(why),
+            Outcome::Timeout => return Self::Timeout,
+        };
+        let status = match kind {
+            ErrorKind::Service => Status::Failed,
+            ErrorKind::UnknownMethod => Status::UnknownMethod,
+            ErrorKind::Panicked => Status::Panicked,
+            ErrorKind::TooLarge => Status::TooLarge,
+            ErrorKind::Undecodable => Status::Undecodable,
+            ErrorKind::Denied => Status::Denied,
+        };
+        Self::Response(status, message.into_bytes().into())
+    }
+}
+
 /// An answer that is not a value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]

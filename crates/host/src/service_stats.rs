@@ -116,7 +116,8 @@ impl Times {
         self.sum_ns = self.sum_ns.wrapping_add(time_ns);
     }
 
-    pub(crate) fn add(&mut self, counts: impl IntoIterator<Item = u64>, sum_ns: u64) {
+    /// Adds the counts and the sum of others.
+    pub fn add(&mut self, counts: impl IntoIterator<Item = u64>, sum_ns: u64) {
         self.counts.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
         self.sum_ns = self.sum_ns.wrapping_add(sum_ns);
     }

@@ -119,6 +119,7 @@ impl Slot {
     ) -> Started {
         let answering = match started {
             Started::Later(answering) => answering,
+            Started::Divided(work) => work.on_one_core(),
             Started::Done(ref answer) => {
                 self.end(answer, false);
                 return started;

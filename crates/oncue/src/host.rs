@@ -10,6 +10,7 @@ use arc_swap::ArcSwap;
 use oncue_attach::Door;
 use oncue_host::Runtime;
 
+use crate::batch::tally::Tally;
 use crate::part::Tenure;
 use crate::{AttachConfig, Client, Config, Error, Executor, Poller, Service, Stats};
 
@@ -26,6 +27,7 @@ pub struct Host {
     door: Option<Door>,
     client: Client,
     identities: AtomicUsize,
+    batched_calls: Vec<Arc<Tally>>,
 }
 
 impl Host {
@@ -34,8 +36,9 @@ impl Host {
         let runtime = Runtime::bind(config.into())?;
         let client = Client::new(runtime.dialer(), None, 0);
         let tenure = Tenure([&[runtime.dialer().address()], &*runtime.config().aliases].concat());
+        let (identities, batched_calls) = Default::default();
         Ok(Binding {
-            host: Self { tenure, runtime, door: None, client, identities: AtomicUsize::new(0) },
+            host: Self { tenure, runtime, door: None, client, identities, batched_calls },
             services: Vec::new(),
             pollers: Vec::new(),
             attachments: None,
@@ -93,7 +96,9 @@ impl Host {
 
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
-        self.runtime.stats()
+        let mut stats = self.runtime.stats();
+        self.batched_calls.iter().for_each(|tally| tally.add_to(&mut stats));
+        stats
     }
 }
 
@@ -154,6 +159,7 @@ impl Binding {
         let Self { mut host, services, pollers, attachments } = self;
         let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.0.clone()));
         let names = Vec::from_iter(services.iter().map(Service::name));
+        host.batched_calls = services.iter().flat_map(Service::batch_tallies).collect();
         let hosted = |it: Service| it.into_hosted(&host.client, Arc::clone(&addresses), &names);
         let mut hosted: Vec<_> = services.into_iter().map(hosted).collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {

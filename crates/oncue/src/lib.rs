@@ -27,7 +27,9 @@
 //! ```
 
 mod attachment;
+mod batch;
 mod client;
+mod context;
 mod host;
 mod method;
 mod part;
@@ -38,12 +40,14 @@ mod trace;
 mod trailer;
 
 pub use attachment::Attachment;
+pub use batch::BATCH_CALLS_MAX;
 #[doc(hidden)]
 pub use client::Messenger;
 pub use client::{
     Answering, Client, Decode, Drafter, Endpoint, FanOut, Handle, Page, Pending, Pool, Reroute,
     Resolver, Reviewer, Shard, Step, Timed,
 };
+pub use context::{Context, Failure};
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};
@@ -61,6 +65,6 @@ pub use oncue_proto::{NOTE_BYTES_MAX, Note};
 pub use oncue_sched::Lending;
 pub use part::{Part, Serving};
 pub use placement::scatter;
-pub use service::{Context, Failure, Service};
+pub use service::Service;
 pub use spans::{Span, SpanSubject, Tracer, set_tracer};
 pub use trace::Trace;

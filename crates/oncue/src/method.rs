@@ -5,6 +5,7 @@ use std::fmt;
 use oncue_proto::MethodId;
 
 use crate::Buffer;
+use crate::batch::SUFFIX;
 
 /// Stands for both names of a method that has not kept them.
 const UNNAMED: &str = "?";
@@ -41,6 +42,7 @@ pub struct Method<Request, Response> {
     pub(crate) name: &'static str,
     pub(crate) id: MethodId,
     pub(crate) is_write: bool,
+    pub(crate) is_batched: bool,
     pub(crate) request: Codec<Request>,
     pub(crate) response: Codec<Response>,
 }
@@ -56,7 +58,34 @@ impl<Request, Response> Method<Request, Response> {
         request: Codec<Request>,
         response: Codec<Response>,
     ) -> Self {
-        Self { service, name, id: MethodId::new(service, name), is_write, request, response }
+        let id = MethodId::new(service, name);
+        Self { service, name, id, is_write, is_batched: false, request, response }
+    }
+
+    // Off by default. A page's many calls to one server then cost about half the CPU. It is off
+    // because those calls end together, and are not hedged one by one. Turn it on where a page has
+    // many calls for each server, or a handler gains from seeing several. See
+    // journal/batched-handlers.md.
+    /// The same method, but a [`Page`](crate::Page) sends its calls to one server as one request,
+    /// which that server's cores share. Each call still has its own outcome.
+    ///
+    /// Its handler may take [one call](crate::Service::handle) at a time, or
+    /// [several](crate::Service::handle_batch). A server that takes no batches gets single calls.
+    ///
+    /// ```
+    /// const SCORE: oncue::Method<u64, f32> = oncue::Method::read("rank", "score").batched();
+    /// ```
+    #[must_use]
+    pub const fn batched(self) -> Self {
+        Self { is_batched: true, ..self }
+    }
+
+    /// Lets this process's figures have the name of its batches.
+    pub(crate) fn name_batches(&self) {
+        if self.service != UNNAMED {
+            let (id, name) = (self.id.with_suffix(SUFFIX), [self.name, SUFFIX].concat());
+            oncue_host::name_method(id, self.service, &name);
+        }
     }
 
     /// Its identifier, for a call that is to be counted under its names.
@@ -70,8 +99,16 @@ impl<Request, Response> Method<Request, Response> {
 
     /// The same method, for a request that is already encoded.
     pub(crate) fn as_raw(&self) -> RawMethod {
-        let Self { service, name, id, is_write, .. } = *self;
-        Method { service, name, id, is_write, request: Codec::RAW, response: Codec::RAW }
+        let Self { service, name, id, is_write, is_batched, .. } = *self;
+        Method {
+            service,
+            name,
+            id,
+            is_write,
+            is_batched,
+            request: Codec::RAW,
+            response: Codec::RAW,
+        }
     }
 }
 

@@ -147,15 +147,56 @@ pub(crate) fn handle(
     trace: Option<Trace>,
     handler: impl FnOnce(Option<Trace>) -> Started,
 ) -> Started {
-    let sampled = trace.as_ref().filter(|it| it.is_sampled());
-    let start = |parent| Some(TRACER.get()?.start(SpanSubject::Handler(name), parent));
-    let Some(span) = sampled.and_then(start) else { return handler(trace) };
-    match within(&*span, || handler(Some(span.trace()))) {
-        Started::Done(answer) => Started::Done(judge(&*span, answer)),
-        Started::Later(mut future) => Started::Later(Box::pin(poll_fn(move |context| {
-            within(&*span, || future.as_mut().poll(context)).map(|answer| judge(&*span, answer))
-        }))),
+    let Some(span) = start_handler(name, trace.as_ref()) else { return handler(trace) };
+    let judged = |span: &dyn Span, answer| {
+        judge(span, &answer);
+        answer
+    };
+    let mut future = match within(&*span, || handler(Some(span.trace()))) {
+        Started::Done(answer) => return Started::Done(judged(&*span, answer)),
+        Started::Later(future) => future,
+        Started::Divided(work) => work.on_one_core(),
+    };
+    Started::Later(Box::pin(poll_fn(move |context| {
+        within(&*span, || future.as_mut().poll(context)).map(|answer| judged(&*span, answer))
+    })))
+}
+
+/// The spans of the calls that one run of a handler has, each with its call's place among those.
+#[derive(Default)]
+pub(crate) struct SliceSpans(Vec<(usize, Box<dyn Span>)>);
+
+impl SliceSpans {
+    /// Starts one if the call is sampled. Returns the trace that its handler should have.
+    pub(crate) fn add(
+        &mut self,
+        name: [&str; 2],
+        place: usize,
+        trace: Option<Trace>,
+    ) -> Option<Trace> {
+        let Some(span) = start_handler(name, trace.as_ref()) else { return trace };
+        let trace = span.trace();
+        self.0.push((place, span));
+        Some(trace)
     }
+
+    /// Calls `run` within the first.
+    pub(crate) fn within<T>(&self, run: impl FnOnce() -> T) -> T {
+        match self.0.first() {
+            Some((_, span)) => within(&**span, run),
+            None => run(),
+        }
+    }
+
+    pub(crate) fn end(self, answers: &[Answer]) {
+        self.0.into_iter().for_each(|(place, span)| judge(&*span, &answers[place]));
+    }
+}
+
+#[inline]
+fn start_handler(name: [&str; 2], trace: Option<&Trace>) -> Option<Box<dyn Span>> {
+    let parent = trace.filter(|it| it.is_sampled())?;
+    Some(TRACER.get()?.start(SpanSubject::Handler(name), parent))
 }
 
 fn within<T>(span: &dyn Span, run: impl FnOnce() -> T) -> T {
@@ -164,12 +205,11 @@ fn within<T>(span: &dyn Span, run: impl FnOnce() -> T) -> T {
     result.expect("a span runs what it is given, once")
 }
 
-fn judge(span: &dyn Span, answer: Answer) -> Answer {
-    let failure = match &answer {
+fn judge(span: &dyn Span, answer: &Answer) {
+    let failure = match answer {
         Answer::Response(status, _) => ErrorCode::of(*status).map(ErrorCode::name),
         Answer::Failed(code, _) => Some(code.name()),
         Answer::Busy | Answer::Declined => Some("declined"),
     };
     failure.inspect(|why| span.fail(why));
-    answer
 }

@@ -17,12 +17,20 @@ impl MethodId {
     pub const fn new(service: &str, method: &str) -> Self {
         Self { service: fnv1a(service), method: fnv1a(method) }
     }
+
+    /// That of the method whose name is this one's, followed by `suffix`.
+    pub const fn with_suffix(self, suffix: &str) -> Self {
+        Self { method: fnv1a_after(self.method, suffix), ..self }
+    }
 }
 
 /// Written out because it must be `const` and may never change.
 const fn fnv1a(name: &str) -> u32 {
+    fnv1a_after(0x811c_9dc5, name)
+}
+
+const fn fnv1a_after(mut hash: u32, name: &str) -> u32 {
     let mut rest = name.as_bytes();
-    let mut hash = 0x811c_9dc5_u32;
     while let [byte, tail @ ..] = rest {
         hash = (hash ^ *byte as u32).wrapping_mul(0x0100_0193);
         rest = tail;

@@ -106,16 +106,18 @@ impl Requests {
             return Some(Answer::Busy);
         }
         seat.note_began(now);
+        let poll = |future| {
+            let (session, request) = (Arc::downgrade(session), incoming.request);
+            let bell = Arc::new(Bell { session, request, has_turn_coming: true.into() });
+            let future = Begun::new(future, is_write.then_some(&self.reactor));
+            self.poll(Task { future, bell, deadline, is_read: !is_write })
+        };
         let answer = match catch_unwind(AssertUnwindSafe(|| self.service.handlers[index](request)))
         {
             Err(panic) => Some(panicked(&*panic)),
             Ok(Started::Done(answer)) => Some(within_limit(answer)),
-            Ok(Started::Later(future)) => {
-                let (session, request) = (Arc::downgrade(session), incoming.request);
-                let bell = Arc::new(Bell { session, request, has_turn_coming: true.into() });
-                let future = Begun::new(future, is_write.then_some(&self.reactor));
-                self.poll(Task { future, bell, deadline, is_read: !is_write })
-            }
+            Ok(Started::Later(future)) => poll(future),
+            Ok(Started::Divided(work)) => poll(work.on_one_core()),
         };
         if let (Some(hold), Some(Answer::Response(_, response))) = (hold, &answer) {
             hold.end_with(response);

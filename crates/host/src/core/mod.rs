@@ -2,6 +2,7 @@
 
 mod backlog;
 mod cipher;
+mod divided;
 mod guests;
 mod help;
 mod idle;

@@ -41,5 +41,6 @@ async fn wait_and_run(shared: Weak<Shared>, place: Place, target: Target, order:
     {
         Started::Done(answer) => answer,
         Started::Later(answering) => answering.await,
+        Started::Divided(work) => work.on_one_core().await,
     }
 }

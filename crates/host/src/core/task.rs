@@ -59,11 +59,20 @@ impl Shared {
     pub(super) fn has_room_for_task(&self, service: usize) -> bool {
         self.tasks[service].load(Relaxed) < TASKS_A_SERVICE_MAX
     }
+
+    /// Queues a later turn of a handler, for the core of `lane`.
+    pub(super) fn insist(&self, lane: usize, mut work: Work) {
+        while let Some(back) = self.enqueue(crate::now(), lane, work) {
+            // Every queue's lock is taken. This work may not be lost, so for once we wait.
+            oncue_sync::give_way();
+            work = back;
+        }
+    }
 }
 
 thread_local! {
     /// Where a task that has just finished leaves its answer, for the core that is running it.
-    static FINISHED: Cell<Option<Finished>> = const { Cell::new(None) };
+    pub(super) static FINISHED: Cell<Option<Finished>> = const { Cell::new(None) };
     /// Where a task tells that core of its earlier turns.
     static COURSE: Cell<Option<Course>> = const { Cell::new(None) };
 }
@@ -143,7 +152,7 @@ pub(super) fn spawn(
 }
 
 /// Times each `turn`, which is told when it began, and leaves word of them for the core after each.
-fn with_course<T>(
+pub(super) fn with_course<T>(
     mut turn: impl FnMut(Time, &mut Context<'_>) -> Poll<T>,
     started_at: Option<Time>,
 ) -> impl Future<Output = T> {
@@ -163,12 +172,7 @@ fn with_course<T>(
 fn resume(shared: &Weak<Shared>, lane: usize, target: Target, task: Runnable) {
     let Some(shared) = shared.upgrade() else { return };
     let claim = shared.scheduler.claim_turn(lane, target);
-    let mut work = Work::Resume { task, claim };
-    while let Some(back) = shared.enqueue(crate::now(), lane, work) {
-        // Every queue's lock is taken. This work may not be lost, so for once we wait.
-        oncue_sync::give_way();
-        work = back;
-    }
+    shared.insist(lane, Work::Resume { task, claim });
     shared.dialer.sleep.wake_one();
 }
 

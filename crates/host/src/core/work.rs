@@ -10,7 +10,7 @@ use oncue_sched::{Course, RECEIVES_A_READ, Verdict};
 use super::guests::Pick;
 use super::meter::Spent;
 use super::task::{self, Finished};
-use super::{Core, Shared};
+use super::{Core, Shared, divided};
 use crate::lane::{Half, JobEnd, Work};
 use crate::{Order, Request, Started, panicked};
 
@@ -192,6 +192,10 @@ impl Core<'_> {
                 (target, Some(now)),
                 future,
             )),
+            Started::Divided(work) => {
+                shared.post_end(lane, JobEnd::Waits(handle));
+                task::run(divided::spawn(shared, (lane, handle, target), (self.home, now), work))
+            }
         };
         self.note_run(target, run);
         self.count_start(service, at.map_or(waited, |at| at - arrived_at));

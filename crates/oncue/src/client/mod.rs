@@ -1,6 +1,7 @@
 //! Making calls.
 
 mod endpoint;
+mod gather;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod link;
@@ -11,6 +12,7 @@ mod pool;
 mod rank;
 mod reroute;
 mod shard;
+mod wishes;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -117,6 +119,11 @@ impl Client {
             Link::Own(dialer) => dialer.core_wait_max(),
             Link::Attached(_) => oncue_proto::Settings::default().core_wait_max,
         }
+    }
+
+    /// How many cores its host has, or zero if that is another process.
+    pub(crate) fn cores(&self) -> usize {
+        self.identity.link.cores()
     }
 
     /// The [`link_gbit`](crate::Config::link_gbit) of its host, or the default if it is an attached

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::Pool;
 use super::link::Link;
 use super::reroute::{Reroute, Router};
+use super::wishes::Wishes;
 use crate::{Error, Part};
 
 /// The hosts that can answer for one shard. A call picks among them by their load and health.
@@ -85,6 +86,7 @@ impl fmt::Debug for Shard {
 #[repr(align(64))]
 pub(super) struct Identity {
     pub(super) link: Link,
+    pub(super) wishes: Wishes,
     origin: Arc<Origin>,
     /// Locked only to make a shard, never to make a call.
     routes: Mutex<Routes>,
@@ -100,7 +102,7 @@ struct Routes {
 impl Identity {
     pub(super) fn new(link: Link, source: Option<IpAddr>, first_lane: usize) -> Self {
         let routes = Mutex::new(Routes { by_address: HashMap::new(), first_lane, made: 0 });
-        Self { origin: Arc::new(link.origin(source)), link, routes }
+        Self { origin: Arc::new(link.origin(source)), link, wishes: Wishes::default(), routes }
     }
 
     pub(super) fn shard(&self, addresses: &[SocketAddr]) -> Result<Shard, Error> {

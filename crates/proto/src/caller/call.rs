@@ -220,7 +220,11 @@ impl<T> Caller<T> {
                 if let Some(why) = self.lost_to_an_overload(now, key, attempt) {
                     return self.end(key, Ending::Busy(why));
                 }
+                if self.is_stranded(now, key, attempt) {
+                    return self.end(key, Ending::Busy(Refusal::Unreachable));
+                }
                 self.on_overdue(now, key, attempt);
+                self.watch_for_stranding(now, key, attempt);
             }
         }
         self.set_timer(key);

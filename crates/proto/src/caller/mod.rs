@@ -16,6 +16,7 @@
 //! | `origin`, `lessons` | what all lanes know of each method, and what one has yet to pass on |
 //! | `cutoffs`, `congestion` | holding back what an overload, or a full network, has no room for |
 //! | `standby` | letting a long read wait at several replicas |
+//! | `stranded` | ending a call that is bound to a silent server, so that its parts can move |
 //! | `detour` | getting reads past a stalled lane of their server |
 //! | `fence` | sending nothing again that a slow link still holds |
 //! | `path_mtu` | finding how large a datagram a path carries |
@@ -45,6 +46,7 @@ mod replicas;
 mod route;
 mod session;
 mod standby;
+mod stranded;
 mod tail;
 mod transmit;
 mod unasked;

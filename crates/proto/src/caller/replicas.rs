@@ -21,6 +21,8 @@ pub struct Replicas {
     preferred: Option<u8>,
     /// How many of the first routes are near. It is all of them if none is nearer than another.
     near: u8,
+    /// Whether its calls end early if they are [stranded](super::stranded).
+    pub(super) has_stand_ins: bool,
     pub(super) origin: Arc<Origin>,
     pub(super) routes: ArrayVec<Arc<Route>, REPLICAS_MAX>,
 }
@@ -31,7 +33,7 @@ impl Replicas {
     pub fn new(origin: Arc<Origin>, routes: impl IntoIterator<Item = Arc<Route>>) -> Self {
         let routes: ArrayVec<_, REPLICAS_MAX> = routes.into_iter().collect();
         assert!(!routes.is_empty(), "a shard has a replica");
-        Self { origin, near: routes.len() as u8, routes, preferred: None }
+        Self { origin, near: routes.len() as u8, routes, preferred: None, has_stand_ins: false }
     }
 
     /// The same replicas, of which this one has each call's first attempt unless it is away.
@@ -47,6 +49,14 @@ impl Replicas {
     pub fn with_near(&self, near: usize) -> Self {
         let near = if near == 0 { self.routes.len() } else { near.min(self.routes.len()) } as u8;
         Self { origin: Arc::clone(&self.origin), routes: self.routes.clone(), near, ..*self }
+    }
+
+    /// One of them alone, for a request that no other could answer. If it `has_stand_ins`, its
+    /// caller can have the work done elsewhere in another form. It then ends as `Unreachable` once
+    /// the server leaves a probe unanswered, and does not wait for its deadline.
+    pub fn only(&self, replica: usize, has_stand_ins: bool) -> Self {
+        let route = Arc::clone(&self.routes[replica]);
+        Self { has_stand_ins, ..Self::new(Arc::clone(&self.origin), [route]) }
     }
 
     /// How many of the first replicas are [near](Self::with_near).
@@ -117,6 +127,11 @@ impl Replicas {
         self.preferred_if_present(now)
             .or_else(|| self.choose_near(now, traffic, entropy))
             .unwrap_or_else(|| self.choose_untried(now, traffic, entropy, 0))
+    }
+
+    /// Picks another for a call that its first replica has failed, if a better one is left.
+    pub fn choose_again(&self, now: Time, call: &Call, entropy: u32) -> usize {
+        self.choose_untried(now, call.service_and_priority(), entropy, 1 << call.first_replica)
     }
 
     /// Draws a near replica, which keeps the call with the chance `its weight / the best weight`.

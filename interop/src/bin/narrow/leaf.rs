@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nix::time::ClockId;
-use oncue::{AttachConfig, Attachable, Attachment, Host, Method, Service};
+use oncue::{AttachConfig, Attachable, Attachment, Host, Service};
 use oncue_interop::narrow::leaf_server::{Leaf, LeafServer};
 use oncue_interop::narrow::{AllHits, Hits, Queries, Query};
 use oncue_interop::{DESCRIPTORS, config};
@@ -17,8 +17,7 @@ use tonic::{Request, Response, Status};
 
 use crate::{Interface, cpu_time};
 
-const SERVICE: &str = "leaf";
-pub(crate) const SEARCH: Method<Query, Hits> = Method::read(SERVICE, "search");
+pub(crate) const SERVICE: &str = "leaf";
 
 static HANDLERS_NS: AtomicU64 = AtomicU64::new(0);
 
@@ -74,12 +73,15 @@ pub(crate) fn serve(interface: Interface, secret_file: &Path) -> Result<()> {
 
 fn start_host(interface: Interface, secret_file: &Path) -> Result<Host> {
     let (binding, service) = (Host::bind(config(secret_file)?)?, Service::new(SERVICE));
+    let method = interface.method();
     let service = match interface {
         Interface::Oncue => Schema::new(DESCRIPTORS)?.service(LeafServer::new(Searcher))?,
-        Interface::PageAsync => service.handle_async(SEARCH, async |_, query| Ok(search(&query))),
-        _ => service.handle(SEARCH, |_, query| Ok(search(&query))),
+        Interface::PageAsync => service.handle_async(method, async |_, query| Ok(search(&query))),
+        _ => service.handle(method, |_, query| Ok(search(&query))),
     };
-    let Interface::Attached = interface else { return Ok(binding.service(service).start()?) };
+    let (Interface::Attached | Interface::GatheredAttached) = interface else {
+        return Ok(binding.service(service).start()?);
+    };
     // It is in its host's process, so that one clock counts the CPU time of both.
     let socket = secret_file.with_extension(std::process::id().to_string());
     let attachment = Attachment::to(&socket);

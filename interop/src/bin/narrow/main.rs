@@ -18,7 +18,8 @@ use clap::{Parser, ValueEnum};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::time::ClockId;
 use nix::unistd::Pid;
-use oncue::{Host, Secret};
+use oncue::{Host, Method, Secret};
+use oncue_interop::narrow::{Hits, Query};
 use oncue_interop::{DESCRIPTORS, Listener, config};
 use oncue_tonic::{Channel, Schema};
 
@@ -39,8 +40,19 @@ enum Interface {
     PageAsync,
     /// A `Page`, and an attached service.
     Attached,
+    /// A `Page` of a batched method, and plain handlers.
+    Gathered,
+    /// The same, and an attached service.
+    GatheredAttached,
     /// Single calls, and plain handlers.
     Calls,
+}
+
+impl Interface {
+    fn method(self) -> Method<Query, Hits> {
+        let search = Method::read(leaf::SERVICE, "search");
+        if let Self::Gathered | Self::GatheredAttached = self { search.batched() } else { search }
+    }
 }
 
 #[derive(Parser)]
@@ -120,8 +132,8 @@ async fn measure(arguments: &Arguments, secret_file: &Path, leaves: &mut [Listen
             let client = &*Box::leak(Box::new(host.client().with_timeout(pages::TIMEOUT)));
             let shards = addresses.iter().map(|&address| client.shard(&[address]));
             let shards = &*shards.collect::<Result<Vec<_>, _>>()?.leak();
-            builder::measure(arguments, leaves, move || shape.natively(client, shards, is_page))
-                .await
+            let page = move || shape.natively(client, (shards, native.method()), is_page);
+            builder::measure(arguments, leaves, page).await
         }
     }
 }

@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use oncue::{Client, Shard};
+use oncue::{Client, Method, Shard};
 use oncue_interop::narrow::leaf_client::LeafClient;
 use oncue_interop::narrow::{Hits, Queries, Query};
 use tonic::client::GrpcService;
 use tonic::codegen::{Body, Bytes, StdError};
-
-use crate::leaf::SEARCH;
 
 pub(crate) const TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -74,14 +72,19 @@ impl Shape {
     }
 
     /// As a `Page`, or else as so many single calls.
-    pub(crate) async fn natively(self, client: &Client, shards: &[Shard], is_page: bool) -> bool {
+    pub(crate) async fn natively(
+        self,
+        client: &Client,
+        (shards, method): (&[Shard], Method<Query, Hits>),
+        is_page: bool,
+    ) -> bool {
         let keys = self.keys();
         let calls = || shards.iter().cycle().zip(&keys).map(|(it, &key)| (it, self.query(key)));
         let outcomes = if is_page {
-            let page = client.fan_out(SEARCH, Vec::from_iter(calls()));
+            let page = client.fan_out(method, Vec::from_iter(calls()));
             page.await
         } else {
-            let calls = Vec::from_iter(calls().map(|(it, query)| client.call(it, SEARCH, query)));
+            let calls = Vec::from_iter(calls().map(|(it, query)| client.call(it, method, query)));
             join_all(calls).await
         };
         let mut answers = outcomes.into_iter().map(|outcome| outcome.into_result()).zip(keys);

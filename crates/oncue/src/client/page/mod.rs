@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use oncue_host::{Ticket, Unmade};
-use oncue_proto::{Call, Ending, PageCutoffs};
+use oncue_proto::{Call, Ending, MethodId, PageCutoffs};
 
 use self::compound::Round;
 pub use self::compound::{Drafter, Resolver, Reviewer, Step};
@@ -18,6 +18,7 @@ pub use self::handle::{Decode, Handle, Timed};
 pub(super) use self::record::Record;
 use self::unsent::Unsent;
 pub use self::waiting::FanOut;
+use super::gather::gather;
 use super::{Client, Shard, Spare};
 use crate::spans::PageSpan;
 use crate::{Buffer, Method, Outcome, Refusal, Sink, Time, trailer};
@@ -75,6 +76,8 @@ pub struct Page {
     /// No call that has been sent is open after this.
     ends_by: Time,
     span: Option<Box<PageSpan>>,
+    /// The methods that it has called whose calls may share a batch.
+    batched: Vec<MethodId>,
 }
 
 enum Stage {
@@ -98,6 +101,7 @@ impl Page {
             unnamed: VecDeque::new(),
             tickets: Vec::new(),
             ends_by: Time::ZERO,
+            batched: Vec::new(),
             client,
         }
     }
@@ -113,6 +117,7 @@ impl Page {
         let (request, terms) = ((method.request.encode)(request), (deadline, self.client.priority));
         let spare = Spare::of(&self.client, (shard, &method), &request, terms);
         let token = self.token(handle.number(), spare);
+        self.note_method(&method);
         self.unsent.push_call(self.client.describe(shard, &method, request, deadline), token);
         handle
     }
@@ -162,6 +167,7 @@ impl Page {
             self.token(handle.number(), Spare::of(client, (shard, &method), &request, terms));
         let mut call = client.describe(shard, &method, request, deadline);
         call.priority = self.client.priority.unwrap_or(call.priority);
+        self.note_method(&method);
         self.unsent.push_call(call, token);
         Ok(handle)
     }
@@ -246,9 +252,25 @@ impl Page {
         (calls, unmade): (&mut Vec<(Call, u64)>, &mut Unmade),
         round: &Arc<dyn Sink>,
     ) {
-        if !calls.is_empty() {
-            oncue_proto::plan_page(now, calls, &mut rand::rng());
-            self.client.identity.link.start_page((calls, unmade), round, &mut self.tickets);
+        if calls.is_empty() {
+            return;
+        }
+        let Self { client: Client { identity, .. }, batched, tickets, .. } = self;
+        oncue_proto::plan_page(now, calls, &mut rand::rng());
+        if !batched.is_empty()
+            && let Some((mut batches, sink)) =
+                gather((identity, now), (calls, unmade), batched, round)
+        {
+            identity.link.start_page((&mut batches, &mut Unmade::default()), &sink, tickets);
+        }
+        identity.link.start_page((calls, unmade), round, tickets);
+    }
+
+    #[inline]
+    fn note_method<Request, Response>(&mut self, method: &Method<Request, Response>) {
+        if method.is_batched && !self.batched.contains(&method.id) {
+            method.name_batches();
+            self.batched.push(method.id);
         }
     }
 

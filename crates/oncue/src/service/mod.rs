@@ -1,150 +1,21 @@
 //! Services and their handlers.
 
-use std::cell::OnceCell;
+mod batched;
+
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use oncue_host::{
-    Access, Cancellation, Handler, Hosted, Need, Principal, Request as RawRequest, Started,
-};
+use oncue_host::{Access, Handler, Hosted, Need, Request as RawRequest, Started};
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
+use self::batched::Batched;
+use crate::context::Entrance;
 use crate::method::Codec;
 use crate::part::Addressee;
-use crate::{Client, Error, ErrorCode, Method, RawMethod, Slots, Time, Trace, Unanswered, trailer};
-
-/// Why a handler gives no value.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Failure {
-    /// The handler has changed nothing, and another replica or a later try may do better.
-    Busy,
-    /// The service's own error, for the caller to read.
-    Error(String),
-    /// The handler has changed nothing, and the call is not meant for this host. It is treated as
-    /// an [unknown method](crate::ErrorKind::UnknownMethod) is: the caller reads this only once
-    /// every replica has said so.
-    NotHere(String),
-    /// The handler has changed nothing, since [its caller may not](Context::check_access) do that.
-    Denied(String),
-}
-
-/// A nested call's failure is an error, even when it was `Busy`: the handler that made it may
-/// already have changed something. If it has not, use [`Failure::unchanged`].
-impl From<Unanswered> for Failure {
-    fn from(unanswered: Unanswered) -> Self {
-        Self::Error(unanswered.to_string())
-    }
-}
-
-impl Failure {
-    /// A nested call's failure, in a handler that **has changed nothing**. `Busy` is passed on as
-    /// `Busy`, so that the handler's own caller may try again, even with a write.
-    pub fn unchanged(unanswered: Unanswered) -> Self {
-        if let Unanswered::Busy(_) = unanswered { Self::Busy } else { unanswered.into() }
-    }
-}
-
-/// What a handler knows of its call.
-#[derive(Clone)]
-pub struct Context {
-    client: Arc<Client>,
-    arrived_at: Time,
-    deadline: Time,
-    priority: u8,
-    trace: Option<Arc<Trace>>,
-    cancellation: Cancellation,
-    caller: Option<&'static Principal>,
-}
-
-impl Context {
-    /// When the request's last byte reached the host's kernel. The time from then until
-    /// [`now`](crate::now) is how long the request has waited in this machine.
-    pub fn arrived_at(&self) -> Time {
-        self.arrived_at
-    }
-
-    /// When the caller stops waiting.
-    pub fn deadline(&self) -> Time {
-        self.deadline
-    }
-
-    /// The workload that made the call, as its credential proves. `None` if all hosts share one
-    /// secret.
-    pub fn caller(&self) -> Option<&'static str> {
-        self.caller.map(|it| it.name)
-    }
-
-    /// Fails unless the policy's table of this `name` gives the caller that access. It is for a
-    /// linked service that [guards several things](Service::checking_its_own_access).
-    #[inline]
-    pub fn check_access(&self, name: &str, needed: Access) -> Result<(), Failure> {
-        if self.has_access(name, needed) {
-            return Ok(());
-        }
-        let (caller, list) = (self.caller().unwrap_or_default(), needed.name());
-        let advice = "add it to that list in the policy";
-        Err(Failure::Denied(format!("{caller} lacks `{list}` access to {name}; {advice}")))
-    }
-
-    /// Whether [`Self::check_access`] would pass.
-    #[inline]
-    pub fn has_access(&self, name: &str, needed: Access) -> bool {
-        self.caller.is_none_or(|caller| caller.access_to(name) >= Some(needed))
-    }
-
-    /// Whether the caller has gone: it has given the call up, or the deadline has passed. It is for
-    /// a handler that computes for long, or a write that has a safe place to stop.
-    pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_set() || crate::now() > self.deadline
-    }
-
-    /// The trace context that came with the call, if any did.
-    pub fn trace(&self) -> Option<&Trace> {
-        self.trace.as_deref()
-    }
-
-    /// The rank of the page that the call is part of. An overload refuses the lowest first.
-    pub fn page_rank(&self) -> u8 {
-        self.priority
-    }
-
-    /// The class of that page.
-    pub fn page_class(&self) -> crate::PageClass {
-        crate::PageClass::of(self.priority)
-    }
-
-    /// A client whose calls have this one's deadline, page and trace context.
-    pub fn client(&self) -> Client {
-        self.adopt(&self.client)
-    }
-
-    /// The same, but its calls end `spare` before this one's deadline. That leaves time to answer
-    /// with what has come, and for the answer to travel.
-    pub fn client_sparing(&self, spare: Duration) -> Client {
-        self.client.nested(self.deadline - spare, self.priority, self.trace.clone())
-    }
-
-    /// Gives a client that was made elsewhere this call's deadline, page and trace context. An
-    /// earlier deadline of its own still holds, and so does a timeout that was chosen for it.
-    pub fn adopt(&self, client: &Client) -> Client {
-        client.nested(self.deadline, self.priority, self.trace.clone())
-    }
-
-    /// Lets other requests have this core. A handler that computes for long should do this every
-    /// 100 µs or so.
-    pub async fn yield_now(&self) {
-        futures_lite::future::yield_now().await;
-    }
-}
-
-thread_local! {
-    /// Each core counts its own references to its host's client, instead of all fighting over one.
-    static CORE_CLIENT: OnceCell<Arc<Client>> = const { OnceCell::new() };
-}
+use crate::{Client, Context, Error, ErrorCode, Failure, Method, RawMethod, Slots};
 
 const ANY_WRITE: MethodSpec = MethodSpec { name: "*", is_write: true };
 
@@ -155,6 +26,8 @@ type Unbound = Box<dyn Fn(Context, crate::Buffer) -> Started + Send + Sync>;
 pub struct Service {
     spec: ServiceSpec,
     handlers: Vec<Unbound>,
+    /// The methods that also take batches.
+    batched: Vec<Batched>,
     fallback: Option<Unbound>,
     slots: Option<Slots>,
     /// By the method's name, where that is not what its kind needs.
@@ -173,6 +46,7 @@ impl Service {
         Self {
             spec,
             handlers: Vec::new(),
+            batched: Vec::new(),
             fallback: None,
             slots: None,
             required: HashMap::new(),
@@ -244,6 +118,11 @@ impl Service {
         method: Method<Request, Response>,
         handler: impl Fn(&Context, Request) -> Result<Response, Failure> + Send + Sync + 'static,
     ) -> Self {
+        if method.is_batched {
+            return self.handle_batch(method, 1, move |context, requests| {
+                requests.into_iter().map(|request| handler(context, request)).collect()
+            });
+        }
         self.add(method, move |context, request| {
             Started::Done(answer(handler(&context, request), method.response))
         })
@@ -317,12 +196,7 @@ impl Service {
         }
         self.spec.methods.push(MethodSpec { name: method.name, is_write: method.is_write });
         self.handlers.push(Box::new(move |context, payload| {
-            match (method.request.decode)(payload) {
-                Ok(request) => start(context, request),
-                Err(error) => undecodable(format!(
-                    "{method:?} cannot read the request ({error}); give both sides the same types"
-                )),
-            }
+            decode(method, payload).map_or_else(Started::Done, |request| start(context, request))
         }));
         self
     }
@@ -338,6 +212,7 @@ impl Service {
                 "{method} was added to {name}; make the names agree"
             )));
         }
+        self.batched.iter().try_for_each(|it| it.check(self.spec.name))?;
         let is_handled = |name| self.spec.methods.iter().any(|it| it.name == name);
         if let Some(name) = self.required.keys().find(|&&name| !is_handled(name)) {
             let service = self.spec.name;
@@ -368,58 +243,55 @@ impl Service {
             let is_checked = !self.checks_own_access || self.required.contains_key(method.name);
             is_checked.then_some(needed)
         };
+        let entrance = |method: &MethodSpec| Entrance {
+            name: [self.spec.name, method.name],
+            client: client.clone(),
+            addressee: Arc::clone(&addressee),
+            needed: need_of(method),
+        };
         let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
-            let (client, addressee) = (client.clone(), Arc::clone(&addressee));
-            let name = [self.spec.name, method.name];
-            let needed = need_of(method);
-            Box::new(move |request: RawRequest| {
-                let RawRequest {
-                    mut payload, arrived_at, deadline, priority, cancellation, ..
-                } = request;
-                let caller = request.caller;
-                if let Some(why) = caller.and_then(|it| it.denial(name, needed?)) {
-                    return Started::Done(Answer::Response(
-                        Status::Denied,
-                        why.into_bytes().into(),
-                    ));
+            let entrance = entrance(method);
+            Box::new(move |mut request: RawRequest| {
+                let mut payload = std::mem::take(&mut request.payload);
+                match entrance.admit(request.caller, (&mut payload, request.is_traced)) {
+                    Ok(trace) => crate::spans::handle(entrance.name, trace, |trace| {
+                        handler(entrance.context(&request, trace), payload)
+                    }),
+                    Err(answer) => Started::Done(answer),
                 }
-                let trailer = request.is_traced.then(|| trailer::split(&mut payload));
-                let Some((trace, part)) = trailer.unwrap_or(Some((None, None))) else {
-                    return undecodable("the request's trailer is malformed".into());
-                };
-                if part.is_some_and(|part| !addressee.serves(part)) {
-                    return Started::Done(Answer::Declined);
-                }
-                let client =
-                    CORE_CLIENT.with(|it| Arc::clone(it.get_or_init(|| client.clone().into())));
-                crate::spans::handle(name, trace, |trace| {
-                    let trace = trace.map(Arc::new);
-                    let context = Context {
-                        client,
-                        arrived_at,
-                        deadline,
-                        priority,
-                        trace,
-                        cancellation,
-                        caller,
-                    };
-                    handler(context, payload)
-                })
             })
         };
-        let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
+        let mut handlers =
+            Vec::from_iter(self.handlers.into_iter().zip(&self.spec.methods).map(bind));
         let fallback = self.fallback.map(|handler| bind((handler, &ANY_WRITE)));
         let need_to_queue = |method: &MethodSpec| {
             let least = self.least_checked.get(method.name).copied();
             need_of(method).map(Need::Service).or(least.map(Need::AnyGuarded))
         };
-        let needs = self.spec.methods.iter().map(need_to_queue).collect();
-        Ok(Hosted { spec: self.spec, handlers, needs, guest: None, fallback, slots: self.slots })
+        let mut needs = Vec::from_iter(self.spec.methods.iter().map(need_to_queue));
+        let mut spec = self.spec.clone();
+        let cores = if self.slots.is_some() { 1 } else { client.cores() };
+        for batched in self.batched {
+            needs.push(need_to_queue(&batched.method));
+            spec.methods.push(batched.spec());
+            let entrance = entrance(&batched.method);
+            handlers.push(batched.bind(entrance, cores));
+        }
+        Ok(Hosted { spec, handlers, needs, guest: None, fallback, slots: self.slots })
     }
 }
 
-fn undecodable(text: String) -> Started {
-    Started::Done(Answer::Response(Status::Undecodable, text.into_bytes().into()))
+#[inline]
+#[expect(clippy::result_large_err, reason = "an answer is passed on as it is")]
+fn decode<Request, Response>(
+    method: Method<Request, Response>,
+    payload: crate::Buffer,
+) -> Result<Request, Answer> {
+    (method.request.decode)(payload).map_err(|error| {
+        let text =
+            format!("{method:?} cannot read the request ({error}); give both sides the same types");
+        Answer::Response(Status::Undecodable, text.into_bytes().into())
+    })
 }
 
 fn answer<T>(result: Result<T, Failure>, codec: Codec<T>) -> Answer {
