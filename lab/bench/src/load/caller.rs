@@ -12,7 +12,7 @@ use super::caches::CacheSession;
 use super::ledger::{Expected, Ledger, Opening};
 use super::pages::PageNumber;
 use crate::measure::{Class, Offer};
-use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, shard_map};
+use crate::node::{GUEST_SERVICE, NodeSpec, compute_method, planned_method, shard_map};
 use crate::plan::{Call, Operation, Plan};
 use crate::workload::ServiceKind;
 
@@ -92,13 +92,14 @@ impl Reach {
             (0..plan.size.servers).map(replicas).collect()
         };
         let services = plan.workload.services.iter().map(|service| {
-            let (compute, cache) = match node.visit {
-                Some(_) => (GUEST_SERVICE, &map.caches[0].name),
-                None => (&*service.name, &service.name),
-            };
+            let cache = if node.visit.is_some() { &map.caches[0].name } else { &service.name };
             Ok(match (&service.kind, only_server) {
                 (ServiceKind::Compute(_), _) => {
-                    Route::Compute(compute_method(compute), shards(service))
+                    let method = match node.visit {
+                        Some(_) => compute_method(GUEST_SERVICE),
+                        None => planned_method(plan, service),
+                    };
+                    Route::Compute(method, shards(service))
                 }
                 (_, Some(server)) => Route::Cache(Cache::reading_from(&map, cache, server)?),
                 (_, None) => Route::Cache(Cache::near(&map, cache, locality.clone())?),

@@ -10,7 +10,7 @@ use oncue_rig::{Launch, Process};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::compute::{Worker, compute_service};
+use super::compute::{Worker, planned_service};
 use super::{NodeSpec, ServerSpec, Start, receive, send, waits};
 use crate::clock::RunClock;
 use crate::measure::Latencies;
@@ -99,5 +99,5 @@ pub(super) fn serve(spec: &NodeSpec, server: &ServerSpec, service: usize) -> Res
             }
         }
     });
-    Ok(attachment.serve(compute_service(&plan.workload.services[service].name, worker))?)
+    Ok(attachment.serve(planned_service(&plan, &plan.workload.services[service], worker))?)
 }

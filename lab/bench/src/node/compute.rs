@@ -6,9 +6,12 @@ use super::waits;
 use crate::clock::RunClock;
 use crate::payload::ComputeRequest;
 use crate::plan::{Plan, Window};
+use crate::workload;
 
 /// A longer gap between two clock readings is time in which the thread did not run.
 const SPIN_STEP_NS_MAX: u64 = 1000;
+
+const BATCHED_FROM_CALLS: f64 = 16.0;
 
 const GUEST_WORK_NS_MAX: u32 = 5_000_000;
 
@@ -44,10 +47,11 @@ impl Worker {
         }
     }
 
-    /// Records how long a request has waited. A handler does this first.
+    /// Records how long a request has waited. A handler does this first. A batch is one request,
+    /// which starts with its first call.
     pub(super) fn begin(&self, context: &Context) {
         let now = oncue::now();
-        if self.clock.ns_at(now) >= self.measure_from_ns {
+        if self.clock.ns_at(now) >= self.measure_from_ns && context.place_in_batch() == 0 {
             waits::record(now - context.arrived_at());
         }
     }
@@ -77,8 +81,24 @@ pub(crate) fn compute_method(service: &str) -> RawMethod {
     Method::raw_read(lasting(service), "compute")
 }
 
+/// A service's method as its team would declare it: batched, if a page has many calls of it for
+/// each server. No page does for a server of a large fleet.
+pub(crate) fn planned_method(plan: &Plan, service: &workload::Service) -> RawMethod {
+    let (method, size) = (compute_method(&service.name), plan.size);
+    let is_crowded = service.calls_per_page >= BATCHED_FROM_CALLS * size.servers as f64;
+    if size.whole_pages && is_crowded { method.batched() } else { method }
+}
+
 pub(crate) fn compute_service(name: &str, worker: Worker) -> Service {
-    Service::new(lasting(name)).handle(compute_method(name), move |context, request: Buffer| {
+    serve((name, compute_method(name)), worker)
+}
+
+pub(crate) fn planned_service(plan: &Plan, service: &workload::Service, worker: Worker) -> Service {
+    serve((&service.name, planned_method(plan, service)), worker)
+}
+
+fn serve((name, method): (&str, RawMethod), worker: Worker) -> Service {
+    Service::new(lasting(name)).handle(method, move |context, request: Buffer| {
         worker.begin(context);
         let (work_ns, answer) = ComputeRequest::answer(&request)
             .ok_or_else(|| Failure::Error("the request is shorter than its header".into()))?;

@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use caches::{FAR_SERVERS, import_keys, shard_map};
 pub use compute::Worker;
-pub(crate) use compute::{compute_method, compute_service};
+pub(crate) use compute::{compute_method, compute_service, planned_method, planned_service};
 pub(crate) use guest::{GUEST_SERVICE, STATS};
 pub use guest::{guest_read_hook, guest_service};
 pub(crate) use messages::{
@@ -124,7 +124,7 @@ impl Node {
                 } else {
                     let worker = Worker::new(&plan, &clock, index, server.index);
                     binding = binding
-                        .service(compute_service(&service.name, worker).guaranteed_cores(cores));
+                        .service(planned_service(&plan, service, worker).guaranteed_cores(cores));
                 }
             }
         }
