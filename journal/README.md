@@ -40,6 +40,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [batches](batches.md): one record for the calls that leave together, and for those that wait together.
 - [lean-wire](lean-wire.md): shorter headers, and why they are not shorter still.
 - [runs](runs.md): a page of many calls to a few leaves, against gRPC that is batched by hand.
+- [batched-handlers](batched-handlers.md): a page's many calls to one server as one request, which its cores share.
 - [single-calls](single-calls.md): calls that start together as one page, and pages of large messages.
 - [server-cost](server-cost.md): where a server's time goes once reads are brief, and how far that is from bare UDP.
 - [full-cores](full-cores.md): why `hot-cpu` misses, and moving lanes less when no core is idle.

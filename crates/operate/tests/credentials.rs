@@ -104,6 +104,32 @@ fn a_handler_knows_its_caller_and_runs_only_for_those_that_are_listed() {
 }
 
 #[test]
+fn a_batch_needs_what_its_calls_do() {
+    let authority = Authority::new();
+    let name = |context: &Context, ()| Ok(context.caller().unwrap().to_owned());
+    let methods = [GET, PUT, WIPE].map(Method::batched);
+    let shop = methods.iter().fold(Service::new("shop"), |shop, &it| shop.handle(it, name));
+    let back = Host::bind(authority.config("back")).unwrap();
+    let back = back.service(shop.requiring(WIPE, Access::Admin)).start().unwrap();
+    for (workload, allowed) in [("ads", 0), ("leaf", 1), ("web", 2), ("boss", 3)] {
+        let caller = authority.start(workload);
+        let client = caller.client().with_timeout(PATIENCE);
+        let shard = client.shard(&[back.address()]).unwrap();
+        for (place, method) in methods.into_iter().enumerate() {
+            for outcome in block_on(client.fan_out(method, [(&shard, ()); 8])) {
+                match outcome {
+                    Outcome::Response(Ok(name)) => assert!(place < allowed && name == workload),
+                    Outcome::Response(Err(error)) if place >= allowed => {
+                        assert_eq!(error.kind, ErrorKind::Denied)
+                    }
+                    outcome => panic!("{workload}, {method:?}: {outcome:?}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn an_attached_service_has_the_same_names_and_lists() {
     let authority = Authority::new();
     let socket = authority.folder.path().join("socket");

@@ -14,6 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Writes, so that each handler runs once.
 const OUTER: Method<(), ()> = Method::write("test", "outer");
 const INNER: Method<(), ()> = Method::write("test", "inner");
+const EVEN: Method<u32, ()> = Method::write("test", "even").batched();
 
 #[derive(Debug)]
 struct Exporter(mpsc::Sender<SpanData>);
@@ -46,6 +47,10 @@ fn a_sampled_page_is_one_tree_of_spans_and_another_has_none() {
     let own_shard = shard.clone();
     let service = Service::new("test")
         .handle(INNER, move |_, ()| own_tracer.in_span("own", |_| Err(Failure::Error("no".into()))))
+        .handle_batch(EVEN, 3, |_, numbers| {
+            let judge = |it| if it % 2 == 0 { Ok(()) } else { Err(Failure::Error("odd".into())) };
+            numbers.into_iter().map(judge).collect()
+        })
         .handle_async(OUTER, move |context, ()| {
             let call = context.client().call(&own_shard, INNER, ());
             async { call.await.into_result().or(Ok(())) }
@@ -72,4 +77,14 @@ fn a_sampled_page_is_one_tree_of_spans_and_another_has_none() {
         expected.push((format!("{} > {step}", expected.last().unwrap().0), 3));
     }
     assert_eq!(Vec::from_iter(paths), expected);
+
+    // Each call of a batch has its own spans, as if it had gone alone.
+    let client = host.client().with_timeout(PATIENCE);
+    tracer.in_span("view", |_| block_on(client.fan_out(EVEN, (0..6).map(|it| (&shard, it)))));
+    let spans = Vec::from_iter(ended.try_iter());
+    let mut paths = Vec::from_iter(spans.iter().map(|span| path_of(span, &spans)));
+    paths.retain(|path| path.contains("Server"));
+    paths.sort();
+    let path = |mark| format!("view > page > Client test/even{mark} > Server test/even{mark}");
+    assert_eq!(paths, ["", "", "", "!", "!", "!"].map(path));
 }

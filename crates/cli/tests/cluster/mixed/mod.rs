@@ -1,14 +1,15 @@
 //! Every feature at once, on the shipped programs, with all that the clients saw checked.
 //!
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
-//! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
-//! host forwards to. Where there are read copies, their number changes meanwhile too. For more
-//! rounds, and other pairs:
+//! round a fault strikes while an operator's command runs, and others strike a gRPC server that a
+//! host forwards to and a leaf that takes batches. Where there are read copies, their number changes
+//! meanwhile too. For more rounds, and other pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture
 //! ```
 
+mod batched;
 mod clients;
 mod faults;
 mod flood;
@@ -26,6 +27,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use self::batched::Batched;
 use self::faults::{FAULTS, Fault, Machines};
 use self::forwarded::Forwarded;
 use self::load::Load;
@@ -77,6 +79,7 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
     let mut forwarded = require(Need::Grpcio).then(Forwarded::start);
+    let mut batched = Batched::start();
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(faults.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (faults.to_vec(), CHORES);
@@ -93,6 +96,7 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
                     scope.spawn(move || operator.change_copies(&mut own));
                 }
                 forwarded.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
+                scope.spawn(|| batched.suffer_a_fault());
                 std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
                 machines.inflict(fault, &mut random);
             })
@@ -105,6 +109,7 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     load.assert_no_error_passes_for_a_miss();
     load.check();
     forwarded.into_iter().for_each(Forwarded::check);
+    batched.check();
 }
 
 /// Gives each once, in a new order, before it gives any again.

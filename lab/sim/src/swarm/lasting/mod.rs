@@ -68,7 +68,24 @@ pub(super) fn run(seed: u64, narrate: fn(std::fmt::Arguments)) -> Result<Coverag
         network.run_for(healed_at + wraps * WRAP - network.now)?;
         demand_service(&mut network)?;
     }
+    strand(&mut network, narrate)?;
     Ok(Coverage { digest: network.digest, ..coverage })
+}
+
+/// More calls and faults, but the calls are a page's batches, which may end early for a silence.
+fn strand(network: &mut Network, narrate: fn(std::fmt::Arguments)) -> Result<()> {
+    for _ in 0..2 {
+        let ends @ [from, to] = [network.pick_living(), network.pick_any()];
+        let shard = &mut network.host(from).shards[to];
+        *shard = shard.only(0, true).into();
+        offer(network, ends, narrate);
+        pause(network, millis(5))?;
+        strike(network, to, narrate);
+        pause(network, millis(100))?;
+    }
+    network.heal();
+    network.run_for(RECOVERY + 2 * TIMEOUT_MAX)?;
+    network.demand_nothing_held()
 }
 
 /// A time from `least` to `most`, of which each power of ten is as likely.
