@@ -1,9 +1,10 @@
 //! Every feature at once, on the shipped programs, with all that the clients saw checked.
 //!
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
-//! round a fault strikes while an operator's command runs, and others strike a gRPC server that a
-//! host forwards to and a leaf that takes batches. Where there are read copies, their number changes
-//! meanwhile too. For more rounds, and other pairs:
+//! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
+//! host forwards to. A third strikes a gRPC gateway, whose pages call that server and read the
+//! caches, and a fourth a leaf that takes batches. Where there are read copies, their number
+//! changes meanwhile too. For more rounds, and other pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture
@@ -17,6 +18,7 @@ mod forwarded;
 mod journal;
 mod load;
 mod operator;
+mod paged;
 mod releases;
 mod rivals;
 
@@ -32,6 +34,7 @@ use self::faults::{FAULTS, Fault, Machines};
 use self::forwarded::Forwarded;
 use self::load::Load;
 use self::operator::CHORES;
+use self::paged::Paged;
 use self::rivals::Rivals;
 use crate::read_copies::await_answers_of_copies;
 use crate::support::Cluster;
@@ -78,8 +81,10 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
-    let mut forwarded = require(Need::Grpcio).then(Forwarded::start);
     let mut batched = Batched::start();
+    let mut forwarded =
+        require(Need::Grpcio).then(|| Forwarded::start(folder.path().join("secret")));
+    let mut paged = forwarded.as_ref().map(|it| Paged::start(&cluster, &it.site, &load.journals));
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(faults.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (faults.to_vec(), CHORES);
@@ -97,19 +102,22 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
                 }
                 forwarded.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
                 scope.spawn(|| batched.suffer_a_fault());
+                paged.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
                 std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
                 machines.inflict(fault, &mut random);
             })
         });
         load.await_progress(&mut machines);
+        paged.iter_mut().for_each(Paged::await_progress);
         if has_copies {
             await_answers_of_copies(&cluster, 100, || machines.assert_running());
         }
     }
+    let paged_writes = paged.zip(forwarded.as_ref()).map(|(paged, it)| paged.finish(&it.site));
     load.assert_no_error_passes_for_a_miss();
     load.check();
-    forwarded.into_iter().for_each(Forwarded::check);
     batched.check();
+    forwarded.zip(paged_writes).into_iter().for_each(|(it, writes)| it.check(&writes));
 }
 
 /// Gives each once, in a new order, before it gives any again.
