@@ -1,6 +1,7 @@
 // A closed-loop memcached client that checks every answer. run.py builds and runs it.
 //
 //	client ADDRESS text|binary|tls KEYS load|dump|time
+//	client ADDRESS text|binary|tls KEYS press CONNECTIONS PERCENT_OF_SETS SECONDS
 package main
 
 import (
@@ -155,6 +156,10 @@ func main() {
 	if os.Args[4] == "time" {
 		gets, sets, mix := loop(1, 0, time.Second/2), loop(1, 1, time.Second/2), loop(64, 0.1, 2*time.Second)
 		fmt.Printf("%d %d %dk %d ", gets[len(gets)/2], sets[len(sets)/2], len(mix)/2000, mix[len(mix)*999/1000])
+	} else if os.Args[4] == "press" {
+		number := func(place int) int { return must(strconv.Atoi(os.Args[place])) }
+		times := loop(number(5), float64(number(6))/100, time.Duration(number(7))*time.Second)
+		fmt.Printf("%d %d %d ", len(times), times[len(times)/2], times[len(times)*99/100])
 	} else {
 		sweep(os.Args[4] == "load")
 	}

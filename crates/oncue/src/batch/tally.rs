@@ -45,7 +45,7 @@ impl Tally {
         }
     }
 
-    /// Adds the calls to their method's figures. In their service's, they take their batches' place.
+    /// Adds the calls to their method's figures. In their service's, they replace their batches.
     pub(crate) fn add_to(&self, stats: &mut Stats) {
         let ([service, method], counts) = (self.name, self.counts.lock().clone());
         stats.panics += counts.panics;

@@ -1,8 +1,8 @@
 //! Gathering a page's calls into [batches](crate::batch), and giving each its own outcome.
 //!
-//! Each call's replica is chosen first, as for any page. A batch then goes to that one server, since
-//! no other need have all its shards. Whatever that server does not serve is sent again as a single
-//! call, so hedges, retries and rerouting have no rules of their own for batches.
+//! Each call's replica is chosen first, as for any page. A batch then goes to that one server,
+//! since no other need have all its shards. Whatever that server does not serve is sent again as a
+//! single call, so hedges, retries and rerouting have no rules of their own for batches.
 
 use std::sync::Arc;
 

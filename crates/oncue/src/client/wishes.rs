@@ -15,8 +15,8 @@ use crate::{BATCH_CALLS_MAX, Time};
 const WISH_PERIOD: Duration = Duration::from_secs(4);
 const WISHES: usize = 2048;
 
-/// How many calls each server wants in a batch, for each method. It only saves work, so one wish may
-/// push another out.
+/// How many calls each server wants in a batch, for each method. It only saves work, so one wish
+/// may push another out.
 #[derive(Default)]
 pub(super) struct Wishes(OnceLock<Box<[AtomicU64]>>);
 

@@ -1,8 +1,8 @@
 //! Calls that only one server can answer, but whose work others could do in another form.
 //!
 //! A request that holds calls for several shards is one: no other server has all those shards. So
-//! it cannot be hedged. Where another call would be, it is probed, and if its server stays silent it
-//! is *stranded*. It then ends, while its caller still has time to send each part elsewhere.
+//! it cannot be hedged. Where another call would be, it is probed, and if its server stays silent
+//! it is *stranded*. It then ends, while its caller has time to send each part elsewhere.
 
 use super::Caller;
 use crate::Time;
