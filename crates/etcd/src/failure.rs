@@ -8,7 +8,7 @@ use tonic::{Code, Status};
 use crate::ErrorKind;
 
 /// Words in an error from etcd or from TLS, and what an operator should do. The first match counts.
-const ADVICE: [(&str, &str); 11] = [
+const ADVICE: [(&str, &str); 10] = [
     ("authentication failed", "check `user` and `password_file`"),
     ("authentication is not enabled", "run `etcdctl auth enable`, or leave `user` out"),
     ("user name is empty", "etcd wants a login, so set `user` and `password_file`"),
@@ -19,7 +19,6 @@ const ADVICE: [(&str, &str); 11] = [
     ("not valid for name", "call etcd by a name or address that its certificate has"),
     ("invalid peer certificate", "check that `ca_file` signed etcd's certificate, and its dates"),
     ("fatal alert", "set `certificate_file` and `private_key_file` to a pair that etcd trusts"),
-    ("KeyMismatch", "set `private_key_file` to the key of `certificate_file`"),
     ("corrupt message", "check that etcd serves TLS at this port"),
     ("space exceeded", "run `etcdctl compact`, `etcdctl defrag` and `etcdctl alarm disarm`"),
     ("", "check that etcd is up, and `endpoints` and any `certificate_file`"),

@@ -73,7 +73,10 @@ fn tls(entry: &EtcdEntry) -> Result<Option<ClientTlsConfig>, String> {
     // This parses the files and matches the key with the certificate. It connects to nothing.
     Endpoint::from_static("https://etcd").tls_config(tls.clone()).map_err(|error| {
         let cause = error.source().unwrap_or(&error);
-        format!("cannot use the TLS files ({cause}); give certificates and their key, as PEM")
+        format!(
+            "cannot use the TLS files ({cause}); give them as PEM, and set `private_key_file` to \
+             the key of `certificate_file`"
+        )
     })?;
     Ok(Some(tls))
 }

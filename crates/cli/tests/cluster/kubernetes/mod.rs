@@ -38,9 +38,12 @@ fn start<'a>(site: &'a Site, workload: &str) -> Pod<'a> {
     Pod::start(site, workload, workload)
 }
 
-/// DNS learns of each only once it has looked for its name in vain.
 fn start_servers<'a>(site: &'a Site, names: &[String]) -> Vec<Pod<'a>> {
-    let mut pods = Vec::from_iter(names.iter().map(|name| Pod::start(site, "oncue", name)));
+    publish_late(site, names.iter().map(|name| Pod::start(site, "oncue", name)).collect())
+}
+
+/// DNS learns of each only once it has looked for its name in vain.
+fn publish_late<'a>(site: &Site, mut pods: Vec<Pod<'a>>) -> Vec<Pod<'a>> {
     for pod in &mut pods {
         pod.wait_for_log(AWAITS_NAME);
         assert!(pod.is_live() && !pod.is_ready());
@@ -107,10 +110,13 @@ fn the_job_founds_no_second_cluster_whichever_volumes_are_lost() {
     wait_until_ready(servers.iter_mut().chain([&mut gateway]));
     let load = Load::start(Client::connect(site.own(), &gateway, &tls, &tls));
 
-    // Every pod is lost at once, and so is the job's volume.
-    drop(servers);
+    // Every pod is lost at once, and so is the job's volume. Each gets another's address.
+    let mut places = Vec::from_iter(servers.into_iter().map(|it| it.node));
+    places.rotate_left(1);
     empty(JOB);
-    let mut servers = start_servers(&site, &server_names());
+    let pods = places.into_iter().zip(server_names());
+    let pods = pods.map(|(node, name)| Pod::start_on(node, &site, "oncue", &name));
+    let mut servers = publish_late(&site, pods.collect());
     expect_end(start(&site, JOB), true, "founded 0 of 30 shards");
     wait_until_ready(&mut servers);
     load.wait_for_a_round();

@@ -53,7 +53,11 @@ pub(super) struct Pod<'a> {
 impl<'a> Pod<'a> {
     /// At an address that no pod has had.
     pub(super) fn start(site: &'a Site, workload: &str, name: &str) -> Self {
-        let (spec, node) = (manifests::templates()[workload].spec.clone().unwrap(), site.place());
+        Self::start_on(site.place(), site, workload, name)
+    }
+
+    pub(super) fn start_on(node: &'a Node, site: &'a Site, workload: &str, name: &str) -> Self {
+        let spec = manifests::templates()[workload].spec.clone().unwrap();
         let folder = site.path(&format!("pods/{name}-{}", node.ip()));
         let root = folder.join("root");
         ["proc", "etc"].iter().for_each(|it| fs::create_dir_all(root.join(it)).unwrap());
