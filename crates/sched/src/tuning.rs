@@ -5,9 +5,12 @@ use std::time::Duration;
 
 // A core's loop.
 
-/// How long an answer may wait for others to the same caller: three sends, of 10 µs each. Work that
-/// takes no longer is *brief*, and is not worth a flush, a scan or a write to shared memory.
-pub const MERGE_WINDOW: Duration = Duration::from_micros(30);
+/// About what one send takes of a core.
+pub const SEND: Duration = Duration::from_micros(10);
+
+/// How long an answer may wait for others to the same caller. Work that takes no longer is *brief*,
+/// and is not worth a flush, a scan or a write to shared memory.
+pub const MERGE_WINDOW: Duration = SEND.saturating_mul(3);
 
 /// How often an idle core scans the other lanes, which costs a cache miss for each.
 pub const IDLE_SCAN_EVERY: Duration = Duration::from_micros(20);
@@ -41,8 +44,8 @@ pub const SHORT_AT_ONE_IN: usize = 4;
 
 // What a method costs.
 
-/// The cost of a method that has never run: one send.
-pub const FIRST_COST: Duration = Duration::from_micros(10);
+/// The cost of a method that has never run.
+pub const FIRST_COST: Duration = SEND;
 
 /// A cost is the mean of about this many runs, which leaves an eighth of one run's deviation.
 pub const MEAN_OF_RUNS: u32 = 32;

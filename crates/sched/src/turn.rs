@@ -3,13 +3,17 @@
 //!
 //! Brief reads pass the core's queue, so they hold no claim. They are charged like any other turn,
 //! and once anything is kept waiting, a service that has had more than its share queues too.
+//!
+//! But a read that is queued apart from its caller's others needs a send of its own, which costs
+//! several reads. A host that fell behind would then have more to do, and so would stay behind. So
+//! a few may ride with a send that is made anyway. `journal/spells.md` has the measurements.
 
 use std::time::Duration;
 
 use oncue_proto::{Claim, Ready, Target, Time, Workers};
 
 use crate::queue::too_late_at;
-use crate::tuning::{BUSY_TAKE_OVER_AFTER, CONTENDED_AFTER, MERGE_WINDOW, SHARE_QUEUE_AFTER};
+use crate::tuning::{BUSY_TAKE_OVER_AFTER, CONTENDED_AFTER, MERGE_WINDOW, SEND, SHARE_QUEUE_AFTER};
 use crate::{Course, Lanes, Planner, Presence, Scheduler};
 
 /// What a core does with the next request of its turn.
@@ -32,7 +36,9 @@ pub(crate) struct Turn {
     began_at: Time,
     /// If it lasts beyond this, one of its requests was slow, and the rest may be too.
     overruns_at: Time,
-    has_passed_the_queue: bool,
+    /// For how long each service's reads may run in it, although they are over their share. It is
+    /// `None` for a job, which was picked by its share.
+    ride: Option<Duration>,
     lacks_room: bool,
     runs: Vec<(Target, Duration, Course)>,
     last_service: Option<usize>,
@@ -50,14 +56,16 @@ impl Planner {
     ) {
         presence.expect_back_at(now + 2 * scheduler.cost(claim.target));
         presence.note_running(Some(claim));
-        self.turn.begin(now, Some(claim));
+        self.turn.begin(now, Duration::from_nanos(claim.cost_ns), None);
         self.turn.lacks_room = !self.is_in_long_turn && scheduler.is_long(claim);
     }
 
-    /// Says that the core has taken some brief reads.
+    /// Says that the core has taken these brief `reads` of one caller.
     #[inline]
-    pub fn begin_brief_turn(&mut self, now: Time) {
-        self.turn.begin(now, None);
+    pub fn begin_brief_turn(&mut self, now: Time, reads: &[Ready]) {
+        let is_fair = |read: &Ready| !self.picker.is_over_its_share(read.target.service);
+        let ride = if reads.len() > 1 && reads.iter().any(is_fair) { SEND } else { Duration::ZERO };
+        self.turn.begin(now, Duration::ZERO, Some(ride));
     }
 
     /// Judges the next request of the turn.
@@ -70,14 +78,15 @@ impl Planner {
         lanes: &impl Lanes,
     ) -> Verdict {
         let queued_since = || lanes.shared_at(self.home) - SHARE_QUEUE_AFTER;
-        let is_unfair = || {
+        let is_unfair = |ride| {
             now - request.arrived_at.min(queued_since()) > CONTENDED_AFTER
                 && self.picker.is_over_its_share(request.target.service)
+                && self.turn.time_of(request.target.service) >= ride
         };
         let by = too_late_at(request, scheduler.wait_max);
         if now >= by || self.turn.lacks_room {
             Verdict::Late
-        } else if now > self.turn.overruns_at || self.turn.has_passed_the_queue && is_unfair() {
+        } else if now > self.turn.overruns_at || self.turn.ride.is_some_and(is_unfair) {
             Verdict::Queue
         } else {
             Verdict::Run { by }
@@ -134,9 +143,13 @@ impl Planner {
 
 impl Turn {
     #[inline]
-    fn begin(&mut self, now: Time, claim: Option<&Claim>) {
-        let expected = Duration::from_nanos(claim.map_or(0, |claim| claim.cost_ns));
+    fn begin(&mut self, now: Time, expected: Duration, ride: Option<Duration>) {
         (self.began_at, self.overruns_at) = (now, now + expected + BUSY_TAKE_OVER_AFTER);
-        (self.has_passed_the_queue, self.lacks_room) = (claim.is_none(), false);
+        (self.ride, self.lacks_room) = (ride, false);
+    }
+
+    /// What the handlers of `service` have taken of it.
+    fn time_of(&self, service: usize) -> Duration {
+        self.runs.iter().filter(|(target, ..)| target.service == service).map(|it| it.1).sum()
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use oncue_bench::measure::Report;
-use oncue_bench::workload::Workload;
+use oncue_bench::workload::{Bundling, Workload};
 use oncue_proto::{Grants, Prefix};
 use oncue_sim::{ComputeReplicas, Hardware, HotKeys, Options, measure};
 
@@ -320,6 +320,17 @@ fn a_stall_near_capacity_starts_no_storm() {
         let late = (1.0 - calls.within_slo) * calls.offered as f64;
         assert!((500.0..3000.0).contains(&late) && calls.refusals < 1000, "{late} late: {calls:?}");
     }
+}
+
+/// A host that sent each service's answers apart while it was behind would stay behind.
+#[test]
+fn a_busy_server_that_gets_bundles_sheds_nothing_for_short_stalls() {
+    let stops = "[[event]]\nkind = 'busy_cores'\nat = 0.1\nfor_ms = 2\nevery_ms = 80\ncores = 8";
+    let workload = workload_with("steady", stops, 1.25, 0.4);
+    let workload = Workload { bundling: Bundling::Cover, copies: Some(16), ..workload };
+    let report = run_on_a_slow_slice(workload, 8, 2.3);
+    assert!(report.servers.cpu.handlers + report.servers.cpu.transport > 0.75, "{report}");
+    assert_eq!(report.calls.responses, report.calls.offered, "{report}");
 }
 
 #[test]

@@ -73,6 +73,8 @@ pub(super) struct Reads {
     /// The brief ones that no core has taken, with their sessions and costs, and the sum of those.
     brief: VecDeque<(Ready, usize, Duration)>,
     brief_cost: Duration,
+    /// The part of that sum which came in a row from the last one's session.
+    last_callers_cost: Duration,
     last_run: Option<Run>,
     /// Whether that has grown since its claim was made. All cores share what a claim writes.
     is_claim_short: bool,
@@ -81,6 +83,14 @@ pub(super) struct Reads {
 impl Reads {
     pub(super) fn is_empty(&self) -> bool {
         self.open.is_empty()
+    }
+
+    /// The cost of the brief ones that a read of `session` would directly follow, if they are its.
+    fn own_cost(&self, session: usize) -> Duration {
+        match self.brief.back() {
+            Some(&(_, last, _)) if last == session => self.last_callers_cost.min(self.brief_cost),
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -142,11 +152,7 @@ impl Server {
         if bytes.len() != read.announce.size as usize || !self.needs_no_record(&read) {
             return false;
         }
-        let state = State::JustRead { arrived_at: at, inline_work: self.reads.brief_cost };
-        let inline = (self.decide_read(now, &read, state) == Verdict::Run).then_some(Place::Inline);
-        let Some(place) = inline.or_else(|| self.find_run((now, at), &read)) else {
-            return false;
-        };
+        let Some(place) = self.find_place((now, at), &read) else { return false };
         if !self.ignores((now, read.announced_at), read.target, &read.announce) {
             self.close_without_record(now, &read);
             self.put_read((now, at), read, bytes.into(), place);
@@ -154,24 +160,44 @@ impl Server {
         true
     }
 
-    /// Has a read whose last bytes came `at` that time trade its record for a place in a run.
-    /// Returns whether it could. A large one keeps it, since its bytes must stay in its account.
+    /// Has a read whose last bytes came `at` that time trade its record for a place. Returns
+    /// whether it could.
     pub(super) fn give_up_record(&mut self, (now, at): (Time, Time), key: usize) -> bool {
-        let request @ &Request { session, announce, announced_at, was_granted, wait, bar, .. } =
-            &self.requests[key];
-        let target = request.target();
-        let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
-        let may_join = announce.size <= self.link.window_bytes()
-            && self.needs_no_record(&read)
-            && request.room_bytes == announce.size as usize
-            && request.tail.waiting() == 0;
-        let Some(place) = may_join.then(|| self.find_run((now, at), &read)).flatten() else {
-            return false;
-        };
+        let Some(read) = self.as_read(key) else { return false };
+        let Some(place) = self.find_place((now, at), &read) else { return false };
         let payload = self.requests[key].arriving().inbound.take_bytes();
         self.forget(key);
         self.put_read((now, at), read, payload, place);
         true
+    }
+
+    /// Runs a deferred read from the `bytes` of its probe, if a new one would run at once. Returns
+    /// whether it does. After a stall most have such a copy just behind them in the socket, and a
+    /// grant would cost more than the read.
+    pub(super) fn run_probe(&mut self, (now, at): (Time, Time), key: usize, bytes: &[u8]) -> bool {
+        let request = &self.requests[key];
+        let is_whole = request.is_deferred()
+            && bytes.len() == request.announce.size as usize
+            && !request.bar.is_down();
+        let read = is_whole.then(|| self.as_read(key)).flatten();
+        let Some(read) = read.filter(|it| self.runs_inline((now, at), it)) else { return false };
+        self.forget(key);
+        let read = Read { wait: at - read.announced_at, ..read };
+        self.put_read((now, at), read, bytes.into(), Place::Inline);
+        true
+    }
+
+    /// `None` if it must keep its record. A large one does, so that its bytes stay in its account.
+    fn as_read(&self, key: usize) -> Option<Read> {
+        let request @ &Request { session, announce, announced_at, was_granted, wait, bar, .. } =
+            &self.requests[key];
+        let target = request.target();
+        let read = Read { session, announce, announced_at, target, was_granted, wait, bar };
+        let may_give_it_up = announce.size <= self.link.window_bytes()
+            && self.needs_no_record(&read)
+            && request.room_bytes == announce.size as usize
+            && request.tail.waiting() == 0;
+        may_give_it_up.then_some(read)
     }
 
     fn needs_no_record(&self, read: &Read) -> bool {
@@ -190,6 +216,19 @@ impl Server {
         let &Read { announce: ref head, announced_at, target, was_granted, .. } = read;
         let batch = Batch { head, announced_at, was_granted, was_let_in: was_granted, state };
         admission::decide(&self.bounds, &self.forecast(now, target), batch)
+    }
+
+    #[inline(always)]
+    fn runs_inline(&self, (now, arrived_at): (Time, Time), read: &Read) -> bool {
+        let (inline_work, own) = (self.reads.brief_cost, self.reads.own_cost(read.session));
+        self.decide_read(now, read, State::JustRead { arrived_at, inline_work, own })
+            == Verdict::Run
+    }
+
+    /// Where a whole read is to go. If nowhere, it needs a record.
+    #[inline(always)]
+    fn find_place(&mut self, times: (Time, Time), read: &Read) -> Option<Place> {
+        if self.runs_inline(times, read) { Some(Place::Inline) } else { self.find_run(times, read) }
     }
 
     /// The run that a read is to be queued in. If there is none, it needs a record.
@@ -246,6 +285,7 @@ impl Server {
         match place {
             Place::Inline => {
                 let cost = self.workers.cost(target);
+                self.reads.last_callers_cost = self.reads.own_cost(session) + cost;
                 self.reads.brief_cost += cost;
                 self.reads.brief.push_back((ready, session, cost));
             }

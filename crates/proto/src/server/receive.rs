@@ -169,6 +169,7 @@ impl Server {
         } else {
             self.fit_claims();
             match self.sessions[session].requests.get(announce.attempt) {
+                Some(key) if self.run_probe((now, arrival.at), key, bytes) => return,
                 Some(key) => self.on_probe(now, arrival.at, key),
                 None if announce.attempt < self.sessions[session].floor => {}
                 None if self.remind_of_tail(session, announce.attempt) => {}

@@ -105,6 +105,19 @@ fn one_that_has_waited_too_long_in_its_socket_comes_again_and_is_not_refused() {
 }
 
 #[test]
+fn one_whose_probe_has_not_waited_too_long_needs_no_grant() {
+    let mut world = world();
+    let before = world.counters();
+    world.stall_server(micros(1200));
+    let call = world.call(0, READ, (8, 8));
+    world.run_for(micros(1300));
+    assert!(world.is_answered(call) && world.records[call].runs.len() == 1);
+    let after = world.counters();
+    assert_eq!((after.deferred - before.deferred, after.grants - before.grants), (1, 0));
+    assert_eq!(records(&world), 0);
+}
+
+#[test]
 fn a_probe_that_crosses_its_answer_draws_nothing() {
     for handler_us in (600..900).step_by(10) {
         let mut world = world();

@@ -59,7 +59,8 @@ impl Bounds {
             // 0.75: that of one that came unasked. The rest is for the datagrams that it was read
             // with, and for the forecast's error.
             unasked: scale(limit, UNASKED_SHARE),
-            // 0.25: the brief reads that one core keeps. More are better spread over the cores.
+            // 0.25: the brief reads of one caller that one core keeps. More are better spread over
+            // the cores. Fewer are not, since each service's would then need a send of their own.
             inline_work: target,
             // 0.15: the work of one job. A neighbour may wait this long for the core, and a core
             // that stalls holds this much. Between two jobs a core spends a few microseconds.
@@ -170,8 +171,9 @@ pub(super) struct Batch<'a> {
 /// Where a batch stands, in the order that one can pass through. Each lists its verdicts.
 #[derive(Clone, Copy)]
 pub(super) enum State<'a> {
-    /// A whole read, while the core that read it has this much `inline_work`: run.
-    JustRead { arrived_at: Time, inline_work: Duration },
+    /// A whole read, while the core that read it has this much `inline_work`, of which the last
+    /// part is its `own` caller's: run.
+    JustRead { arrived_at: Time, inline_work: Duration, own: Duration },
     /// A whole read without a record, which may join the last run or start one: queue.
     Unrecorded { arrived_at: Time, fits_last_run: bool },
     /// A whole request: queue, wait or redirect.
@@ -231,8 +233,8 @@ pub(super) fn decide(bounds: &Bounds, forecast: &impl Forecast, batch: Batch<'_>
     let case = Case { bounds, forecast, batch, now: forecast.now() };
     let next_state = Verdict::Wait(Wait::NextState);
     match batch.state {
-        State::JustRead { arrived_at, inline_work } => {
-            if case.runs_inline(arrived_at, inline_work) { Verdict::Run } else { next_state }
+        State::JustRead { arrived_at, inline_work, own } => {
+            if case.runs_inline(arrived_at, inline_work, own) { Verdict::Run } else { next_state }
         }
         State::Unrecorded { .. } if case.must_yield() => next_state,
         // A run was admitted as its last read would be.
@@ -272,9 +274,9 @@ struct Case<'a, F> {
 // A request that is whole.
 impl<F: Forecast> Case<'_, F> {
     #[inline(always)]
-    fn runs_inline(&self, arrived_at: Time, ahead: Duration) -> bool {
+    fn runs_inline(&self, arrived_at: Time, ahead: Duration, own: Duration) -> bool {
         let (Self { bounds, forecast, .. }, siblings) = (self, self.batch.head.siblings);
-        ahead < bounds.inline_work
+        own < bounds.inline_work
             && (self.now - arrived_at) + ahead <= bounds.unasked
             && forecast.runs_inline()
             && (siblings == 0 || forecast.cost() * siblings.into() < bounds.inline_work)

@@ -178,11 +178,17 @@ fn brief_reads_run_inline_without_a_forecast_until_a_core_has_enough() {
     let read = |in_socket, work| State::JustRead {
         arrived_at: NOW - us(in_socket),
         inline_work: us(work),
+        own: us(work),
     };
     let brief = behind(9000).with(|it| it.cost = 2);
     assert_eq!(brief.decide(read(501, 249)), Verdict::Run);
     assert_eq!(brief.decide(read(502, 249)), NEXT_STATE);
     assert_eq!(brief.decide(read(0, 250)), NEXT_STATE);
+    let behind_others = |work| State::JustRead { arrived_at: NOW, inline_work: work, own: us(0) };
+    assert_eq!(
+        [750, 751].map(|it| brief.decide(behind_others(us(it)))),
+        [Verdict::Run, NEXT_STATE]
+    );
     assert_eq!(brief.starts_asked.get(), 0);
     assert_eq!(brief.with(|it| it.head.siblings = 125).decide(read(0, 0)), NEXT_STATE);
     assert_eq!(behind(0).decide(read(0, 0)), NEXT_STATE);
