@@ -21,3 +21,12 @@ In simulation 2.4% of normal pages still fail, and no critical one.
 | never, as it ships | 98.3% | 100% |
 | unless their level is over its slack | 97.6% | 100% |
 | unless the cutoff sheds some of them | 98.1% | 99.5% |
+
+Deferred requests were then granted by class, so that no class need leave room in the line for those above it. These are three seeds each, and none is shipped. The best is on the test's limit, and most others cost critical pages.
+
+| normal pages may wait for | granted | normal pages whole, % | critical, at worst |
+|---|---|---|---|
+| half of their timeout, as it ships | by age | 97.8 to 98.8 | 100 |
+| three quarters | critical first | 98.4 to 99.1 | 99.5 |
+| three quarters | critical first, and background last | 98.8 to 99.4 | 100 |
+| as long as they can still be served | the same | 98.5 to 99.6 | 99.5 |

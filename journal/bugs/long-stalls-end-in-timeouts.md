@@ -27,3 +27,5 @@ The last two refuse 85 and 140 more calls for each timeout that they spare, and 
 **Test.** `most_refusals_after_a_long_stall_are_in_time` holds the gain. `a_stall_of_over_half_of_the_timeout_makes_no_call_time_out` still fails.
 
 **Cost.** A few more looks at a request in the last eighth of its time.
+
+**A later trace,** when 22 were left, logged every call and every attempt of a write that timed out. Five reads had heard nothing at all from their server, and about a dozen had been granted in their last 700 µs. Most of the writes' attempts ran out within the stall itself. Only the dozen could be spared by a server.

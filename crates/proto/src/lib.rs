@@ -36,6 +36,7 @@ pub use settings::{
     MESSAGE_BYTES_MAX, MTU_RANGE, Settings, TIMEOUT_MAX, TRAILER_ROOM_BYTES, packet_header_bytes,
 };
 pub use support::{Buffer, BufferMemory, Time, UnknownChoice};
+pub use tuning::LONG_CALL;
 pub use wire::{
     Address, Callees, DIRECTION_OFFSET, Direction, KEYS_MAX, Key, Keys, LANE_OFFSET, Mark, Marks,
     PairKeys, Rejection, Status, Transmit, VERSION_OFFSET, Versions, WIRE_VERSION, address_of,

@@ -172,8 +172,9 @@ pub(crate) const MOVED_SHARE_MAX: f32 = 0.125;
 pub(crate) const STEERING_POWER: i32 = 8;
 
 /// A call that holds a core for this long is *long*. It is worth the messages that let a read wait
-/// at several replicas. Servers go by this, and tell their callers.
-pub(crate) const LONG_CALL: Duration = Duration::from_micros(250);
+/// at several replicas, and a forecast counts it as a call and not only as time. Servers go by
+/// this, and tell their callers.
+pub const LONG_CALL: Duration = Duration::from_micros(250);
 
 /// A read has one standby for each this much of its cost, since each takes its caller two sends.
 pub(crate) const COST_A_STANDBY: Duration = Duration::from_micros(150);

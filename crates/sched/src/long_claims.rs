@@ -8,10 +8,9 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
-use oncue_proto::{Claim, Commitment};
+use oncue_proto::{Claim, Commitment, LONG_CALL};
 
 use crate::ledger::COMMITMENTS;
-use crate::tuning::HALF_WAIT;
 
 /// Some long calls, and the time that is claimed for them.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -23,7 +22,7 @@ pub(crate) struct LongWork {
 impl LongWork {
     /// Nothing, unless each of the `calls` is long.
     pub(crate) fn of(calls: u32, ns: u64) -> Self {
-        let is_long = ns > HALF_WAIT.as_nanos() as u64 * u64::from(calls);
+        let is_long = ns >= LONG_CALL.as_nanos() as u64 * u64::from(calls);
         if is_long { Self { calls: calls.into(), ns: ns as i64 } } else { Self::default() }
     }
 
