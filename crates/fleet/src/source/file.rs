@@ -86,6 +86,12 @@ impl MapFile {
     }
 
     fn error(&self, cause: io::Error) -> oncue_cache::Error {
+        let cause = match cause.kind() {
+            io::ErrorKind::ResourceBusy => {
+                io::Error::other("a file that is a mount cannot be replaced, so mount its folder")
+            }
+            _ => cause,
+        };
         oncue_cache::Error::File { path: self.path.clone(), cause }
     }
 }

@@ -12,5 +12,5 @@ pub(crate) mod restore;
 mod room;
 pub(crate) mod take;
 
-/// In place of a file's name, this is standard output for a backup and standard input for a restore.
+/// As a file's name, this is standard output for a backup and standard input for a restore.
 const STANDARD_STREAM: &str = "-";

@@ -221,7 +221,7 @@ impl<'a> Pod<'a> {
         self.processes[0].wait().success()
     }
 
-    /// As a deletion does. A hook that only sleeps is left out, since there is no proxy to wait for.
+    /// As a deletion does. A hook that only sleeps is left out, since no proxy needs the time.
     pub(super) fn delete(self) {
         let hook = self.container().lifecycle.clone().and_then(|it| it.pre_stop?.exec?.command);
         if let Some(command) = hook {
