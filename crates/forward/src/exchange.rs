@@ -6,8 +6,8 @@ use std::pin::pin;
 
 use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
 use bytes::{Bytes, BytesMut};
-use h2::client::SendRequest;
-use h2::{Reason, RecvStream};
+use h2::client::{ResponseFuture, SendRequest};
+use h2::{Reason, RecvStream, SendStream};
 use http::header::{CONTENT_TYPE, TE};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri};
@@ -59,6 +59,18 @@ impl From<h2::Error> for Fault {
             Self::Garbled(format!("ended the call with no status ({error})"))
         } else {
             Self::Lost(format!("lost its connection ({error})"))
+        }
+    }
+}
+
+impl Fault {
+    /// The server has begun to answer, so it has taken the call, whatever it says later.
+    pub(crate) fn amid_answer(error: h2::Error) -> Self {
+        match error.into() {
+            Self::NotTaken => {
+                Self::Lost("closed its connection in the middle of its answer".into())
+            }
+            fault => fault,
         }
     }
 }
@@ -127,13 +139,23 @@ impl Call {
         *head.uri_mut() =
             uri.path_and_query(self.path.clone()).build().expect("its parts are valid");
         (*head.method_mut(), *head.headers_mut()) = (Method::POST, self.headers.clone());
-        // gRPC allows eight digits, and no call has more than a minute.
-        let time_left = format!("{}u", (self.deadline - oncue::now()).as_micros().max(1));
-        let time_left = HeaderValue::try_from(time_left).expect("it is plain text");
-        let _ = head.headers_mut().try_insert("grpc-timeout", time_left);
+        // gRPC allows eight digits. A stream may have any deadline, or none.
+        let micros = (self.deadline - oncue::now()).as_micros().max(1);
+        let counts =
+            [(micros, 'u'), (micros.div_ceil(1000), 'm'), (micros.div_ceil(1_000_000), 'S')];
+        head.headers_mut().remove("grpc-timeout");
+        if let Some((count, unit)) = counts.into_iter().find(|&(count, _)| count < 100_000_000) {
+            let time_left = HeaderValue::try_from(format!("{count}{unit}")).expect("it is text");
+            let _ = head.headers_mut().try_insert("grpc-timeout", time_left);
+        }
         head
     }
 }
+
+type Opened = Result<
+    (Connection, h2::client::Connection<TcpStream>),
+    Box<dyn std::error::Error + Send + Sync>,
+>;
 
 /// A connection to one process. It closes once its clones and its calls are gone.
 #[derive(Clone)]
@@ -144,15 +166,17 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// Also gives the work that carries its bytes, which ends when it closes.
-    pub(crate) async fn open(
-        address: SocketAddr,
-    ) -> Result<(Self, h2::client::Connection<TcpStream>), Box<dyn std::error::Error + Send + Sync>>
-    {
+    pub(crate) async fn open(address: SocketAddr) -> Opened {
+        Self::open_with(address, STREAM_WINDOW_BYTES).await
+    }
+
+    /// The same, with this window for each call's response.
+    pub(crate) async fn open_with(address: SocketAddr, window_bytes: u32) -> Opened {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let mut builder = h2::client::Builder::new();
         builder
-            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_window_size(window_bytes)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_header_list_size(METADATA_BYTES_MAX)
             .enable_push(false)
@@ -166,11 +190,20 @@ impl Connection {
         Ok((Self { sender, authority: address.to_string().parse()? }, driver))
     }
 
+    /// How many calls its server takes at once, as far as that has said.
+    pub(crate) fn streams_max(&self) -> usize {
+        self.sender.current_max_send_streams()
+    }
+
+    /// Sends a call's metadata. `None` if the connection takes no more calls.
+    pub(crate) fn open_stream(&self, call: &Call) -> Option<(ResponseFuture, SendStream<Bytes>)> {
+        self.sender.clone().send_request(call.head(&self.authority), false).ok()
+    }
+
     /// Dropping this cancels the call at the server.
     pub(crate) async fn exchange(&self, call: &Call) -> Result<Response<WholeBody>, Fault> {
         let exchange = async {
-            let sent = self.sender.clone().send_request(call.head(&self.authority), false);
-            let (response, mut stream) = sent.map_err(|_| Fault::NotTaken)?;
+            let (response, mut stream) = self.open_stream(call).ok_or(Fault::NotTaken)?;
             // If this fails, the response says why. A server may well answer before it has read.
             let _ = stream.send_data(call.body.clone(), true);
             let (head, body) = response.await?.into_parts();
@@ -198,11 +231,7 @@ pub(crate) async fn exchange_alone(
 }
 
 async fn read(mut stream: RecvStream) -> Result<WholeBody, Fault> {
-    // It has begun to answer, so it has taken the call, whatever it says later.
-    let fault = |error: h2::Error| match error.into() {
-        Fault::NotTaken => Fault::Lost("closed its connection in the middle of its answer".into()),
-        fault => fault,
-    };
+    let fault = Fault::amid_answer;
     let mut data = BytesMut::new();
     while let Some(piece) = stream.data().await.transpose().map_err(fault)? {
         if data.len() + piece.len() > MESSAGE_BYTES_MAX {
@@ -226,15 +255,18 @@ fn is_base64(text: &[u8]) -> bool {
     [BASE64_STANDARD_NO_PAD, BASE64_STANDARD].iter().any(|it| it.decode(text).is_ok())
 }
 
+/// tonic's clients panic at details that are not base64.
+pub(crate) fn check_details(fields: &HeaderMap) -> Result<(), Fault> {
+    match fields.get(Status::GRPC_STATUS_DETAILS).is_none_or(|it| is_base64(it.as_bytes())) {
+        true => Ok(()),
+        false => Err(Fault::Garbled("answered with status details that are not base64".into())),
+    }
+}
+
 /// Some clients take a response with no status, or with a part of a message, for a success.
 fn check(response: Response<WholeBody>) -> Result<Response<WholeBody>, Fault> {
-    let fields = [response.headers(), &response.body().trailers];
-    let mut details = fields.iter().filter_map(|it| it.get(Status::GRPC_STATUS_DETAILS));
+    [response.headers(), &response.body().trailers].into_iter().try_for_each(check_details)?;
     let what = match (status_of(&response), response.status()) {
-        // tonic's clients panic at those.
-        _ if !details.all(|it| is_base64(it.as_bytes())) => {
-            "answered with status details that are not base64".into()
-        }
         (None, StatusCode::OK) => "answered with no gRPC status".into(),
         (None, http) => format!("answered with HTTP status {http}, and no gRPC status"),
         (Some(Code::Ok), _) if !response.body().is_one_message() => {

@@ -8,19 +8,22 @@
 //! | `pool` | which process gets a call, and how many slots there are |
 //! | `health` | keeping a connection to one process, and checking its health |
 //! | `exchange` | one call on one connection, and whether it may have run |
+//! | `relay` | one streaming call, which takes no slot, and the connections that those share |
 
 mod exchange;
 mod health;
 mod pool;
+mod relay;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 
 use http::{Request, Response};
-use oncue::{Context, Error, Service};
-use oncue_tonic::{Schema, Server, WholeBody};
+use oncue::{Context, Error, Service, Time};
+use oncue_tonic::{IsStream, Schema, Server, WholeBody};
 use tokio::sync::watch;
+use tonic::body::Body;
 use tonic::{Code, Status};
 
 use self::exchange::{Call, Fault, status_of};
@@ -73,16 +76,58 @@ impl Forwarder {
 }
 
 impl Server for Forwarder {
-    type Body = WholeBody;
+    type Body = Body;
 
-    async fn answer(
-        self,
-        request: Request<tonic::body::Body>,
-    ) -> Result<Response<WholeBody>, Status> {
+    const IS_PROXY: bool = true;
+
+    async fn answer(self, request: Request<Body>) -> Result<Response<Body>, Status> {
         let context = request.extensions().get::<Context>().expect("a handler has its context");
         let deadline = context.deadline();
-        let call = Call::of(request, deadline).await?;
-        let is_read = self.schema.as_ref().is_some_and(|it| it.is_read(call.path()));
+        let is_read = self.schema.as_ref().is_some_and(|it| it.is_read(request.uri().path()));
+        if request.extensions().get::<IsStream>().is_some() {
+            return Box::pin(self.relay(request, deadline, is_read)).await;
+        }
+        let response = self.call(Call::of(request, deadline).await?, is_read).await?;
+        Ok(response.map(Body::new))
+    }
+
+    fn takes_streams(&self) -> bool {
+        !self.pool.takers_of_streams().is_empty()
+    }
+}
+
+impl Forwarder {
+    async fn relay(
+        &self,
+        request: Request<Body>,
+        deadline: Time,
+        is_read: bool,
+    ) -> Result<Response<Body>, Status> {
+        let (head, body) = request.into_parts();
+        let path = head.uri.into_parts().path_and_query.expect("a handler's request has a path");
+        let call = Call::new(path, head.headers, <_>::default(), deadline);
+        // The first try may only find that a line has closed.
+        for index in self.pool.takers_of_streams().into_iter().flat_map(|it| [it, it]) {
+            let (name, address) = (self.name(), self.pool.addresses[index]);
+            let line = call.is_ordinary().then(|| self.pool.lines[index].choose());
+            let Some(relay) = line.unwrap_or_default().open(address, &call).await else { continue };
+            let status_of = move |fault| match fault {
+                _ if oncue::now() >= deadline => Status::deadline_exceeded("the stream is late"),
+                Fault::Lost(what) if is_read => {
+                    Status::unavailable(format!("{name} at {address} {what}"))
+                }
+                Fault::Lost(what) | Fault::Garbled(what) => Status::internal(format!(
+                    "{name} at {address} {what}; the stream may have run. See that server's log"
+                )),
+                Fault::NotTaken => oncue_tonic::busy(),
+                Fault::Late | Fault::TooLarge => unreachable!("a relay has neither limit"),
+            };
+            return relay.run(body, status_of).await;
+        }
+        Err(oncue_tonic::busy())
+    }
+
+    async fn call(&self, call: Call, is_read: bool) -> Result<Response<WholeBody>, Status> {
         // Each pass but the last finds one connection to be of no more use.
         for _ in 0..self.pool.len() {
             let Some(lease) = self.pool.lease() else { break };

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::exchange::{Call, Connection, Fault, exchange_alone};
+use crate::relay::Lines;
 
 /// How a process is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,8 @@ pub(crate) struct Pool {
     pub(crate) is_up: watch::Sender<bool>,
     /// For each process, word that it should be checked now.
     pub(crate) doubts: Box<[Notify]>,
+    /// For each process, its connections for streams.
+    pub(crate) lines: Box<[Lines]>,
     slots_each: u32,
     processes: Mutex<Box<[Process]>>,
 }
@@ -63,6 +66,7 @@ impl Pool {
             slots: Slots::new(slots.get().into()),
             is_up: watch::Sender::new(false),
             doubts: addresses.iter().map(|_| Notify::new()).collect(),
+            lines: addresses.iter().map(|_| Lines::default()).collect(),
             slots_each: slots.get().into(),
             processes: Mutex::new(addresses.iter().map(process).collect()),
         }
@@ -82,6 +86,16 @@ impl Pool {
         (process.calls, process.chosen_at) = (process.calls + 1, now);
         let generation = process.generation;
         Some(Lease { pool: Arc::clone(self), index, connection, generation, began_at: now })
+    }
+
+    /// The processes that take streams, from the one that has the fewest.
+    pub(crate) fn takers_of_streams(&self) -> Vec<usize> {
+        let processes = self.processes.lock();
+        let takes = |&it: &usize| matches!(processes[it].health, Health::Serving | Health::InDoubt);
+        let mut takers = Vec::from_iter((0..self.len()).filter(takes));
+        drop(processes);
+        takers.sort_by_cached_key(|&it| self.lines[it].streams());
+        takers
     }
 
     /// Gives a process a new connection, which has yet to pass a check.

@@ -67,7 +67,7 @@ pub use restore::machine_generation;
 pub use runtime::{Runtime, check_services};
 pub use sealed_socket::{SealedSocket, Sealer};
 pub use secret::{Rotation, Secret};
-pub use service_stats::{MethodStats, ServiceStats, Times};
+pub use service_stats::{MethodStats, ServiceStats, StreamStats, Times};
 pub use silence::Silence;
 pub use slots::Slots;
 pub use stats::Stats;

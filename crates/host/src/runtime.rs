@@ -127,6 +127,11 @@ impl Runtime {
         Ok(())
     }
 
+    /// Tells callers to prefer other replicas, and goes on running what they send.
+    pub fn leave(&self) {
+        self.shared.iter().for_each(|shared| shared.drain(Drain::Leaving));
+    }
+
     /// Sends callers elsewhere, and waits up to `limit` for the requests that are left to end, and
     /// for their callers to have the answers. With a `patience`, it gives up on a caller that is
     /// silent for that long. Says whether the other requests ended.

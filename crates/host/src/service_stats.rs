@@ -50,6 +50,22 @@ pub struct ServiceStats {
     /// Each of its methods, in the order added. A host does not know an attached service's.
     #[serde(default)]
     pub methods: Vec<MethodStats>,
+    /// If it is linked, and has methods that stream.
+    #[serde(default)]
+    pub streams: Option<StreamStats>,
+}
+
+/// How one service's streams are doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamStats {
+    /// Those that have a place now.
+    pub open: u64,
+    /// Those whose handlers have started.
+    pub started: u64,
+    /// Those that were refused since there were too many.
+    pub refused: u64,
+    /// Those that ended since their caller fell silent, or a host stopped.
+    pub lost: u64,
 }
 
 /// One method's part of its [service's figures](ServiceStats), whose fields have the same meanings.
@@ -150,7 +166,7 @@ impl ServiceStats {
         }
     }
 
-    pub(crate) fn add_lane(&mut self, tally: &Tally) {
+    pub(crate) fn add_lane(&mut self, tally: &Tally, is_timed: bool) {
         self.answered += tally.answered;
         self.failed += tally.errors.iter().sum::<u64>();
         add_errors(&mut self.errors, tally);
@@ -158,7 +174,9 @@ impl ServiceStats {
         self.redirected += tally.redirected;
         self.abandoned += tally.abandoned;
         self.grants += tally.grants;
-        self.latency.add(tally.latency.counts, tally.latency.sum_ns);
+        if is_timed {
+            self.latency.add(tally.latency.counts, tally.latency.sum_ns);
+        }
     }
 
     pub(crate) fn add_core(&mut self, waits: &CoreWaits) {

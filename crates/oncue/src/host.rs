@@ -11,7 +11,11 @@ use oncue_attach::Door;
 use oncue_host::Runtime;
 
 use crate::part::Tenure;
+use crate::service::Streams;
 use crate::{AttachConfig, Client, Config, Error, Executor, Poller, Service, Stats};
+
+/// How often a drain looks whether its streams have ended.
+const STREAMS_LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// Cores and a UDP port, shared by services and clients. A process usually has one.
 ///
@@ -26,6 +30,7 @@ pub struct Host {
     door: Option<Door>,
     client: Client,
     identities: AtomicUsize,
+    streams: Vec<Streams>,
 }
 
 impl Host {
@@ -34,8 +39,9 @@ impl Host {
         let runtime = Runtime::bind(config.into())?;
         let client = Client::new(runtime.dialer(), None, 0);
         let tenure = Tenure([&[runtime.dialer().address()], &*runtime.config().aliases].concat());
+        let (identities, streams) = (AtomicUsize::new(0), Vec::new());
         Ok(Binding {
-            host: Self { tenure, runtime, door: None, client, identities: AtomicUsize::new(0) },
+            host: Self { tenure, runtime, door: None, client, identities, streams },
             services: Vec::new(),
             pollers: Vec::new(),
             attachments: None,
@@ -70,15 +76,31 @@ impl Host {
     /// Gets ready to stop. Callers are told to prefer other replicas, and a quarter of a second
     /// later new requests are declined. It then blocks for up to `limit`, until the requests that
     /// it has taken are answered, and says whether they were. The host's own calls go on working.
+    ///
+    /// Before that, open streams get half of `limit` to end, and the rest are told that it stops.
     pub fn drain(&self, limit: Duration) -> bool {
-        self.runtime.drain(limit, None)
+        self.runtime.drain(self.drain_streams(limit), None)
+    }
+
+    /// Returns how much of `limit` is left.
+    fn drain_streams(&self, limit: Duration) -> Duration {
+        let started_at = crate::now();
+        self.streams.iter().for_each(Streams::close);
+        self.runtime.leave();
+        while self.streams.iter().any(|it| it.stats().open > 0)
+            && crate::now() < started_at + limit / 2
+        {
+            std::thread::sleep(STREAMS_LOOK_EVERY);
+        }
+        self.streams.iter().for_each(Streams::stop_all);
+        limit.saturating_sub(crate::now() - started_at)
     }
 
     /// As [`drain`](Self::drain), for a host whose callers can ask another. It waits for every
     /// handler, but gives up on a caller that is silent for `patience`.
     #[doc(hidden)]
     pub fn drain_with_patience(&self, limit: Duration, patience: Duration) -> bool {
-        self.runtime.drain(limit, Some(patience))
+        self.runtime.drain(self.drain_streams(limit), Some(patience))
     }
 
     /// The settings that it was made with.
@@ -93,7 +115,12 @@ impl Host {
 
     /// What it has done so far.
     pub fn stats(&self) -> Stats {
-        self.runtime.stats()
+        let mut stats = self.runtime.stats();
+        for service in &mut stats.services {
+            let own = self.streams.iter().find(|it| it.service == service.name);
+            service.streams = own.map(Streams::stats);
+        }
+        stats
     }
 }
 
@@ -154,6 +181,7 @@ impl Binding {
         let Self { mut host, services, pollers, attachments } = self;
         let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.0.clone()));
         let names = Vec::from_iter(services.iter().map(Service::name));
+        host.streams = services.iter().filter_map(Service::streams).collect();
         let hosted = |it: Service| it.into_hosted(&host.client, Arc::clone(&addresses), &names);
         let mut hosted: Vec<_> = services.into_iter().map(hosted).collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {

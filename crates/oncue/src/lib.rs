@@ -34,23 +34,24 @@ mod part;
 mod placement;
 mod service;
 mod spans;
+mod stream;
 mod trace;
 mod trailer;
 
 pub use attachment::Attachment;
-#[doc(hidden)]
-pub use client::Messenger;
 pub use client::{
     Answering, Client, Decode, Drafter, Endpoint, FanOut, Handle, Page, Pending, Pool, Reroute,
     Resolver, Reviewer, Shard, Step, Timed,
 };
+#[doc(hidden)]
+pub use client::{Messenger, make_streams_known};
 pub use host::{Binding, Host};
 pub use method::{Method, RawMethod};
 pub use oncue_attach::{AttachConfig, Attachable};
 pub use oncue_host::{
     Access, CallError, CallStats, Config, Cores, Datapath, Error, ErrorKind, Executor, MethodStats,
     Outcome, Poller, Rotation, STORE_SERVICE, Secret, ServiceStats, Silence, Sink, Slots, Stats,
-    Task, Times, Unanswered, machine_generation, now,
+    StreamStats, Task, Times, Unanswered, machine_generation, now,
 };
 pub use oncue_proto::{
     Buffer, ErrorCode, Grants, MESSAGE_BYTES_MAX, PageClass, Prefix, Refusal, TIMEOUT_MAX, Time,
@@ -62,5 +63,10 @@ pub use oncue_sched::Lending;
 pub use part::{Part, Serving};
 pub use placement::scatter;
 pub use service::{Context, Failure, Service};
+#[doc(hidden)]
+pub use service::{Offer, Streaming};
 pub use spans::{Span, SpanSubject, Tracer, set_tracer};
+#[doc(hidden)]
+pub use stream::{ByteReceiver, ByteSender, Chunk};
+pub use stream::{Loss, Receiver, Sender, StreamError, StreamMethod};
 pub use trace::Trace;

@@ -1,5 +1,8 @@
 //! Services and their handlers.
 
+mod served;
+mod streams;
+
 use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -13,6 +16,9 @@ use oncue_host::{
 use oncue_proto::{Answer, Status};
 use oncue_sched::{MethodSpec, ServiceSpec};
 
+use self::streams::Offered;
+pub(crate) use self::streams::Streams;
+pub use self::streams::{Offer, Streaming};
 use crate::method::Codec;
 use crate::part::Addressee;
 use crate::{Client, Error, ErrorCode, Method, RawMethod, Slots, Time, Trace, Unanswered, trailer};
@@ -157,6 +163,7 @@ pub struct Service {
     handlers: Vec<Unbound>,
     fallback: Option<Unbound>,
     slots: Option<Slots>,
+    streams: Offered,
     /// By the method's name, where that is not what its kind needs.
     required: HashMap<&'static str, Access>,
     checks_own_access: bool,
@@ -175,6 +182,7 @@ impl Service {
             handlers: Vec::new(),
             fallback: None,
             slots: None,
+            streams: Offered::default(),
             required: HashMap::new(),
             checks_own_access: false,
             least_checked: HashMap::new(),
@@ -348,26 +356,30 @@ impl Service {
         Ok(())
     }
 
+    /// What a caller of a method needs, unless only its handler can tell.
+    fn need_of(&self, method: &str, is_write: bool) -> Option<Access> {
+        match self.required.get(method) {
+            Some(&access) => Some(access),
+            None if self.checks_own_access => None,
+            None if self.spec.name == crate::STORE_SERVICE => Some(Access::Admin),
+            None if is_write => Some(Access::Write),
+            None => Some(Access::Read),
+        }
+    }
+
     /// `host` is the addresses at which it is called, and `services` all that this process runs
     /// there.
     pub(crate) fn into_hosted(
-        self,
+        mut self,
         client: &Client,
         host: Arc<ArcSwap<Vec<SocketAddr>>>,
         services: &[&str],
     ) -> Result<Hosted, Error> {
+        self = self.with_stream_methods();
         self.check_names()?;
         let addressee = Arc::new(Addressee::new(host, self.spec.name, services));
-        let need_of = |method: &MethodSpec| {
-            let needed = match self.required.get(method.name) {
-                Some(&access) => access,
-                None if self.spec.name == crate::STORE_SERVICE => Access::Admin,
-                None if method.is_write => Access::Write,
-                None => Access::Read,
-            };
-            let is_checked = !self.checks_own_access || self.required.contains_key(method.name);
-            is_checked.then_some(needed)
-        };
+        let (handlers, fallback) = (std::mem::take(&mut self.handlers), self.fallback.take());
+        let need_of = |method: &MethodSpec| self.need_of(method.name, method.is_write);
         let bind = |(handler, method): (Unbound, &MethodSpec)| -> Handler {
             let (client, addressee) = (client.clone(), Arc::clone(&addressee));
             let name = [self.spec.name, method.name];
@@ -407,8 +419,8 @@ impl Service {
                 })
             })
         };
-        let handlers = self.handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
-        let fallback = self.fallback.map(|handler| bind((handler, &ANY_WRITE)));
+        let handlers = handlers.into_iter().zip(&self.spec.methods).map(bind).collect();
+        let fallback = fallback.map(|handler| bind((handler, &ANY_WRITE)));
         let need_to_queue = |method: &MethodSpec| {
             let least = self.least_checked.get(method.name).copied();
             need_of(method).map(Need::Service).or(least.map(Need::AnyGuarded))

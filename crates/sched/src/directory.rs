@@ -8,6 +8,14 @@ use crate::{MethodSpec, ServiceSpec};
 /// new version brings more. Two that collide only share an estimate of their cost.
 const NUMBERS_AN_OPEN_SERVICE: usize = 251;
 
+/// The methods whose calls carry a service's streams. A stream's work is in none of them, and one
+/// of them waits for as long as its stream is quiet. So they take no slot, and have no latency.
+pub const STREAM_METHODS: [&str; 3] = ["stream.open", "stream.push", "stream.pull"];
+const STREAM_HASHES: [u32; 3] = {
+    let [open, push, pull] = STREAM_METHODS;
+    [MethodId::new("", open).method, MethodId::new("", push).method, MethodId::new("", pull).method]
+};
+
 /// Says what an open service can do now. It must not block.
 pub type Describe = Box<dyn Fn() -> String + Send + Sync>;
 
@@ -31,6 +39,8 @@ pub(crate) struct Directory {
     /// The same methods, in the order of their numbers.
     pub(crate) named: Vec<(&'static str, Target)>,
     open: Vec<Open>,
+    /// For each number, whether it is that of one of the [`STREAM_METHODS`].
+    pub(crate) carries_streams: Vec<bool>,
 }
 
 impl Directory {
@@ -47,17 +57,19 @@ impl Directory {
             entries.push(Entry { name: spec.name, describe });
         }
         known.sort_by_key(|(id, _)| (id.service, id.method));
-        Self { entries, known, named, open: Vec::new() }
+        let carries_streams = named.iter().map(|(name, _)| STREAM_METHODS.contains(name)).collect();
+        Self { entries, known, named, open: Vec::new(), carries_streams }
     }
 
     /// How many numbers are in use.
     pub(crate) fn methods(&self) -> usize {
-        self.known.len() + self.open.len() * NUMBERS_AN_OPEN_SERVICE
+        self.carries_streams.len()
     }
 
     pub(crate) fn open(&mut self, service: usize, describe: Describe) {
         let hash = MethodId::new(self.entries[service].name, "").service;
         self.open.push(Open { hash, service, first_method: self.methods() });
+        self.carries_streams.extend([false; NUMBERS_AN_OPEN_SERVICE].into_iter().chain([true]));
         self.entries[service].describe = describe;
     }
 
@@ -69,8 +81,11 @@ impl Directory {
             return Some(Target { is_write: target.is_write || is_write, ..target });
         }
         let open = self.open.iter().find(|open| open.hash == method.service)?;
-        let method = open.first_method + method.method as usize % NUMBERS_AN_OPEN_SERVICE;
-        Some(Target { service: open.service, method, is_write })
+        let number = match !is_write && STREAM_HASHES.contains(&method.method) {
+            true => NUMBERS_AN_OPEN_SERVICE,
+            false => method.method as usize % NUMBERS_AN_OPEN_SERVICE,
+        };
+        Some(Target { service: open.service, method: open.first_method + number, is_write })
     }
 
     pub(crate) fn catalogue(&self) -> String {

@@ -28,7 +28,7 @@ mod visit;
 
 pub use capacity::Reviewer;
 pub use cost::Course;
-pub use directory::{Describe, list_methods};
+pub use directory::{Describe, STREAM_METHODS, list_methods};
 pub use overhead::Overhead;
 pub use picker::Picker;
 pub use planner::{Planner, Scan, lanes_in};

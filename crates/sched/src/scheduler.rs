@@ -246,12 +246,17 @@ impl Scheduler {
         self.directory.named.iter().copied()
     }
 
+    /// Whether the method with this number is one of the [`STREAM_METHODS`](crate::STREAM_METHODS).
+    pub fn carries_streams(&self, method: usize) -> bool {
+        self.directory.carries_streams[method]
+    }
+
     /// Notes that a claim is for `after` requests, and not `before`.
     fn count_deferred(&self, (target, commitment): (Target, Commitment), before: u32, after: u32) {
         if commitment == Commitment::Deferred {
             self.deferred[target.method].fetch_add(after.wrapping_sub(before), Relaxed);
         }
-        if let Some(slots) = &self.slots[target.service] {
+        if let Some(slots) = self.slots_of(target) {
             slots.claim(commitment, after.wrapping_sub(before));
         }
     }
@@ -317,11 +322,11 @@ impl Workers for Scheduler {
     }
 
     fn is_brief(&self, target: Target) -> bool {
-        self.cost(target) <= MERGE_WINDOW && self.slots[target.service].is_none()
+        self.cost(target) <= MERGE_WINDOW && self.slots_of(target).is_none()
     }
 
     fn is_plain(&self, target: Target) -> bool {
-        self.costs[target.method].is_plain() && self.slots[target.service].is_none()
+        self.costs[target.method].is_plain() && self.slots_of(target).is_none()
     }
 
     /// A fixed pool has cores of its own.

@@ -139,10 +139,16 @@ impl Scheduler {
         self.slots[service] = Some(slots);
     }
 
+    /// The slots of which a call of `target` needs one.
+    #[inline]
+    pub fn slots_of(&self, target: Target) -> Option<&SlotLedger> {
+        self.slots[target.service].as_deref().filter(|_| !self.carries_streams(target.method))
+    }
+
     /// Sets time aside for one more turn of a handler that has waited. It needs no further slot.
     pub fn claim_turn(&self, lane: usize, target: Target) -> Claim {
         let claim = self.claim(lane, target, Commitment::Committed);
-        let Some(slots) = &self.slots[target.service] else { return claim };
+        let Some(slots) = self.slots_of(target) else { return claim };
         slots.claim(claim.commitment, claim.requests.wrapping_neg());
         Claim { requests: 0, ..claim }
     }
@@ -155,7 +161,7 @@ impl Scheduler {
         by_cores: T,
         by_slots: impl FnOnce(&SlotLedger) -> T,
     ) -> T {
-        let by_slots = self.slots[target.service].as_deref().map(by_slots);
+        let by_slots = self.slots_of(target).map(by_slots);
         by_slots.filter(|it| *it > by_cores).unwrap_or(by_cores)
     }
 }

@@ -1,5 +1,6 @@
 //! The calling side.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -8,23 +9,36 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_lite::FutureExt;
-use http::{Request, Response};
+use http::request::Parts;
+use http::{HeaderMap, Request, Response, Uri};
 use http_body::Body;
-use oncue::{Client, RawMethod, TIMEOUT_MAX};
-use tonic::Status;
+use oncue::{Client, RawMethod, Shard, TIMEOUT_MAX};
+use parking_lot::RwLock;
 use tonic::metadata::MetadataMap;
+use tonic::{Code, Status};
 
-use crate::body::{BoxError, Until, ends_here};
+use crate::body::{BoxError, Until};
 use crate::envelope::Envelope;
 use crate::page::Started;
 use crate::schema::{Kind, split_path};
-use crate::{Locate, Schema, WholeBody, locate, server, status, timeout, trace};
+use crate::stream::Target;
+use crate::{Locate, ResponseBody, Schema, WholeBody, locate, server, status, timeout, trace};
 
 /// Leaves room under the promised 50 ms for the way to the caller, and for a core that stalls.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// How long a call of a method that may stream is given to end after its first message.
 const END_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// How many streaming methods a channel remembers, of those that it has no descriptors of.
+const LEARNED_MAX: usize = 1024;
+
+type Reply = Result<Response<ResponseBody>, Status>;
+
+/// A request's body.
+trait Source: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static {}
+
+impl<Content: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Source for Content {}
 
 /// Takes the place of `tonic::transport::Channel`. Clones are cheap.
 ///
@@ -33,6 +47,8 @@ const END_WAIT_MAX: Duration = Duration::from_millis(100);
 /// none it has [40 ms](Self::with_default_timeout). One that a tonic handler makes also has that
 /// handler's deadline, page and trace context, unless it is made from a spawned task. A
 /// `traceparent` in a call's metadata takes the place of that context.
+///
+/// A stream has no default, and ignores the client's timeout. Its deadline may be any time away.
 ///
 /// A call that is refused is `UNAVAILABLE` and has not run. One that times out is
 /// `DEADLINE_EXCEEDED`, and may have. Such a status has an [`oncue::Unanswered`] as its source,
@@ -47,13 +63,16 @@ struct Inner {
     client: Client,
     schema: Schema,
     hosts: Box<dyn Locate>,
+    /// The paths that the schema lacks, and that hosts have said are of streams.
+    learned: RwLock<HashSet<Box<str>>>,
 }
 
 impl Channel {
     /// Calls with `client`, whose host must be kept running, wherever `hosts` says.
     pub fn new(client: &Client, schema: &Schema, hosts: impl Locate) -> Self {
         let (client, schema) = (client.clone(), schema.clone());
-        let inner = Arc::new(Inner { client, schema, hosts: Box::new(hosts) });
+        let inner =
+            Arc::new(Inner { client, schema, hosts: Box::new(hosts), learned: <_>::default() });
         Self { inner, default_timeout: DEFAULT_TIMEOUT }
     }
 
@@ -69,65 +88,182 @@ impl Channel {
     pub fn is_read(&self, path: &str) -> bool {
         self.inner.schema.is_read(path)
     }
+
+    /// Whether its schema says that the method does not stream.
+    pub fn is_unary(&self, path: &str) -> bool {
+        let kind = split_path(path).and_then(|(service, it)| self.inner.schema.kind(service, it));
+        kind.is_some_and(|it| !it.streams())
+    }
+}
+
+/// In a request's extensions, hears what is to become of its body. A gateway reads a unary call's
+/// body at once, and a stream's only as its handler does.
+#[doc(hidden)]
+pub trait Pacing: Send + Sync {
+    /// From now on the body may be left unread for a while.
+    fn allow_pauses(&self);
+
+    /// The call is about to open a stream, unless this fails.
+    fn admit_stream(&self) -> Result<(), Status>;
+}
+
+/// A call whose host is known.
+struct Call {
+    path: Uri,
+    headers: HeaderMap,
+    shard: Shard,
+    method: RawMethod,
+    /// Has the deadline that the call has if it is unary.
+    client: Client,
+    /// Has the one that it has if it streams.
+    stream_client: Option<Client>,
+    pacing: Option<Arc<dyn Pacing>>,
+}
+
+impl Call {
+    fn target(&self, client: &Client) -> Target<'_> {
+        let path = self.path.path();
+        let (service, method) = split_path(path).expect("its host was found by that");
+        Target { client: client.clone(), shard: &self.shard, path, names: [service, method] }
+    }
+
+    /// The wait for the request's message is part of the call's time.
+    async fn expiry<T>(&self) -> Result<T, Status> {
+        timeout::wait_until(self.client.deadline_from(oncue::now())).await;
+        let timeout = self.client.timeout();
+        Err(Status::deadline_exceeded(format!(
+            "the request's message was not whole by its deadline, at most {timeout:?} away"
+        )))
+    }
+
+    fn start(&self, request: &Envelope, is_whole: bool) -> Started {
+        let request = request.encode_request(self.path.path(), is_whole);
+        Started::new(&self.client, (&self.shard, self.method), request)
+    }
 }
 
 impl Inner {
-    /// Starts a call, and keeps nothing of its request: tonic's buffer is 8 KiB however short the
-    /// message, and a page has hundreds.
-    async fn start<Source>(
-        &self,
-        client: Client,
-        request: Request<Source>,
-    ) -> Result<(Started, RawMethod), Status>
-    where
-        Source: Body<Data = Bytes, Error: Into<BoxError>>,
-    {
-        let (mut head, body) = request.into_parts();
-        let client =
-            trace::take_from(&mut head.headers).map(|it| client.with_trace(it)).unwrap_or(client);
-        let (service, method, is_unary) = self.method(head.uri.path())?;
+    fn locate(&self, mut head: Parts, client: Client) -> Result<(Call, Option<Kind>), Status> {
+        let (service, method, kind) = self.method(head.uri.path())?;
+        let trace = trace::take_from(&mut head.headers);
+        let traced = |it: Client| trace.clone().map(|trace| it.with_trace(trace)).unwrap_or(it);
+        let stream_client = match kind {
+            Some(Kind::Read | Kind::Write) => None,
+            _ => Some(traced(self.stream_client(timeout::of_request(&head.headers)?))),
+        };
         let metadata = MetadataMap::from_headers(head.headers);
         let shard = self.hosts.locate(service, locate::key_of(&metadata)?.as_deref())?;
-        // The wait for the message is part of the call's time.
-        let deadline = client.deadline_from(oncue::now());
-        let expiry = async {
-            timeout::wait_until(deadline).await;
-            let timeout = client.timeout();
-            Err(Status::deadline_exceeded(format!(
-                "the request's message was not whole by its deadline, at most {timeout:?} away"
-            )))
-        };
-        let mut source = pin!(body);
-        let body = WholeBody::read(source.as_mut(), Until::FirstMessage).or(expiry).await?;
-        // A server that has no descriptors either would take the start of a stream for all of it.
-        let stays_open = async {
-            let now = oncue::now();
-            timeout::wait_until(now + END_WAIT_MAX.min((deadline - now) / 2)).await;
-            false
-        };
-        let is_whole = is_unary || body.is_one_message() && ends_here(source).or(stays_open).await;
-        let (headers, body) = (metadata.into_headers(), body.data);
-        let request = Envelope { headers, body, ..Envelope::default() };
-        let request = request.encode_request(head.uri.path(), is_whole);
-        Ok((Started::new(&client.with_deadline(deadline), (&shard, method), request), method))
+        let client = traced(client.with_deadline(client.deadline_from(oncue::now())));
+        let (headers, pacing) = (metadata.into_headers(), head.extensions.remove());
+        Ok((Call { path: head.uri, headers, shard, method, client, stream_client, pacing }, kind))
     }
 
-    /// A path's service and method, and whether that is known to be unary.
-    fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, bool), Status> {
+    /// Keeps nothing of the request while it waits: tonic's buffer is 8 KiB however short the
+    /// message, and a page has hundreds.
+    async fn call_unary(&self, mut call: Call, body: impl Source) -> Reply {
+        let (started, method) = {
+            let source = pin!(body);
+            let body = WholeBody::read(source, Until::FirstMessage).or(call.expiry()).await?.data;
+            let headers = std::mem::take(&mut call.headers);
+            (call.start(&Envelope { headers, body, ..Envelope::default() }, true), call.method)
+        };
+        Ok(self.unary_response(method, Envelope::decode(started.response().await?)?))
+    }
+
+    fn unary_response(&self, method: RawMethod, response: Envelope) -> Response<ResponseBody> {
+        status::error_in(&response).inspect(|&code| self.client.count_error(method, code));
+        let Envelope { headers, trailers, body } = response;
+        let mut response = Response::new(ResponseBody::Whole(WholeBody { data: body, trailers }));
+        *response.headers_mut() = headers;
+        response
+    }
+
+    async fn call_stream(&self, mut call: Call, body: (Bytes, Option<impl Source>)) -> Reply {
+        if let Some(pacing) = &call.pacing {
+            pacing.admit_stream()?;
+            pacing.allow_pauses();
+        }
+        let head = (std::mem::take(&mut call.headers), self.schema.is_read(call.path.path()));
+        let client = call.stream_client.as_ref().expect("it is not known to be unary");
+        let reply = call.target(client).call(head, body).await;
+        if reply.as_ref().is_err_and(|status| status.code() == Code::Unimplemented) {
+            self.learned.write().remove(call.path.path());
+        }
+        reply
+    }
+
+    /// With no descriptors, a request that ends after one message is taken for a unary call unless
+    /// its host says otherwise. Of any other, the host is asked first.
+    async fn call_unknown<Rest: Source>(&self, mut call: Call, body: Rest) -> Reply {
+        let (mut source, mut start) = (Box::pin(body), WholeBody::default());
+        let stays_open = || async {
+            let now = oncue::now();
+            let time_left = call.client.deadline_from(now) - now;
+            timeout::wait_until(now + END_WAIT_MAX.min(time_left / 2)).await;
+            Ok(false)
+        };
+        let mut has_ended =
+            start.read_on(source.as_mut(), Until::SecondMessage).or(stays_open()).await?;
+        if !(has_ended && start.is_one_message()) {
+            call.pacing.as_ref().inspect(|it| it.allow_pauses());
+            if call.target(&call.client).streams().await? {
+                self.learn(call.path.path());
+                return self.call_stream(call, (start.data, (!has_ended).then_some(source))).await;
+            }
+        }
+        if !has_ended && !start.is_one_message() {
+            has_ended = start
+                .read_on(source.as_mut(), Until::FirstMessage)
+                .or(call.expiry())
+                .await?
+                || start.read_on(source.as_mut(), Until::SecondMessage).or(stays_open()).await?;
+        }
+        drop(source);
+        // A server that has no descriptors either would take the start of a stream for all of it.
+        let is_whole = has_ended && start.is_one_message();
+        let headers = std::mem::take(&mut call.headers);
+        let request = Envelope { headers, body: start.data, ..Envelope::default() };
+        let response = Envelope::decode(call.start(&request, is_whole).response().await?)?;
+        if !(is_whole && status::is_streaming(&response)) {
+            return Ok(self.unary_response(call.method, response));
+        }
+        self.learn(call.path.path());
+        call.headers = request.headers;
+        self.call_stream(call, (request.body, None::<Rest>)).await
+    }
+
+    fn learn(&self, path: &str) {
+        let mut learned = self.learned.write();
+        if learned.len() < LEARNED_MAX {
+            learned.insert(path.into());
+        }
+    }
+
+    /// A path's service and method, and its kind if that is known.
+    fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, Option<Kind>), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;
-        match self.schema.kind(service, method).inspect(|_| RawMethod::make_known(service, method))
-        {
-            Some(Kind::Streaming) => Err(status::streaming(service, method)),
-            kind => match RawMethod::raw_to_call(service, method, kind != Some(Kind::Read)) {
-                // A gateway's clients choose the path.
-                method if method.is_for_the_store() => Err(Status::permission_denied(
-                    "that service is for the store's servers; give /package.Service/Method",
-                )),
-                method => Ok((service, method, kind.is_some())),
-            },
+        let kind = self.schema.kind(service, method).inspect(|kind| match kind.streams() {
+            true => oncue::make_streams_known(service),
+            false => RawMethod::make_known(service, method),
+        });
+        let learned = || self.learned.read().contains(path);
+        let kind = kind.or_else(|| learned().then_some(Kind::Streaming { is_read: false }));
+        match RawMethod::raw_to_call(service, method, kind != Some(Kind::Read)) {
+            // A gateway's clients choose the path.
+            method if method.is_for_the_store() => Err(Status::permission_denied(
+                "that service is for the store's servers; give /package.Service/Method",
+            )),
+            method => Ok((service, method, kind)),
         }
+    }
+
+    /// A stream has only the deadlines that were set for it or inherited, however long they are.
+    fn stream_client(&self, asked: Option<Duration>) -> Client {
+        let nested = server::HANDLING.try_with(|context| context.adopt(&self.client));
+        let client = nested.unwrap_or_else(|_| self.client.clone());
+        asked.map(|timeout| client.with_deadline(oncue::now() + timeout)).unwrap_or(client)
     }
 
     /// The client for a call that has `asked` for a timeout. `None` if nobody has set a time.
@@ -143,32 +279,34 @@ impl Inner {
 }
 
 /// It is always ready. Overload is `UNAVAILABLE` at once, and never a wait.
-impl<Source> tower_service::Service<Request<Source>> for Channel
+impl<Content> tower_service::Service<Request<Content>> for Channel
 where
-    Source: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+    Content: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
-    type Response = Response<WholeBody>;
+    type Response = Response<ResponseBody>;
     type Error = Status;
-    type Future = Pin<Box<dyn Future<Output = Result<Self::Response, Status>> + Send>>;
+    type Future = Pin<Box<dyn Future<Output = Reply> + Send>>;
 
     fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Status>> {
         Poll::Ready(Ok(()))
     }
 
-    fn call(&mut self, request: Request<Source>) -> Self::Future {
+    fn call(&mut self, request: Request<Content>) -> Self::Future {
         let Self { inner, default_timeout } = self.clone();
         Box::pin(async move {
-            let chosen = inner.client(timeout::of_request(request.headers())?);
+            let (head, body) = request.into_parts();
+            let chosen = inner.client(timeout::of_request(&head.headers)?);
             let default = chosen.is_none().then_some(default_timeout);
             let advise = |status| timeout::advise(status, default);
             let client = chosen.unwrap_or_else(|| inner.client.with_timeout(default_timeout));
-            let (started, method) = inner.start(client, request).await.map_err(advise)?;
-            let response = Envelope::decode(started.response().await.map_err(advise)?)?;
-            status::error_in(&response).inspect(|&code| inner.client.count_error(method, code));
-            let Envelope { headers, trailers, body } = response;
-            let mut response = Response::new(WholeBody { data: body, trailers });
-            *response.headers_mut() = headers;
-            Ok(response)
+            // The rarer futures are boxed, so that each of a page's calls stays small.
+            match inner.locate(head, client)? {
+                (call, Some(Kind::Streaming { .. })) => {
+                    Box::pin(inner.call_stream(call, (Bytes::new(), Some(body)))).await
+                }
+                (call, Some(_)) => inner.call_unary(call, body).await.map_err(advise),
+                (call, None) => Box::pin(inner.call_unknown(call, body)).await.map_err(advise),
+            }
         })
     }
 }

@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 use oncue::{Buffer, Failure};
 use tonic::Status;
 
-const FOREIGN: &str =
+pub(crate) const FOREIGN: &str =
     "the message is not gRPC's; use oncue-tonic on both sides, or call through a gRPC gateway";
 
 const END: u8 = 0;
@@ -96,6 +96,18 @@ impl Received {
         take_fields(&mut body).ok_or_else(foreign)?;
         Ok(Self { path, headers, body, is_whole })
     }
+}
+
+/// One list of fields, by itself.
+pub(crate) fn encode_fields(fields: &HeaderMap) -> Buffer {
+    let mut buffer = Buffer::new();
+    fields.iter().for_each(|field| put_field(&mut buffer, field));
+    buffer.extend_from_slice(&[END]);
+    buffer
+}
+
+pub(crate) fn decode_fields(mut bytes: Bytes) -> Option<HeaderMap> {
+    take_fields(&mut bytes)
 }
 
 fn put_field(buffer: &mut Buffer, (name, value): (&HeaderName, &HeaderValue)) {

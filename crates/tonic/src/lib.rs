@@ -2,7 +2,7 @@
 //!
 //! A [`Schema`] says which methods there are and which of them are reads. It turns a generated
 //! server into an [`oncue::Service`]. A [`Channel`] takes the place of tonic's own, and [`page()`]
-//! and [`fan_out`] send many calls as one [`oncue::Page`]. Only unary methods can be called.
+//! and [`fan_out`] send many calls as one [`oncue::Page`]. Methods may stream.
 //!
 //! ```
 //! # use oncue_tonic_fixture::{DESCRIPTORS, Note, notes_client::NotesClient, notes_server::*};
@@ -32,13 +32,15 @@ mod page;
 mod schema;
 mod server;
 mod status;
+mod stream;
 mod timeout;
 mod trace;
 
-pub use body::WholeBody;
-pub use channel::{Channel, DEFAULT_TIMEOUT};
+pub use body::{ResponseBody, WholeBody};
+pub use channel::{Channel, DEFAULT_TIMEOUT, Pacing};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use schema::Schema;
 pub use server::{Server, service_without_schema};
 pub use status::{busy, unchanged};
+pub use stream::{IsStream, StreamedBody};

@@ -28,7 +28,7 @@ pub(crate) type Methods = BTreeMap<String, Kind>;
 pub(crate) enum Kind {
     Read,
     Write,
-    Streaming,
+    Streaming { is_read: bool },
 }
 
 impl Schema {
@@ -69,21 +69,21 @@ impl Schema {
             let kind = split_path(path).and_then(|(service, method)| {
                 Arc::make_mut(&mut self.services).get_mut(service)?.get_mut(method)
             });
-            let Some(kind) = kind.filter(|kind| **kind != Kind::Streaming) else {
-                let known = self.unary_paths().join(", ");
+            let Some(kind) = kind else {
+                let known = self.paths().join(", ");
                 return Err(Error::Invalid(format!(
-                    "{path} is not a unary method of the schema; give one of these: {known}"
+                    "{path} is not a method of the schema; give one of these: {known}"
                 )));
             };
-            *kind = Kind::Read;
+            *kind = if kind.streams() { Kind::Streaming { is_read: true } } else { Kind::Read };
         }
         Ok(self)
     }
 
     /// Whether `/package.Service/Method` is a read.
     pub fn is_read(&self, path: &str) -> bool {
-        split_path(path).and_then(|(service, method)| self.kind(service, method))
-            == Some(Kind::Read)
+        let kind = split_path(path).and_then(|(service, method)| self.kind(service, method));
+        matches!(kind, Some(Kind::Read | Kind::Streaming { is_read: true }))
     }
 
     pub(crate) fn kind(&self, service: &str, method: &str) -> Option<Kind> {
@@ -99,21 +99,25 @@ impl Schema {
         })
     }
 
-    fn unary_paths(&self) -> Vec<String> {
+    fn paths(&self) -> Vec<String> {
         let paths = self.services.iter().flat_map(|(service, methods)| {
-            let unary = methods.iter().filter(|(_, kind)| **kind != Kind::Streaming);
-            unary.map(move |(method, _)| format!("{service}/{method}"))
+            methods.keys().map(move |method| format!("{service}/{method}"))
         });
         paths.collect()
     }
 }
 
 impl Kind {
+    pub(crate) fn streams(self) -> bool {
+        matches!(self, Self::Streaming { .. })
+    }
+
     fn of(method: &MethodDescriptorProto) -> Self {
         let level = method.options.as_ref().map(|options| options.idempotency_level());
+        let is_read = level == Some(IdempotencyLevel::NoSideEffects);
         if method.client_streaming() || method.server_streaming() {
-            Self::Streaming
-        } else if level == Some(IdempotencyLevel::NoSideEffects) {
+            Self::Streaming { is_read }
+        } else if is_read {
             Self::Read
         } else {
             Self::Write

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 
 use bytes::Bytes;
-use http::{Method, Request, Response, Uri, Version};
+use http::{HeaderMap, Method, Request, Response, Uri, Version};
 use http_body::Body;
 use oncue::{Buffer, Context, Error, ErrorCode, Failure, RawMethod, Service};
 use tonic::Status;
@@ -13,7 +13,7 @@ use tonic::server::NamedService;
 use crate::body::{BoxError, Until};
 use crate::envelope::{Envelope, Received};
 use crate::schema::Kind;
-use crate::{Schema, WholeBody, status, trace};
+use crate::{Schema, WholeBody, status, stream, trace};
 
 tokio::task_local! {
     /// The call whose handler is running, for the calls that it makes.
@@ -25,11 +25,20 @@ pub trait Server: Clone + Send + Sync + 'static {
     /// Its responses' body.
     type Body: Body<Data = Bytes, Error: Into<BoxError>> + Send;
 
+    /// Whether it only passes calls on. It is then dropped as soon as a stream is cancelled, even
+    /// one that writes, so that the real server hears of that.
+    const IS_PROXY: bool = false;
+
     /// Waits until it is ready, and has it answer.
     fn answer(
         self,
         request: Request<tonic::body::Body>,
     ) -> impl Future<Output = Result<Response<Self::Body>, Status>> + Send;
+
+    /// If not, a new stream goes to another replica.
+    fn takes_streams(&self) -> bool {
+        true
+    }
 }
 
 impl<Tower, Answer> Server for Tower
@@ -57,7 +66,8 @@ impl Schema {
     ///
     /// Its handlers run on the host's cores, as [async ones](Service::handle_async) do, so they
     /// must not block. Each finds its [`Context`] in its request's extensions. A read's is dropped
-    /// once its caller has gone, and a write's runs to its end.
+    /// once its caller has gone, and a write's runs to its end. Those of methods that stream run on
+    /// tokio, and the stream that one returns is dropped once its caller has gone.
     pub fn service<Named: Server + NamedService>(&self, server: Named) -> Result<Service, Error> {
         self.service_named(Named::NAME, server)
     }
@@ -71,15 +81,19 @@ impl Schema {
             let method = &path[path.len() - method.len()..];
             let declared = match kind {
                 Kind::Write => RawMethod::raw_write(name, method),
-                Kind::Read | Kind::Streaming => RawMethod::raw_read(name, method),
+                Kind::Read | Kind::Streaming { .. } => RawMethod::raw_read(name, method),
             };
-            service = if kind == Kind::Streaming {
+            let server = server.clone();
+            service = if let Kind::Streaming { is_read } = kind {
+                let accept = move |offer| stream::accept(&server, (name, true, is_read), offer);
+                let service = service.handle_bytes(Some(method), !is_read, accept);
                 service.handle_with_code(declared, move |_, request| async move {
                     Received::decode(request, |named| named == path.as_bytes())?;
-                    Ok(encode(&failed(status::streaming(name, method))))
+                    // It is no failure, since its caller goes on to open a stream.
+                    Ok((status::streaming(name, method).encode(), None))
                 })
             } else {
-                let (server, uri) = (server.clone(), Uri::from_static(path));
+                let uri = Uri::from_static(path);
                 service.handle_with_code(declared, move |context, request| {
                     let request = Received::decode(request, |named| named == path.as_bytes());
                     let (server, uri) = (server.clone(), uri.clone());
@@ -92,11 +106,12 @@ impl Schema {
 }
 
 /// Makes a service of a server whose descriptors are not at hand. Every method is then a write, and
-/// a call runs only if its caller has ended it after one message.
+/// a call runs only if its caller has ended it after one message, or knows that it streams.
 pub fn service_without_schema(name: &'static str, server: impl Server) -> Service {
     let prefix = format!("/{name}/");
-    let is_name = |it: &[u8]| it.iter().all(|&it| it.is_ascii_alphanumeric() || it == b'_');
-    Service::new(name).handle_any_write(move |context, request| {
+    let for_streams = server.clone();
+    let accept = move |offer| stream::accept(&for_streams, (name, false, false), offer);
+    Service::new(name).handle_bytes(None, true, accept).handle_any_write(move |context, request| {
         // The server may have other services, which the policy does not let this caller reach.
         let is_served = |path: &[u8]| path.strip_prefix(prefix.as_bytes()).is_some_and(is_name);
         let (request, server) = (Received::decode(request, is_served), server.clone());
@@ -124,6 +139,7 @@ async fn handle(
         Err(status) if status::is_busy(&status) => return Err(Failure::Busy),
         Err(status) => failed(status),
     };
+    status::deny_streaming(&mut response);
     if kind == Kind::Write {
         status::forbid_retry(&mut response.headers);
         status::forbid_retry(&mut response.trailers);
@@ -140,27 +156,41 @@ async fn answer(
     server: impl Server,
     uri: Uri,
     context: Context,
-    Received { mut headers, body: data, .. }: Received,
+    Received { headers, body: data, .. }: Received,
 ) -> Result<Envelope, Status> {
-    context.trace().inspect(|it| trace::put_in(&mut headers, it));
     let mut request =
         Request::new(tonic::body::Body::new(WholeBody { data, ..Default::default() }));
-    (*request.method_mut(), *request.version_mut()) = (Method::POST, Version::HTTP_2);
     (*request.uri_mut(), *request.headers_mut()) = (uri, headers);
+    let (headers, body) = respond(server, context, request).await?;
+    let WholeBody { data, trailers } = WholeBody::read(pin!(body), Until::End).await?;
+    Ok(Envelope { headers, trailers, body: data })
+}
+
+/// The headers and the body with which `server` answers.
+pub(crate) async fn respond<Answerer: Server>(
+    server: Answerer,
+    context: Context,
+    mut request: Request<tonic::body::Body>,
+) -> Result<(HeaderMap, Answerer::Body), Status> {
+    context.trace().inspect(|it| trace::put_in(request.headers_mut(), it));
+    (*request.method_mut(), *request.version_mut()) = (Method::POST, Version::HTTP_2);
     request.extensions_mut().insert(context);
 
     let (mut head, body) = server.answer(request).await?.into_parts();
     if let Some(status) = head.extensions.remove().filter(status::is_busy) {
         return Err(status);
     }
-    let WholeBody { data, trailers } = WholeBody::read(pin!(body), Until::End).await?;
     if !head.status.is_success() && !head.headers.contains_key(Status::GRPC_STATUS) {
         return Err(status::of_http(head.status));
     }
-    Ok(Envelope { headers: head.headers, trailers, body: data })
+    Ok((head.headers, body))
+}
+
+pub(crate) fn is_name(text: &[u8]) -> bool {
+    text.iter().all(|&it| it.is_ascii_alphanumeric() || it == b'_')
 }
 
 /// A response that is only a status.
-fn failed(status: Status) -> Envelope {
+pub(crate) fn failed(status: Status) -> Envelope {
     Envelope { headers: status.into_http::<()>().into_parts().0.headers, ..Envelope::default() }
 }

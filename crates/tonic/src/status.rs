@@ -7,11 +7,13 @@
 use std::error::Error;
 use std::sync::Arc;
 
-use http::HeaderMap;
-use oncue::{ErrorCode, ErrorKind, Unanswered};
+use http::{HeaderMap, HeaderValue};
+use oncue::{ErrorCode, ErrorKind, StreamError, Unanswered};
 use tonic::{Code, Status};
 
 use crate::envelope::Envelope;
+
+const STREAMS: &str = "oncue-method-streams";
 
 /// The source of a status whose handler says that it has changed nothing.
 #[derive(Debug, thiserror::Error)]
@@ -82,17 +84,49 @@ pub(crate) fn of_unanswered(unanswered: Unanswered) -> Status {
     status
 }
 
-pub(crate) fn streaming(service: &str, method: &str) -> Status {
-    Status::unimplemented(format!(
-        "{service}/{method} is a streaming method, and oncue carries only unary ones; serve it \
-         over HTTP/2, or send its messages as unary calls"
-    ))
+/// As with a unary call, only a stream that has not run, or that reads, ends as `UNAVAILABLE`.
+pub(crate) fn of_stream_error(error: StreamError, is_read: bool) -> Status {
+    match error {
+        StreamError::Busy(why) => of_unanswered(Unanswered::Busy(why)),
+        StreamError::Error(error) => of_unanswered(Unanswered::Error(error)),
+        StreamError::TooMany => Status::unavailable(error.to_string()),
+        StreamError::Timeout => Status::deadline_exceeded(error.to_string()),
+        StreamError::Cancelled => Status::cancelled(error.to_string()),
+        _ if is_read => Status::unavailable(error.to_string()),
+        _ => Status::internal(format!("{error}. It may have run")),
+    }
+}
+
+pub(crate) fn as_trailers(status: &Status) -> HeaderMap {
+    let mut trailers = HeaderMap::new();
+    if status.add_header(&mut trailers).is_err() {
+        trailers.insert(Status::GRPC_STATUS, HeaderValue::from(Code::Internal as i32));
+    }
+    trailers
+}
+
+/// A host's answer to a unary call of a method that streams. A caller that can then opens a stream.
+pub(crate) fn streaming(service: &str, method: &str) -> Envelope {
+    let mut response = crate::server::failed(Status::unimplemented(format!(
+        "{service}/{method} is a streaming method; upgrade its caller or gateway"
+    )));
+    response.headers.insert(STREAMS, HeaderValue::from_static("1"));
+    response
+}
+
+/// A handler may pass such an answer on, and its caller would then run it again as a stream.
+pub(crate) fn deny_streaming(response: &mut Envelope) {
+    response.headers.remove(STREAMS);
+}
+
+pub(crate) fn is_streaming(response: &Envelope) -> bool {
+    response.headers.contains_key(STREAMS)
 }
 
 pub(crate) fn unended(path: &str) -> Status {
     Status::unimplemented(format!(
-        "{path} has not run, since its request did not end after one message, and oncue carries only \
-         unary calls. If it is one, upgrade its caller or gateway, or give its host the descriptors"
+        "{path} has not run, since its request did not end after one message; give its host or its \
+         gateway the descriptors. If it is a unary method, upgrade its caller or gateway"
     ))
 }
 

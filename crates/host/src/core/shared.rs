@@ -183,7 +183,9 @@ impl Shared {
         }));
         for lane in &self.lanes {
             let tallies = lane.server.visit(|server| server.tallies().to_vec());
-            tallies.iter().for_each(|tally| services[tally.service].add_lane(tally));
+            for (method, tally) in tallies.iter().enumerate() {
+                services[tally.service].add_lane(tally, !self.scheduler.carries_streams(method));
+            }
             zip(&mut methods, &tallies).for_each(|(it, tally)| it.add_lane(tally));
         }
         zip(methods, known())

@@ -173,8 +173,10 @@ impl Core<'_> {
             Request { payload, is_traced, arrived_at, deadline, priority, cancellation, caller };
         let order = Order { method, is_write, start_by, request };
         let (started, at) = match &shared.slots[service] {
-            Some(slots) => shared.start_in_slot(slots, self.index, target, order),
-            None => shared.start(self.index, target, order),
+            Some(slots) if !shared.scheduler.carries_streams(target.method) => {
+                shared.start_in_slot(slots, self.index, target, order)
+            }
+            _ => shared.start(self.index, target, order),
         };
         if !is_write && matches!(started, Started::Later(_)) && shared.guests[service].is_some() {
             self.network.ends.push(JobEnd::Waits(handle));

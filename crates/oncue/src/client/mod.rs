@@ -1,5 +1,6 @@
 //! Making calls.
 
+mod alarm;
 mod endpoint;
 #[cfg(all(test, shuttle))]
 mod interleavings;
@@ -11,6 +12,7 @@ mod pool;
 mod rank;
 mod reroute;
 mod shard;
+mod stream;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use oncue_attach::{Resolve, Uplink};
 use oncue_host::{Dialer, Ticket, finish_at_once};
 use oncue_proto::{Call, Ending, PageClass, TIMEOUT_MAX};
 
+pub(crate) use self::alarm::Alarm;
 pub use self::endpoint::{Answering, Endpoint};
 use self::link::Link;
 pub use self::notes::Messenger;
@@ -31,6 +34,7 @@ pub use self::reroute::Reroute;
 use self::reroute::Spare;
 use self::shard::Identity;
 pub use self::shard::Shard;
+pub use self::stream::make_streams_known;
 use crate::{Buffer, Error, ErrorCode, Method, Outcome, RawMethod, Sink, Time, Trace, trailer};
 
 /// Leaves room under the promised 50 ms for a core that stalls just as the deadline falls due.

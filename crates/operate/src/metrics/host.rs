@@ -1,6 +1,6 @@
 //! The names of a host's figures.
 
-use oncue::{CallStats, ErrorCode, MethodStats, ServiceStats, Stats};
+use oncue::{CallStats, ErrorCode, MethodStats, ServiceStats, Stats, StreamStats};
 
 use super::{Page, seconds};
 
@@ -24,6 +24,7 @@ impl Page {
         for service in &stats.services {
             page.add_state(service);
             page.add_totals(service);
+            service.streams.inspect(|streams| page.add_streams(&service.name, streams));
             service.methods.iter().for_each(|method| page.add_method(&service.name, method));
         }
         stats.calls.iter().for_each(|calls| page.add_calls(calls));
@@ -69,6 +70,16 @@ impl Page {
         add("predicted_start_seconds", "When one more request would start.", start);
         let prefix = service.prefix_bytes.into();
         add("prefix_bytes", "How much of a request may come without a grant.", prefix);
+    }
+
+    fn add_streams(&mut self, service: &str, streams: &StreamStats) {
+        let label = ("service", service);
+        self.gauge("service_open_streams", "Streams that are open.", &[label], streams.open as f64);
+        let StreamStats { started, refused, lost, .. } = *streams;
+        for (event, count) in [("started", started), ("refused", refused), ("lost", lost)] {
+            let help = "Streams that have started, were refused as too many, or were lost.";
+            self.counter("service_streams", help, &[label, ("event", event)], count as f64);
+        }
     }
 
     fn add_method(&mut self, service: &str, method: &MethodStats) {

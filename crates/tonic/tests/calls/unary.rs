@@ -172,25 +172,6 @@ async fn a_write_runs_to_its_end_past_its_deadline() {
 }
 
 #[tokio::test]
-async fn streaming_methods_are_unimplemented_and_say_why() {
-    let (server, caller) = (serve(echo), caller());
-    // The first channel knows that they stream, and the second is told by the server.
-    for schema in [schema(), Schema::default()] {
-        let mut notes = NotesClient::new(channel(&caller, &schema, &[&server]));
-        let endless = futures_lite::StreamExt::chain(
-            futures_lite::stream::once(note("hello")),
-            futures_lite::stream::pending(),
-        );
-        for status in
-            [notes.follow(note("")).await.unwrap_err(), notes.chat(endless).await.unwrap_err()]
-        {
-            assert_eq!(status.code(), Code::Unimplemented);
-            assert!(status.message().contains("is a streaming method"), "{status}");
-        }
-    }
-}
-
-#[tokio::test]
 async fn methods_are_writes_unless_listed_as_reads() {
     let (server, caller) = (serve(echo), caller());
     let client = caller.client().with_timeout(PATIENCE);

@@ -1,0 +1,171 @@
+//! Opening a stream, and making the calls that its [`Caller`] asks for.
+//!
+//! No task drives it. Whoever changes anything makes the next calls: the program as it reads and
+//! writes, and a core as a call ends.
+
+mod search;
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use oncue_sched::STREAM_METHODS;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use self::search::Search;
+use super::{Alarm, Client, Shard};
+use crate::stream::{BUDGET, Caller, Errand, Flow, Miss, Open, Parcel, Pipe, Purpose};
+use crate::{
+    Buffer, ByteReceiver, ByteSender, ErrorKind, Loss, Outcome, RawMethod, Receiver, Refusal,
+    Sender, Sink, StreamError, StreamMethod, Time,
+};
+
+/// As [`RawMethod::make_known`], for the calls that carry the streams of `service`.
+#[doc(hidden)]
+pub fn make_streams_known(service: &str) {
+    STREAM_METHODS.iter().for_each(|name| RawMethod::make_known(service, name));
+}
+
+impl Client {
+    /// Opens a stream to one of `shard`'s hosts, at once. Messages can be sent meanwhile, and a
+    /// failure to open is the first thing received.
+    ///
+    /// The stream ends at this client's [deadline](Self::with_deadline), however far off that is.
+    /// With none it lasts for as long as both sides do. The client's timeout does not apply.
+    pub fn open<Request, Response>(
+        &self,
+        shard: &Shard,
+        StreamMethod(method): StreamMethod<Request, Response>,
+    ) -> (Sender<Request>, Receiver<Response>) {
+        make_streams_known(method.service);
+        let (sender, receiver) =
+            self.open_bytes(shard, [method.service, method.name], Bytes::new());
+        (Sender::new(sender, method.request), Receiver::new(receiver, method.response))
+    }
+
+    /// The same, for a stream whose caller sends just one message.
+    pub async fn open_with<Request, Response>(
+        &self,
+        shard: &Shard,
+        method: StreamMethod<Request, Response>,
+        request: Request,
+    ) -> Result<Receiver<Response>, StreamError> {
+        let (mut sender, receiver) = self.open(shard, method);
+        match sender.send(request).await {
+            Ok(()) | Err(StreamError::Ended) => sender.finish(),
+            Err(error) => return Err(error),
+        }
+        Ok(receiver)
+    }
+
+    /// The same, for a protocol that frames a stream's bytes itself. Its handler is given `head`.
+    #[doc(hidden)]
+    pub fn open_bytes(
+        &self,
+        shard: &Shard,
+        [service, method]: [&str; 2],
+        head: Bytes,
+    ) -> (ByteSender, ByteReceiver) {
+        let [open, push, pull] =
+            STREAM_METHODS.map(|it| RawMethod::raw_to_call(service, it, false));
+        // The stream keeps its own deadline, and its last call comes after that.
+        let client =
+            Self { deadline: Time::NEVER, may_hedge: false, may_retry: false, ..self.clone() };
+        let calling = Arc::new(Calling {
+            caller: Mutex::new(Caller::new(self.deadline, Flow::new(&BUDGET))),
+            alarm: Alarm::new(self),
+            // One span stands for the stream.
+            client: Self { trace: None, ..client.clone() },
+            host: OnceLock::new(),
+            push,
+            pull,
+        });
+        calling.step(|caller, now| caller.on_time(now));
+        let request = Open { method: method.into(), head, ..Open::default() };
+        Search::start(Arc::clone(&calling), client, shard, (open, request), self.deadline);
+        (ByteSender::new(Arc::clone(&calling) as _), ByteReceiver::new(calling))
+    }
+}
+
+struct Calling {
+    caller: Mutex<Caller>,
+    alarm: Alarm,
+    client: Client,
+    /// The one that has given the stream a place.
+    host: OnceLock<Shard>,
+    push: RawMethod,
+    pull: RawMethod,
+}
+
+impl Calling {
+    fn step(self: &Arc<Self>, change: impl FnOnce(&mut Caller, Time)) {
+        let mut caller = self.caller.lock();
+        let now = crate::now();
+        change(&mut caller, now);
+        let errands: SmallVec<[_; 2]> = std::iter::from_fn(|| caller.poll_errand(now)).collect();
+        let next_time = caller.flow.stopped().is_none().then(|| caller.next_time(now));
+        let wakers = caller.flow.take_wakers();
+        drop(caller);
+        errands.into_iter().for_each(|errand| self.run(errand));
+        wakers.for_each(|it| it.wake());
+        match next_time {
+            None => self.alarm.stop(),
+            Some(at) if self.alarm.ring_by(at, || Arc::new(Ring(Arc::clone(self)))) => {}
+            Some(_) if self.host.get().is_some() => self.stop(StreamError::Lost(Loss::Stopping)),
+            Some(_) => self.stop(StreamError::Busy(Refusal::Stopped)),
+        }
+    }
+
+    fn stop(self: &Arc<Self>, why: StreamError) {
+        self.step(|caller, _| caller.flow.stop(why));
+    }
+
+    fn run(self: &Arc<Self>, Errand { purpose, parcel, timeout, is_urgent }: Errand) {
+        let priority = if is_urgent { Some(u8::MAX) } else { self.client.priority };
+        let client = Client { timeout: Some(timeout), priority, ..self.client.clone() };
+        // A pull may wait, so what the transport learns of its times must not count for the others.
+        let method = if matches!(purpose, Purpose::Pull(_)) { self.pull } else { self.push };
+        let host = self.host.get().expect("a stream makes no call until it has a host");
+        client.start(host, method, parcel.encode(), Arc::new(Sent(Arc::clone(self), purpose)), 0);
+    }
+}
+
+impl Pipe for Calling {
+    fn visit(self: Arc<Self>, visit: &mut dyn FnMut(&mut Flow)) {
+        self.step(|caller, _| visit(&mut caller.flow));
+    }
+
+    fn is_caller(&self) -> bool {
+        true
+    }
+}
+
+/// A push or a pull that is on its way.
+struct Sent(Arc<Calling>, Purpose);
+
+impl Sink for Sent {
+    fn finish(&self, _: u64, outcome: Outcome<Buffer>) {
+        let lost = |loss| Miss::Final(StreamError::Lost(loss));
+        let end = match outcome {
+            Outcome::Response(Ok(body)) => Parcel::decode(body).ok_or(lost(Loss::Garbled)),
+            Outcome::Response(Err(error)) if error.kind == ErrorKind::Denied => {
+                Err(Miss::Final(StreamError::Error(error)))
+            }
+            // Something else has the host's address, or an attached service's process has gone.
+            Outcome::Response(Err(_)) => Err(lost(Loss::Forgotten)),
+            Outcome::Busy(Refusal::Stopped) => Err(lost(Loss::Stopping)),
+            Outcome::Busy(_) | Outcome::Timeout => Err(Miss::Passing),
+        };
+        self.0.step(|caller, now| caller.on_end(now, self.1, end));
+    }
+}
+
+struct Ring(Arc<Calling>);
+
+impl Sink for Ring {
+    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
+        if self.0.alarm.has_rung(token, &outcome) {
+            self.0.step(|caller, now| caller.on_time(now));
+        }
+    }
+}

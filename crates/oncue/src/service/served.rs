@@ -1,0 +1,229 @@
+//! One open stream at its host: its place, its handler's task, and the pulls that wait.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use futures_lite::FutureExt;
+use oncue_host::{Cancellation, StreamStats};
+use oncue_proto::Answer;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::streams::Streaming;
+use super::{Context, Failure};
+use crate::client::Alarm;
+use crate::stream::{BUDGET, Callee, End, Flow, Parcel, Pipe, Question, Token};
+use crate::{Access, Buffer, ErrorKind, Loss, Outcome, Sink, StreamError, Time};
+
+/// One service's streams.
+#[derive(Default)]
+pub(super) struct Table {
+    by_token: HashMap<Token, Arc<Served>>,
+    /// How many places each process has. A place lasts until its handler has returned.
+    by_peer: HashMap<u64, usize>,
+    pub(super) stats: StreamStats,
+    pub(super) is_closed: bool,
+}
+
+impl Table {
+    pub(super) fn get(&self, token: Token) -> Option<Arc<Served>> {
+        self.by_token.get(&token).cloned()
+    }
+
+    pub(super) fn all(&self) -> Vec<Arc<Served>> {
+        self.by_token.values().cloned().collect()
+    }
+}
+
+pub(super) struct Served {
+    state: Mutex<State>,
+    alarm: Alarm,
+    table: Arc<Mutex<Table>>,
+    token: Token,
+    peer: u64,
+    /// The workload that opened it, and what that must go on having.
+    opener: Option<&'static str>,
+    need: Option<Access>,
+    cancellation: Cancellation,
+}
+
+struct State {
+    callee: Callee,
+    /// Its handler and whether that writes, until the caller shows that it has chosen this host.
+    unstarted: Option<(Streaming, bool)>,
+    waiting: Vec<(Question, Waker)>,
+}
+
+impl Served {
+    /// Takes a place, unless there are too many.
+    pub(super) fn new(
+        table: &Arc<Mutex<Table>>,
+        (peer, streams_max): (u64, usize),
+        context: &Context,
+        need: Option<Access>,
+    ) -> Result<Option<Arc<Self>>, Failure> {
+        let mut places = table.lock();
+        let own = places.by_peer.get(&peer).copied().unwrap_or(0);
+        if places.is_closed {
+            return Err(Failure::Busy);
+        } else if places.stats.open as usize >= streams_max || 2 * own >= streams_max {
+            places.stats.refused += 1;
+            return Ok(None);
+        }
+        places.by_peer.insert(peer, own + 1);
+        places.stats.open += 1;
+        drop(places);
+        let callee = Callee::new(crate::now(), context.deadline, Flow::new(&BUDGET));
+        Ok(Some(Arc::new(Self {
+            state: Mutex::new(State { callee, unstarted: None, waiting: Vec::new() }),
+            alarm: Alarm::new(&context.client),
+            table: Arc::clone(table),
+            token: Token::random(),
+            peer,
+            opener: context.caller(),
+            need,
+            cancellation: context.cancellation,
+        })))
+    }
+
+    /// From now on it can be called, and it ends by itself if it is not.
+    pub(super) fn admit(self: Arc<Self>, handler: Streaming, is_write: bool) -> Token {
+        self.table.lock().by_token.insert(self.token, Arc::clone(&self));
+        self.step(|state| state.unstarted = Some((handler, is_write)));
+        self.token
+    }
+
+    pub(super) async fn exchange(
+        self: Arc<Self>,
+        call: &Context,
+        parcel: Parcel,
+    ) -> Result<Parcel, Failure> {
+        let is_allowed = call.caller.is_none_or(|it| it.access >= self.need);
+        if call.caller() != self.opener || !is_allowed {
+            return Err(Failure::Denied("the policy no longer allows this stream".into()));
+        }
+        let (question, unstarted) = self.step(|state| {
+            let question = state.callee.take(crate::now(), parcel);
+            (question, state.unstarted.take_if(|_| state.callee.flow.stopped().is_none()))
+        });
+        if let Some((handler, is_write)) = unstarted {
+            self.table.lock().stats.started += 1;
+            tokio::spawn(Running(Arc::clone(&self)).run(handler, is_write));
+        }
+        let answer = poll_fn(|context| {
+            self.step(|state| {
+                let answer = state.callee.answer(crate::now(), question);
+                if answer.is_none() {
+                    state.waiting.push((question, context.waker().clone()));
+                }
+                answer.map_or(Poll::Pending, Poll::Ready)
+            })
+        });
+        Ok(answer.await)
+    }
+
+    pub(super) fn stop(self: &Arc<Self>, why: StreamError) {
+        self.step(|state| state.callee.flow.stop(why));
+    }
+
+    fn step<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let State { callee, unstarted, waiting } = &mut *state;
+        let ready = waiting.extract_if(.., |(question, _)| callee.has_news_for(*question));
+        let pulls: SmallVec<[_; 2]> = ready.map(|(_, waker)| waker).collect();
+        let next_time = waiting.iter().map(|(it, _)| it.until).fold(callee.next_time(), Time::min);
+        let (stopped, wakers) = (callee.flow.stopped().cloned(), callee.flow.take_wakers());
+        let unstarted = unstarted.take_if(|_| stopped.is_some());
+        drop(state);
+        drop(unstarted);
+        match stopped {
+            Some(why) => self.forget(&why),
+            None if self.alarm.ring_by(next_time, || Arc::new(Ring(Arc::clone(self)))) => {}
+            None => self.stop(StreamError::Lost(Loss::Stopping)),
+        }
+        pulls.into_iter().chain(wakers).for_each(Waker::wake);
+        result
+    }
+
+    fn forget(&self, why: &StreamError) {
+        self.cancellation.set();
+        self.alarm.stop();
+        let mut table = self.table.lock();
+        if table.by_token.remove(&self.token).is_some() {
+            table.stats.lost += u64::from(matches!(why, StreamError::Lost(_)));
+        }
+    }
+}
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        let mut table = self.table.lock();
+        table.stats.open -= 1;
+        if let Some(own) = table.by_peer.remove(&self.peer).filter(|&own| own > 1) {
+            table.by_peer.insert(self.peer, own - 1);
+        }
+    }
+}
+
+impl Pipe for Served {
+    fn visit(self: Arc<Self>, visit: &mut dyn FnMut(&mut Flow)) {
+        self.step(|state| visit(&mut state.callee.flow));
+    }
+
+    fn is_caller(&self) -> bool {
+        false
+    }
+}
+
+/// A handler's task. If tokio drops that, the stream still ends.
+struct Running(Arc<Served>);
+
+impl Running {
+    async fn run(self, handler: Streaming, is_write: bool) {
+        let answer = async {
+            match AssertUnwindSafe(handler).catch_unwind().await {
+                Ok(outcome) => End::of(outcome),
+                Err(panic) => match oncue_host::panicked(&*panic) {
+                    Answer::Response(_, text) => {
+                        End::error(ErrorKind::Panicked, text.to_vec().into())
+                    }
+                    _ => unreachable!("a panic is answered with its text"),
+                },
+            }
+        };
+        let stopped = poll_fn(|context| match is_write {
+            true => Poll::Pending,
+            false => {
+                self.0.state.lock().callee.flow.poll_stopped(context, 1).map(|_| End::default())
+            }
+        });
+        let end = answer.or(stopped).await;
+        self.0.step(|state| state.callee.flow.close(end));
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let end = End::of(Err(StreamError::Lost(Loss::Stopping).into()));
+        self.0.step(|state| state.callee.flow.close(end));
+    }
+}
+
+struct Ring(Arc<Served>);
+
+impl Sink for Ring {
+    fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
+        if self.0.alarm.has_rung(token, &outcome) {
+            let due = self.0.step(|state| {
+                let now = crate::now();
+                state.callee.on_time(now);
+                Vec::from_iter(state.waiting.extract_if(.., |(it, _)| it.until <= now))
+            });
+            due.into_iter().for_each(|(_, waker)| waker.wake());
+        }
+    }
+}

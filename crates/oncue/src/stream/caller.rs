@@ -1,0 +1,216 @@
+//! Which calls a stream's caller makes, once its stream has a host.
+//!
+//! One pull is always open. It brings the callee's bytes and credit, and shows each side that the
+//! other is alive. A call that fails is made again, until the callee has long been silent.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::flow::{Flow, ROOM_MAX, ROOM_MIN, SEGMENT_BYTES_MAX};
+use super::wire::{Parcel, Pull, Token};
+use super::{Loss, PATIENCE, StreamError};
+use crate::Time;
+
+/// The transport asks after a lost datagram within a third of a call's time. So a pull waits only
+/// about as long as its stream has been quiet, and a loss costs a busy stream little.
+const WAIT_MIN: Duration = Duration::from_millis(16);
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// What a call is given beyond its wait. It grows while calls fail.
+const SLACK_MIN: Duration = Duration::from_millis(64);
+const SLACK_MAX: Duration = Duration::from_secs(2);
+/// After a failure, no call is made for one part in this many of that.
+const PAUSE_PARTS: u32 = 64;
+/// The calls that one direction may have open.
+const CALLS_MAX: usize = ROOM_MAX / SEGMENT_BYTES_MAX;
+/// Beyond this many open pushes, bytes wait for company unless there are many.
+const SHORT_PUSHES_MAX: usize = 2;
+
+/// What a call is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Pull(u64),
+    Push(u64),
+    /// It only gives credit.
+    Receipt,
+    Close,
+}
+
+/// A call to make.
+pub(crate) struct Errand {
+    pub(crate) purpose: Purpose,
+    pub(crate) parcel: Parcel,
+    pub(crate) timeout: Duration,
+    /// Calls have failed, so no overload may shed this one.
+    pub(crate) is_urgent: bool,
+}
+
+/// Why a call has no parcel.
+pub(crate) enum Miss {
+    /// It was refused, or timed out.
+    Passing,
+    /// No other call would do better.
+    Final(StreamError),
+}
+
+/// The calling side of one stream.
+pub(crate) struct Caller {
+    pub(crate) flow: Flow,
+    /// From when the stream has a host, until that has been told to forget it.
+    token: Option<Token>,
+    deadline: Time,
+    pulls: BTreeSet<u64>,
+    offered: u64,
+    pushes: usize,
+    failed_pushes: BTreeSet<u64>,
+    /// The credit that has been sent, in calls that have not failed.
+    credit_told: u64,
+    heard_at: Time,
+    /// When a segment last came, and how long before that the previous one did.
+    fed_at: Time,
+    gap: Duration,
+    slack: Duration,
+    /// Since a call failed, until one is answered.
+    paused_until: Option<Time>,
+}
+
+impl Caller {
+    pub(crate) fn new(deadline: Time, flow: Flow) -> Self {
+        Self {
+            credit_told: flow.inbox.receipt().credit,
+            flow,
+            token: None,
+            deadline,
+            pulls: BTreeSet::new(),
+            offered: 0,
+            pushes: 0,
+            failed_pushes: BTreeSet::new(),
+            heard_at: Time::NEVER,
+            fed_at: Time::NEVER,
+            gap: Duration::ZERO,
+            slack: SLACK_MIN,
+            paused_until: None,
+        }
+    }
+
+    /// Says that a host has given the stream a place.
+    pub(crate) fn on_opened(&mut self, now: Time, token: Token) {
+        (self.token, self.heard_at, self.fed_at) = (Some(token), now, now);
+    }
+
+    /// Ask until there is none, whenever anything has changed. Each must be [ended](Self::on_end).
+    pub(crate) fn poll_errand(&mut self, now: Time) -> Option<Errand> {
+        let token = Some(self.token?);
+        if let Some(why) = self.flow.stopped() {
+            self.token = None;
+            let (parcel, purpose) =
+                (Parcel { token, ..Parcel::reset(why.clone()) }, Purpose::Close);
+            return Some(Errand { purpose, parcel, timeout: SLACK_MAX, is_urgent: true });
+        }
+        if self.paused_until.is_some_and(|it| now < it) {
+            return None;
+        }
+        let receipt = self.flow.inbox.receipt();
+        let (mut parcel, mut timeout) = (Parcel::default(), self.slack);
+        let purpose = if let Some(number) = self.next_push() {
+            (parcel.segment, self.pushes) =
+                (self.flow.outbox.segment(number).cloned(), self.pushes + 1);
+            Purpose::Push(number)
+        } else if let Some(number) = self.next_pull() {
+            let (wait, credit_seen) = (self.wait(now), self.flow.outbox.credit());
+            parcel.pull = Some(Pull { number, wait_us: wait.as_micros() as u32, credit_seen });
+            timeout += wait;
+            self.pulls.insert(number);
+            Purpose::Pull(number)
+        } else if self.flow.inbox.has_news(self.credit_told) {
+            Purpose::Receipt
+        } else {
+            return None;
+        };
+        (parcel.token, parcel.receipt, self.credit_told) = (token, receipt, receipt.credit);
+        Some(Errand { purpose, parcel, timeout, is_urgent: self.paused_until.is_some() })
+    }
+
+    fn next_push(&mut self) -> Option<u64> {
+        let outbox = &mut self.flow.outbox;
+        while let Some(number) = self.failed_pushes.pop_first() {
+            if outbox.segment(number).is_some() {
+                return Some(number);
+            }
+        }
+        let is_long = outbox.next_bytes() >= 2 * ROOM_MIN;
+        let may_push = self.pushes < if is_long { CALLS_MAX } else { SHORT_PUSHES_MAX };
+        may_push.then(|| outbox.cut().map(|it| it.number)).flatten()
+    }
+
+    /// Beyond the first, it pulls only what the callee has, and what there is room for.
+    fn next_pull(&self) -> Option<u64> {
+        let (inbox, first) = (&self.flow.inbox, self.flow.inbox.receipt().segments);
+        let room = inbox.free_bytes().div_ceil(SEGMENT_BYTES_MAX).min(CALLS_MAX);
+        let end = self.offered.min(first + room as u64).max(first + 1);
+        (first..end).find(|it| !self.pulls.contains(it) && !inbox.has(*it))
+    }
+
+    fn wait(&self, now: Time) -> Duration {
+        match self.paused_until {
+            Some(_) => Duration::ZERO,
+            None => (2 * self.gap.max(now - self.fed_at)).clamp(WAIT_MIN, WAIT_MAX),
+        }
+    }
+
+    pub(crate) fn on_end(&mut self, now: Time, purpose: Purpose, end: Result<Parcel, Miss>) {
+        match purpose {
+            Purpose::Pull(number) => _ = self.pulls.remove(&number),
+            Purpose::Push(_) => self.pushes -= 1,
+            Purpose::Receipt | Purpose::Close => {}
+        }
+        match end {
+            Ok(parcel) => self.on_answer(now, parcel),
+            Err(Miss::Final(why)) => self.flow.stop(why),
+            Err(Miss::Passing) => {
+                if let Purpose::Push(number) = purpose {
+                    self.failed_pushes.insert(number);
+                }
+                self.credit_told = 0;
+                // Calls that fail together count as one.
+                if self.paused_until.is_none_or(|it| it <= now) {
+                    self.paused_until = Some(now + self.slack / PAUSE_PARTS);
+                    self.slack = SLACK_MAX.min(2 * self.slack);
+                }
+            }
+        }
+    }
+
+    fn on_answer(&mut self, now: Time, parcel: Parcel) {
+        (self.heard_at, self.paused_until) = (now, None);
+        self.slack = SLACK_MIN.max(self.slack - self.slack / 16);
+        self.offered = self.offered.max(parcel.offered);
+        if parcel.segment.is_some() {
+            (self.gap, self.fed_at) = (now - self.fed_at, now);
+        }
+        if parcel.reset.is_some() {
+            self.token = None;
+        }
+        self.flow.take(parcel);
+        if self.flow.inbox.is_whole() {
+            self.flow.stop(StreamError::Ended);
+        }
+    }
+
+    /// When it must next be [told the time](Self::on_time).
+    pub(crate) fn next_time(&self, now: Time) -> Time {
+        let resume_at = self.paused_until.filter(|&it| it > now).unwrap_or(Time::NEVER);
+        self.deadline.min(self.give_up_at()).min(resume_at)
+    }
+
+    pub(crate) fn on_time(&mut self, now: Time) {
+        if now >= self.deadline {
+            self.flow.stop(StreamError::Timeout);
+        } else if now >= self.give_up_at() {
+            self.flow.stop(StreamError::Lost(Loss::Silent));
+        }
+    }
+
+    fn give_up_at(&self) -> Time {
+        if self.token.is_some() { self.heard_at + PATIENCE } else { Time::NEVER }
+    }
+}

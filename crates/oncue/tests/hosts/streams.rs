@@ -1,0 +1,275 @@
+//! Streams between real hosts. Their logic has seeded tests of its own, with loss.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use oncue::{
+    Buffer, Config, ErrorKind, Failure, Host, Loss, MESSAGE_BYTES_MAX, Outcome, Part, Receiver,
+    Refusal, Reroute, Sender, Service, Serving, Slots, StreamError, StreamMethod, StreamStats,
+};
+use oncue_testing::{is_in_own_process, wait_until};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+use crate::attached::Site;
+use crate::{ECHO, Pair, config, echo, pattern};
+
+const MIRROR: StreamMethod<Buffer, Buffer> = StreamMethod::raw_read("test", "mirror");
+const COUNT: StreamMethod<u64, u64> = StreamMethod::read("test", "count");
+const UPLOAD: StreamMethod<u64, u64> = StreamMethod::write("test", "upload");
+
+fn mirror() -> Service {
+    echo().handle_stream(MIRROR, async |_, mut requests, mut responses| {
+        while let Some(message) = requests.recv().await? {
+            responses.send(message).await?;
+        }
+        Ok(())
+    })
+}
+
+/// A stream whose handler has started.
+async fn mirrored(pair: &Pair) -> (Sender<Buffer>, Receiver<Buffer>) {
+    let (mut sender, mut receiver) = pair.client.open(&pair.shard, MIRROR);
+    sender.send(pattern(9)).await.unwrap();
+    assert_eq!(receiver.recv().await, Ok(Some(pattern(9))));
+    (sender, receiver)
+}
+
+fn stats(host: &Host) -> StreamStats {
+    host.stats().services[0].streams.unwrap()
+}
+
+async fn exchange_all_sizes(pair: &Pair) {
+    let sizes = [0, 0, 1, 5000, MESSAGE_BYTES_MAX, 0, 300_000].into_iter().chain(0..2000);
+    let (mut sender, mut receiver) = pair.client.open(&pair.shard, MIRROR);
+    let to_send = sizes.clone();
+    let sending = tokio::spawn(async move {
+        let error = sender.send(pattern(MESSAGE_BYTES_MAX + 1)).await.unwrap_err();
+        assert!(matches!(error, StreamError::Error(it) if it.kind == ErrorKind::TooLarge));
+        for size in to_send {
+            sender.send(pattern(size)).await.unwrap();
+        }
+        sender.finish();
+    });
+    for size in sizes {
+        assert!(receiver.recv().await == Ok(Some(pattern(size))), "{size}");
+    }
+    assert_eq!([receiver.recv().await, receiver.recv().await], [Ok(None), Ok(None)]);
+    sending.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn messages_of_every_size_come_back_in_order_and_their_place_is_freed() {
+    let pair = Pair::new(mirror());
+    exchange_all_sizes(&pair).await;
+    wait_until("it is freed", || {
+        stats(&pair.server) == StreamStats { started: 1, ..<_>::default() }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_attached_service_streams() {
+    if is_in_own_process() {
+        let site = Site::new(config());
+        let (attachment, serving) = site.attach(mirror());
+        exchange_all_sizes(&site.pair).await;
+        attachment.stop();
+        serving.join().unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_handlers_error_or_panic_follows_its_messages() {
+    let pair = Pair::new(echo().handle_stream(COUNT, async |_, mut requests, mut responses| {
+        let count = requests.recv().await?.unwrap();
+        for number in 0..count {
+            responses.send(number).await?;
+        }
+        assert!(count > 1, "too few");
+        Err(Failure::Error("no more".into()))
+    }));
+    for (count, kind, words) in
+        [(3, ErrorKind::Service, "no more"), (1, ErrorKind::Panicked, "too few")]
+    {
+        let mut numbers = pair.client.open_with(&pair.shard, COUNT, count).await.unwrap();
+        for number in 0..count {
+            assert_eq!(numbers.recv().await, Ok(Some(number)));
+        }
+        let Err(StreamError::Error(error)) = numbers.recv().await else {
+            panic!("it has not failed")
+        };
+        assert!(error.kind == kind && error.message.contains(words), "{error}");
+    }
+}
+
+struct SaysDropped(UnboundedSender<Result<Option<u64>, StreamError>>);
+
+impl Drop for SaysDropped {
+    fn drop(&mut self) {
+        let _ = self.0.send(Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn a_cancelled_read_is_dropped_and_a_cancelled_upload_does_not_look_whole() {
+    let (tell, mut told) = unbounded_channel();
+    let for_read = tell.clone();
+    let read = move |_, _, mut responses: Sender<u64>| {
+        let guard = SaysDropped(for_read.clone());
+        async move {
+            let _guard = guard;
+            responses.send(1).await?;
+            pending().await
+        }
+    };
+    let write =
+        move |context: oncue::Context, mut requests: Receiver<u64>, mut responses: Sender<u64>| {
+            let tell = tell.clone();
+            async move {
+                responses.send(requests.recv().await?.unwrap()).await?;
+                let next = requests.recv().await;
+                assert!(context.is_cancelled());
+                tell.send(next).map_err(|_| Failure::Busy)
+            }
+        };
+    let pair = Pair::new(echo().handle_stream(COUNT, read).handle_stream(UPLOAD, write));
+    let mut numbers = pair.client.open_with(&pair.shard, COUNT, 0).await.unwrap();
+    assert_eq!(numbers.recv().await, Ok(Some(1)));
+    drop(numbers);
+    assert_eq!(told.recv().await, Some(Ok(None)));
+
+    let (mut sender, mut receiver) = pair.client.open(&pair.shard, UPLOAD);
+    sender.send(7).await.unwrap();
+    assert_eq!(receiver.recv().await, Ok(Some(7)));
+    drop(sender);
+    assert_eq!(told.recv().await, Some(Err(StreamError::Cancelled)));
+    assert_eq!(receiver.recv().await, Err(StreamError::Cancelled));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_stops_holds_up_its_writer_and_no_call_though_there_is_one_slot() {
+    let (sent, slots) = (Arc::new(AtomicU64::new(0)), Slots::new(1));
+    let counted = Arc::clone(&sent);
+    let endless = move |_, _, mut responses: Sender<u64>| {
+        let sent = Arc::clone(&counted);
+        async move {
+            loop {
+                responses.send(sent.fetch_add(1, SeqCst)).await?;
+            }
+        }
+    };
+    let pair = Pair::new(echo().handle_stream(COUNT, endless).slots(slots.clone()));
+    let mut numbers = pair.client.open_with(&pair.shard, COUNT, 0).await.unwrap();
+    let pulls = || {
+        let methods = pair.server.stats().services.remove(0).methods;
+        methods.iter().find(|it| it.name == "stream.pull").unwrap().answered
+    };
+    wait_until("its pulls have come back empty", || sent.load(SeqCst) > 0 && pulls() > 5);
+    let call = pair.client.call(&pair.shard, ECHO, pattern(3));
+    assert_eq!(call.await, Outcome::Response(Ok(pattern(3))));
+    assert!(sent.load(SeqCst) < 100_000, "{sent:?}");
+    assert_eq!(pair.server.stats().services[0].latency.counts.iter().sum::<u64>(), 1);
+    slots.set(0);
+    for number in 0..300_000 {
+        assert_eq!(numbers.recv().await, Ok(Some(number)));
+    }
+}
+
+#[tokio::test]
+async fn a_stream_ends_at_its_deadline() {
+    let pair = Pair::new(mirror());
+    let deadline = oncue::now() + Duration::from_millis(300);
+    let (mut sender, mut receiver) = pair.client.with_deadline(deadline).open(&pair.shard, MIRROR);
+    assert_eq!(receiver.recv().await, Err(StreamError::Timeout));
+    assert!(oncue::now() >= deadline);
+    assert_eq!(sender.send(pattern(1)).await, Err(StreamError::Timeout));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_side_gives_up_on_one_that_has_gone_and_an_idle_stream_lasts() {
+    let [idle, orphaned, deserted, mut restarted] = [(); 4].map(|()| Pair::new(mirror()));
+    let (mut sender, mut receiver) = mirrored(&idle).await;
+    let mut ends =
+        [mirrored(&orphaned).await, mirrored(&deserted).await, mirrored(&restarted).await];
+    // Something keeps each port, so that no other test's host answers there.
+    let [orphaned_at, restarted_at] = [&orphaned, &restarted].map(|it| it.server.address());
+    drop((orphaned.server, deserted.caller, restarted.server));
+    let _silent = std::net::UdpSocket::bind(orphaned_at);
+    let again = Config { listen: restarted_at, ..config() };
+    restarted.server = Host::bind(again).unwrap().service(mirror()).start().unwrap();
+    for ((_, receiver), loss) in
+        ends.iter_mut().zip([Loss::Silent, Loss::Stopping, Loss::Forgotten])
+    {
+        assert_eq!(receiver.recv().await, Err(StreamError::Lost(loss)));
+    }
+    let freed = StreamStats { started: 1, lost: 1, ..<_>::default() };
+    wait_until("it is freed", || stats(&deserted.server) == freed);
+    sender.send(pattern(1)).await.unwrap();
+    assert_eq!(receiver.recv().await, Ok(Some(pattern(1))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_process_gets_half_of_the_places_and_is_then_told_so() {
+    let pair = Pair::new(mirror().streams_max(4));
+    let [first, _second] = [mirrored(&pair).await, mirrored(&pair).await];
+    let (_sender, mut receiver) = pair.client.open(&pair.shard, MIRROR);
+    assert_eq!(receiver.recv().await, Err(StreamError::TooMany));
+    drop(first);
+    wait_until("it is freed", || stats(&pair.server).open == 1);
+    drop(mirrored(&pair).await);
+}
+
+/// A host with no streams is as one of a release that had none.
+#[tokio::test]
+async fn a_stream_passes_over_replicas_that_are_dead_or_lack_it_and_says_so_if_all_do() {
+    let (mut pair, plain) = (Pair::new(mirror()), Pair::new(echo()));
+    let dead = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let replicas = [dead.local_addr().unwrap(), plain.server.address(), pair.server.address()];
+    pair.shard = pair.client.shard(&replicas).unwrap();
+    for _ in 0..20 {
+        drop(mirrored(&pair).await);
+    }
+    let (_sender, mut receiver) = plain.client.open(&plain.shard, MIRROR);
+    let Err(StreamError::Error(error)) = receiver.recv().await else { panic!("it has opened") };
+    assert!(error.kind == ErrorKind::UnknownMethod && error.message.contains("upgrade"), "{error}");
+}
+
+#[tokio::test]
+async fn a_stream_opens_only_at_its_shard_and_follows_a_change_of_shards() {
+    let mut pair = Pair::new(mirror());
+    let _serving = Serving::new(pair.server.address(), "test", 2, BTreeSet::from([1]));
+    let [wrong, right] = [0, 1].map(|it| pair.shard.clone().asking_for(Part::new("test", 2, it)));
+    let (_sender, mut receiver) = pair.client.open(&wrong, MIRROR);
+    assert_eq!(receiver.recv().await, Err(StreamError::Busy(Refusal::Declined)));
+    let asked = AtomicU64::new(0);
+    pair.shard = wrong.rerouted_by(move |_| match asked.fetch_add(1, SeqCst) {
+        0..3 => Reroute::Wait,
+        _ => Reroute::To(right.clone()),
+    });
+    drop(mirrored(&pair).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_takes_no_new_stream_lets_open_ones_end_and_tells_the_rest() {
+    let pair = Arc::new(Pair::new(mirror()));
+    let [(mut sender, mut receiver), mut endless] = [mirrored(&pair).await, mirrored(&pair).await];
+    let own = Arc::clone(&pair);
+    let drain = std::thread::spawn(move || own.server.drain(Duration::from_secs(6)));
+    loop {
+        let (sender, mut receiver) = pair.client.open(&pair.shard, MIRROR);
+        sender.finish();
+        if receiver.recv().await == Err(StreamError::Busy(Refusal::Declined)) {
+            break;
+        }
+    }
+    // Past the time at which a host with no streams declines every call.
+    tokio::time::sleep(Duration::from_millis(400)).await;
+    sender.send(pattern(2)).await.unwrap();
+    sender.finish();
+    assert_eq!([receiver.recv().await, receiver.recv().await], [Ok(Some(pattern(2))), Ok(None)]);
+    assert_eq!(endless.1.recv().await, Err(StreamError::Lost(Loss::Stopping)));
+    assert!(drain.join().unwrap());
+}
