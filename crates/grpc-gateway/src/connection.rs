@@ -8,6 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use http::{Request, Response};
+use http_body_util::Either;
+use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -19,16 +23,17 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Shared;
-use crate::forward::Client;
+use crate::forward::{Answer, Client};
 use crate::intake::Intake;
 use crate::memory::Charge;
+use crate::page::{self, PAGE_PATH};
 use crate::reader::Reader;
 use crate::wear::{ERRORS_MAX, WINDOW_BYTES};
 
 /// Enough for several pages at once on one connection.
 pub(crate) const STREAMS_MAX: u32 = 1024;
 /// Half of the room that a message has beyond 4 MiB.
-const METADATA_BYTES_MAX: u32 = 32 << 10;
+pub(crate) const METADATA_BYTES_MAX: u32 = 32 << 10;
 
 /// A moment is this part of the gateway's patience, which makes it a second.
 pub(crate) const MOMENTS: u32 = 20;
@@ -80,7 +85,7 @@ pub(crate) async fn run(
 }
 
 async fn speak(
-    gateway: &Shared,
+    gateway: &Arc<Shared>,
     (mut stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader<'_>),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
@@ -121,21 +126,13 @@ async fn linger(
 }
 
 async fn serve(
-    gateway: &Shared,
+    gateway: &Arc<Shared>,
     (stream, reader): (impl AsyncRead + AsyncWrite + Unpin + Send, &Reader<'_>),
     client: Arc<Client>,
     mut leaving: watch::Receiver<()>,
 ) -> Ending {
     let patience = gateway.limits.patience;
-    let forward = service_fn(|request| {
-        let (read_at, counts) = (Instant::now(), Arc::clone(&gateway.counts));
-        let response = client.forward(request);
-        async move {
-            let response = response.await;
-            counts.count_call(&response, read_at.elapsed());
-            Ok::<_, Infallible>(response)
-        }
-    });
+    let forward = service_fn(|request| respond((gateway, &client), request));
     let mut connection = pin!(
         Builder::new(TokioExecutor::new())
             .auto_date_header(false)
@@ -170,7 +167,7 @@ async fn serve(
                 shuts_all_out |= client.account.shuts_all_out();
                 let time = if shuts_all_out { patience / 4 } else { drain + TIMEOUT_MAX };
                 let for_tables = client.account.should_give_up_tables().then_some(time);
-                let is_idle = idleness.since.elapsed() >= moment && client.account.charges() == 0;
+                let is_idle = idleness.since.elapsed() >= moment && client.account.charges() == 0 && client.streams.is_empty();
                 only_hoards = for_tables.is_some() && drained_at.is_some() && is_idle;
                 makes_way.then_some(drain).or(for_tables)
             }
@@ -195,6 +192,31 @@ async fn serve(
     connection.as_mut().graceful_shutdown();
     let moments = if shuts_all_out { 1 } else { 3 * MOMENTS };
     finish(connection, (&client, reader), moment, moments).await
+}
+
+fn respond(
+    (gateway, client): (&Arc<Shared>, &Arc<Client>),
+    request: Request<Incoming>,
+) -> impl Future<Output = Result<Response<Either<Answer, page::Frames>>, Infallible>> + use<> {
+    let (read_at, counts) = (Instant::now(), Arc::clone(&gateway.counts));
+    let response = match request.uri().path() {
+        PAGE_PATH => {
+            let page = page::send((gateway, client), request);
+            page.map(|it| it.map_err(|whole| whole.map(Either::Left))).right_future()
+        }
+        _ => client.forward(request).map(Err).left_future(),
+    };
+    response.map(move |response| match response {
+        // Its calls are counted one by one.
+        Ok(page) => Ok(page.map(Either::Right)),
+        Err(call) => {
+            // A stream is counted at its end.
+            if let Either::Left(body) = call.body() {
+                counts.count_call([&body.trailers, call.headers()], read_at.elapsed());
+            }
+            Ok(call.map(Either::Left))
+        }
+    })
 }
 
 /// The last answers need no window, but a slow reader's socket may have no room for them yet.

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::{Body, Frame};
+use http_body_util::Either;
 use hyper::body::Incoming;
 use oncue::Unanswered;
-use oncue_tonic::{Channel, WholeBody};
+use oncue_tonic::{Channel, Pacing, ResponseBody, WholeBody};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
@@ -25,15 +26,17 @@ use crate::Shared;
 use crate::backlog::Backlog;
 use crate::connection::STREAMS_MAX;
 use crate::memory::{Account, Charge};
+use crate::metrics::Counts;
+use crate::stream::{Hook, Passage, Relayed, Streams, Upload};
 use crate::unread::{RequestBody, Waits};
 use crate::unsent::{Room, Unsent};
 
 /// About what a call's task and its stream take.
-const CALL_BYTES: usize = 4 << 10;
+pub(crate) const CALL_BYTES: usize = 4 << 10;
 /// About what a field takes beyond its name and its value, though it may have come as one byte.
 const FIELD_BYTES: usize = 128;
 /// A refusal may quote its request, and is cut off here.
-const REFUSAL_CHARS_MAX: usize = 400;
+pub(crate) const REFUSAL_CHARS_MAX: usize = 400;
 /// A client's open calls, and as many again that it has given up and that are still running.
 const CALLS_MAX: usize = 2 * STREAMS_MAX as usize;
 
@@ -44,13 +47,15 @@ pub(crate) struct Client {
     pub(crate) account: Arc<Account>,
     pub(crate) backlog: Arc<Backlog>,
     waits: Arc<Waits>,
-    patience: Duration,
-    calls: Semaphore,
+    pub(crate) patience: Duration,
+    pub(crate) calls: Semaphore,
     calls_made: AtomicU64,
     /// Those that have certainly not run.
     calls_refused: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
-    is_closing: watch::Sender<bool>,
+    pub(crate) streams: Streams,
+    counts: Arc<Counts>,
+    pub(crate) is_closing: watch::Sender<bool>,
     /// It is near a limit that HTTP/2 sets for its whole life.
     pub(crate) worn_out: Notify,
     /// Its further streams are to be kept from HTTP/2.
@@ -61,11 +66,16 @@ pub(crate) struct Client {
     pub(crate) takes_no_frames: AtomicBool,
 }
 
-struct AbortOnDrop(tokio::task::AbortHandle);
+/// The body of a unary call's response, or of a stream's.
+pub(crate) type Answer = Either<WholeBody, Relayed>;
 
-impl Drop for AbortOnDrop {
+/// Has a read's task, and the passage of a call that may stream.
+struct GiveUpOnDrop(Option<tokio::task::AbortHandle>, Option<Arc<Passage>>);
+
+impl Drop for GiveUpOnDrop {
     fn drop(&mut self) {
-        self.0.abort();
+        self.0.iter().for_each(|task| task.abort());
+        self.1.iter().for_each(|passage| passage.give_up());
     }
 }
 
@@ -82,6 +92,8 @@ impl Client {
             calls_made: AtomicU64::new(0),
             calls_refused: AtomicU64::new(0),
             unsent: Arc::default(),
+            streams: Streams::default(),
+            counts: Arc::clone(&gateway.counts),
             is_closing: watch::Sender::new(false),
             worn_out: Notify::new(),
             takes_no_streams: AtomicBool::new(false),
@@ -92,7 +104,8 @@ impl Client {
 
     /// How many calls it has made, if none is open.
     pub(crate) fn calls_if_idle(&self) -> Option<u64> {
-        self.unsent.all_gone().filter(|_| self.calls.available_permits() == CALLS_MAX)
+        let is_idle = self.calls.available_permits() == CALLS_MAX && self.streams.is_empty();
+        self.unsent.all_gone().filter(|_| is_idle)
     }
 
     /// Answers every open call now. A client takes a closed connection for `UNAVAILABLE` and tries
@@ -114,44 +127,64 @@ impl Client {
     /// The call, or its refusal, is charged for before this returns, and so before another is read.
     ///
     /// A write's handler goes on when its call is given up. So the call stays open too, in a task
-    /// of its own, and counts against its client until the server has answered. A read does not.
+    /// of its own, and counts against its client until the server has answered. A read does not,
+    /// nor does a stream.
     pub(crate) fn forward(
         self: &Arc<Self>,
         request: Request<Incoming>,
-    ) -> impl Future<Output = Response<WholeBody>> + use<> {
+    ) -> impl Future<Output = Response<Answer>> + use<> {
+        let (client, mut is_closing) = (Arc::clone(self), self.closing());
+        let admitted = self.receive(request).map(|(request, charge)| {
+            let may_stream = !self.channel.is_unary(request.uri().path());
+            (may_stream.then(|| Passage::new(self, request.body().bell())), request, charge)
+        });
+        async move {
+            let (passage, request, charge) = match admitted {
+                Ok(call) => call,
+                Err(refusal) => return refusal.map(Either::Left),
+            };
+            let (caller, shared) = (Arc::clone(&client), passage.clone());
+            let is_read = client.channel.is_read(request.uri().path());
+            let call = tokio::spawn(async move {
+                let outcome = caller.call(request, charge, shared.as_ref()).await;
+                let outcome = outcome.and_then(|it| caller.answer(it, shared, is_read));
+                outcome.unwrap_or_else(|it| caller.fail(&it).map(Either::Left))
+            });
+            let _given_up = GiveUpOnDrop(is_read.then(|| call.abort_handle()), passage);
+            let status = tokio::select! {
+                biased;
+                ended = call => match ended {
+                    Ok(response) => return response,
+                    Err(error) => Status::internal(error.to_string()),
+                },
+                _ = is_closing.changed() => Status::deadline_exceeded(
+                    "the gateway closed this connection before an answer came; it may have run",
+                ),
+            };
+            client.fail(&status).map(Either::Left)
+        }
+    }
+
+    /// Changes when every open call is to be answered.
+    pub(crate) fn closing(&self) -> watch::Receiver<bool> {
+        self.is_closing.subscribe()
+    }
+
+    /// Counts a call, and charges for it or for its refusal.
+    pub(crate) fn receive(
+        &self,
+        request: Request<Incoming>,
+    ) -> Result<(Request<RequestBody>, Charge), Box<Response<WholeBody>>> {
         self.calls_made.fetch_add(1, Relaxed);
-        let (client, mut is_closing) = (Arc::clone(self), self.is_closing.subscribe());
         let mut request = request.map(|it| RequestBody::new(self.backlog.watch(it), &self.waits));
         // As it came, it would keep all that was read with it.
         *request.uri_mut() = Uri::try_from(request.uri().path()).unwrap_or_default();
-        let admitted = match self.admit(&request) {
+        match self.admit(&request) {
             Ok(charge) => Ok((request, charge)),
             // The room beyond the limit is kept for the outcomes of calls that may have run.
             Err(refusal) => {
                 self.calls_refused.fetch_add(1, Relaxed);
-                Err(self.queue(*refusal, Charge::add_to_request))
-            }
-        };
-        async move {
-            let (request, charge) = match admitted {
-                Ok(call) => call,
-                Err(refusal) => return refusal,
-            };
-            let caller = Arc::clone(&client);
-            let is_read = client.channel.is_read(request.uri().path());
-            let call = tokio::spawn(async move {
-                let outcome = caller.call(request, charge).await;
-                outcome.and_then(|it| caller.charge_for(it)).unwrap_or_else(|it| caller.fail(&it))
-            });
-            let _read = is_read.then(|| AbortOnDrop(call.abort_handle()));
-            tokio::select! {
-                biased;
-                ended = call => {
-                    ended.unwrap_or_else(|it| client.fail(&Status::internal(it.to_string())))
-                }
-                _ = is_closing.changed() => client.fail(&Status::deadline_exceeded(
-                    "the gateway closed this connection before an answer came; it may have run",
-                )),
+                Err(self.queue(*refusal, Charge::add_to_request).into())
             }
         }
     }
@@ -180,7 +213,8 @@ impl Client {
         &self,
         mut request: Request<RequestBody>,
         charge: Charge,
-    ) -> Result<Response<WholeBody>, Status> {
+        passage: Option<&Arc<Passage>>,
+    ) -> Result<Response<ResponseBody>, Status> {
         let _place = self.calls.try_acquire().map_err(|_| {
             Status::unavailable(
                 "too many calls that were given up are still running; wait for them",
@@ -189,11 +223,39 @@ impl Client {
         // This outlives the body, whose bytes are held until the call ends.
         let charge = Arc::new(charge);
         request.headers_mut().append("x-forwarded-for", self.address.clone());
-        let request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
-        self.channel.clone().call(request).await.map_err(without_catalogue)
+        let mut request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
+        let Some(passage) = passage else {
+            return self.channel.clone().call(request).await.map_err(without_catalogue);
+        };
+        request.extensions_mut().insert(Arc::new(Hook(Arc::clone(passage))) as Arc<dyn Pacing>);
+        let request = request.map(|body| Upload { body, passage: Arc::clone(passage) });
+        tokio::select! {
+            biased;
+            status = passage.cut_short() => Err(status),
+            outcome = self.channel.clone().call(request) => outcome.map_err(without_catalogue),
+        }
     }
 
-    fn charge_for(&self, response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
+    fn answer(
+        &self,
+        response: Response<ResponseBody>,
+        passage: Option<Arc<Passage>>,
+        is_read: bool,
+    ) -> Result<Response<Answer>, Status> {
+        match response.into_parts() {
+            (head, ResponseBody::Whole(body)) => {
+                Ok(self.charge_for(Response::from_parts(head, body))?.map(Either::Left))
+            }
+            (head, ResponseBody::Streamed(body)) => {
+                let passage = passage.expect("only a call that may stream does");
+                let body = passage.relay(body, is_read, Arc::clone(&self.counts));
+                let head = self.charge_for(Response::from_parts(head, WholeBody::default()))?;
+                Ok(head.map(|_| Either::Right(body)))
+            }
+        }
+    }
+
+    pub(crate) fn charge_for(&self, response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
         let charge = Charge::new(&self.account);
         if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(
@@ -204,7 +266,7 @@ impl Client {
         Ok(self.unsent.track(response, (charge, Room::Found), Instant::now() + self.patience))
     }
 
-    fn fail(&self, status: &Status) -> Response<WholeBody> {
+    pub(crate) fn fail(&self, status: &Status) -> Response<WholeBody> {
         let is_refusal = matches!(
             status.code(),
             Code::InvalidArgument | Code::Unavailable | Code::Unimplemented
@@ -236,12 +298,12 @@ fn bytes_of(fields: &HeaderMap) -> usize {
     fields.iter().map(|(name, value)| FIELD_BYTES + name.as_str().len() + value.len()).sum()
 }
 
-fn no_room() -> Status {
+pub(crate) fn no_room() -> Status {
     Status::unavailable("the gateway is full; make fewer calls at once, or raise its --buffers-mib")
 }
 
 /// A host lists all that it runs when it is asked for something else. That is not for outsiders.
-fn without_catalogue(status: Status) -> Status {
+pub(crate) fn without_catalogue(status: Status) -> Status {
     match status.source().and_then(|source| source.downcast_ref()) {
         Some(Unanswered::Error(_)) if status.code() == Code::Unimplemented => {
             Status::unimplemented(
@@ -254,9 +316,9 @@ fn without_catalogue(status: Status) -> Status {
 }
 
 /// A request's body, which is charged for as it comes.
-struct Counted {
-    body: RequestBody,
-    charge: Arc<Charge>,
+pub(crate) struct Counted {
+    pub(crate) body: RequestBody,
+    pub(crate) charge: Arc<Charge>,
 }
 
 impl Body for Counted {

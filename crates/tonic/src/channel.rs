@@ -55,14 +55,14 @@ impl<Content: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Source
 /// which a status that came from the service has not.
 #[derive(Clone)]
 pub struct Channel {
-    inner: Arc<Inner>,
-    default_timeout: Duration,
+    pub(crate) inner: Arc<Inner>,
+    pub(crate) default_timeout: Duration,
 }
 
-struct Inner {
-    client: Client,
+pub(crate) struct Inner {
+    pub(crate) client: Client,
     schema: Schema,
-    hosts: Box<dyn Locate>,
+    pub(crate) hosts: Box<dyn Locate>,
     /// The paths that the schema lacks, and that hosts have said are of streams.
     learned: RwLock<HashSet<Box<str>>>,
 }
@@ -240,7 +240,7 @@ impl Inner {
     }
 
     /// A path's service and method, and its kind if that is known.
-    fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, Option<Kind>), Status> {
+    pub(crate) fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, Option<Kind>), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;
@@ -267,7 +267,7 @@ impl Inner {
     }
 
     /// The client for a call that has `asked` for a timeout. `None` if nobody has set a time.
-    fn client(&self, asked: Option<Duration>) -> Option<Client> {
+    pub(crate) fn client(&self, asked: Option<Duration>) -> Option<Client> {
         let timeout = [asked, self.client.chosen_timeout()].into_iter().flatten().min();
         match (server::HANDLING.try_with(|context| context.adopt(&self.client)), timeout) {
             (Ok(nested), Some(timeout)) => Some(nested.with_timeout(timeout)),

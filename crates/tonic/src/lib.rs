@@ -26,6 +26,7 @@
 
 mod body;
 mod channel;
+mod entry;
 mod envelope;
 mod locate;
 mod page;
@@ -38,9 +39,10 @@ mod trace;
 
 pub use body::{ResponseBody, WholeBody};
 pub use channel::{Channel, DEFAULT_TIMEOUT, Pacing};
+pub use entry::{Entered, Entry, Place};
 pub use locate::{Locate, keyed};
 pub use page::{fan_out, page};
 pub use schema::Schema;
 pub use server::{Server, service_without_schema};
-pub use status::{busy, unchanged};
+pub use status::{busy, of_unanswered, unchanged};
 pub use stream::{IsStream, StreamedBody};

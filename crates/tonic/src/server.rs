@@ -90,7 +90,7 @@ impl Schema {
                 service.handle_with_code(declared, move |_, request| async move {
                     Received::decode(request, |named| named == path.as_bytes())?;
                     // It is no failure, since its caller goes on to open a stream.
-                    Ok((status::streaming(name, method).encode(), None))
+                    Ok((status::streaming(path).encode(), None))
                 })
             } else {
                 let uri = Uri::from_static(path);

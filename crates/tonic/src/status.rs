@@ -67,8 +67,8 @@ pub(crate) fn forbid_retry(fields: &mut HeaderMap) {
     Status::internal(message).add_header(fields).expect("a message is escaped for its field");
 }
 
-/// The status has `unanswered` as its source.
-pub(crate) fn of_unanswered(unanswered: Unanswered) -> Status {
+/// The status of a call that ended so. It has `unanswered` as its source.
+pub fn of_unanswered(unanswered: Unanswered) -> Status {
     let code = match &unanswered {
         Unanswered::Busy(_) => Code::Unavailable,
         Unanswered::Timeout => Code::DeadlineExceeded,
@@ -105,11 +105,15 @@ pub(crate) fn as_trailers(status: &Status) -> HeaderMap {
     trailers
 }
 
+pub(crate) fn not_unary(path: &str) -> Status {
+    Status::unimplemented(format!(
+        "{path} is a streaming method; call it outside a page, from a release that has streams"
+    ))
+}
+
 /// A host's answer to a unary call of a method that streams. A caller that can then opens a stream.
-pub(crate) fn streaming(service: &str, method: &str) -> Envelope {
-    let mut response = crate::server::failed(Status::unimplemented(format!(
-        "{service}/{method} is a streaming method; upgrade its caller or gateway"
-    )));
+pub(crate) fn streaming(path: &str) -> Envelope {
+    let mut response = crate::server::failed(not_unary(path));
     response.headers.insert(STREAMS, HeaderValue::from_static("1"));
     response
 }
