@@ -2,6 +2,7 @@
 
 import queue
 import sys
+from contextlib import contextmanager
 from pathlib import Path
 
 import grpc
@@ -16,6 +17,12 @@ messages = message_factory.GetMessages(descriptors.file)
 Empty, SimpleRequest, SimpleResponse = (
     messages[f"grpc.testing.{name}"] for name in ("Empty", "SimpleRequest", "SimpleResponse")
 )
+InputRequest, InputResponse, OutputRequest, OutputResponse = (
+    messages[f"grpc.testing.Streaming{way}Call{part}"]
+    for way in ("Input", "Output")
+    for part in ("Request", "Response")
+)
+REQUEST_SIZES, RESPONSE_SIZES = [27182, 8, 1828, 45904], [31415, 9, 2653, 58979]
 LARGE_REQUEST = SimpleRequest(response_size=314159, payload={"body": bytes(271828)})
 LARGE_RESPONSE = SimpleResponse(payload={"body": bytes(314159)})
 
@@ -26,6 +33,35 @@ def method(kind, path, request=Empty, response=Empty):
 
 def unary_call(channel):
     return method(channel.unary_unary, "TestService/UnaryCall", SimpleRequest, SimpleResponse)
+
+
+def streaming_input(channel):
+    path = "TestService/StreamingInputCall"
+    return method(channel.stream_unary, path, InputRequest, InputResponse)
+
+
+def full_duplex(channel):
+    path = "TestService/FullDuplexCall"
+    return method(channel.stream_stream, path, OutputRequest, OutputResponse)
+
+
+def ask(request_size, response_size):
+    parameters, payload = [{"size": response_size}], {"body": bytes(request_size)}
+    return OutputRequest(response_parameters=parameters, payload=payload)
+
+
+def output(size):
+    return OutputResponse(payload={"body": bytes(size)})
+
+
+@contextmanager
+def feed():
+    """Gives a function that sends a request, and the requests, which end with the block."""
+    requests = queue.Queue()
+    try:
+        yield requests.put, iter(requests.get, None)
+    finally:
+        requests.put(None)
 
 
 def failure(call, code):
@@ -41,6 +77,8 @@ def echo_status(channel, message):
     request = SimpleRequest(response_status={"code": 2, "message": message})
     details = failure(lambda: unary_call(channel)(request), grpc.StatusCode.UNKNOWN)
     assert details == message, details
+    call = full_duplex(channel)(iter([OutputRequest(response_status=request.response_status)]))
+    assert failure(lambda: list(call), grpc.StatusCode.UNKNOWN) == message
 
 
 def empty_unary(channel):
@@ -55,9 +93,13 @@ def custom_metadata(channel):
     metadata = [ECHO_INITIAL, ECHO_TRAILING]
     response, call = unary_call(channel).with_call(LARGE_REQUEST, metadata=metadata)
     assert response == LARGE_RESPONSE
+    stream = full_duplex(channel)(iter([ask(271828, 314159)]), metadata=metadata)
+    assert list(stream) == [output(314159)]
     for received, wanted in [
         (call.initial_metadata(), ECHO_INITIAL),
         (call.trailing_metadata(), ECHO_TRAILING),
+        (stream.initial_metadata(), ECHO_INITIAL),
+        (stream.trailing_metadata(), ECHO_TRAILING),
     ]:
         assert [tuple(it) for it in received if tuple(it) in metadata] == [wanted], received
 
@@ -80,13 +122,54 @@ def unimplemented_service(channel):
     failure(lambda: call(Empty()), grpc.StatusCode.UNIMPLEMENTED)
 
 
-def streaming_is_unimplemented(channel):
-    endless = queue.Queue()
-    endless.put(Empty())
-    call = method(channel.stream_stream, "TestService/FullDuplexCall")
-    details = failure(lambda: next(call(iter(endless.get, None))), grpc.StatusCode.UNIMPLEMENTED)
-    endless.put(None)
-    assert "streaming method" in details, details
+def client_streaming(channel):
+    requests = [InputRequest(payload={"body": bytes(size)}) for size in REQUEST_SIZES]
+    assert streaming_input(channel)(iter(requests)).aggregated_payload_size == 74922
+
+
+def server_streaming(channel):
+    path = "TestService/StreamingOutputCall"
+    call = method(channel.unary_stream, path, OutputRequest, OutputResponse)
+    request = OutputRequest(response_parameters=[{"size": size} for size in RESPONSE_SIZES])
+    assert list(call(request)) == [output(size) for size in RESPONSE_SIZES]
+
+
+def ping_pong(channel):
+    with feed() as (put, requests):
+        call = full_duplex(channel)(requests)
+        for request_size, response_size in zip(REQUEST_SIZES, RESPONSE_SIZES, strict=True):
+            put(ask(request_size, response_size))
+            assert next(call) == output(response_size)
+    assert list(call) == []
+
+
+def empty_stream(channel):
+    assert list(full_duplex(channel)(iter([]))) == []
+
+
+def cancel_after_begin(channel):
+    with feed() as (_, requests):
+        call = streaming_input(channel).future(requests)
+        call.cancel()
+        assert call.code() == grpc.StatusCode.CANCELLED
+
+
+def cancel_after_first_response(channel):
+    with feed() as (put, requests):
+        call = full_duplex(channel)(requests)
+        put(ask(27182, 31415))
+        assert next(call) == output(31415)
+        call.cancel()
+        failure(lambda: next(call), grpc.StatusCode.CANCELLED)
+
+
+def timeout_on_sleeping_server(channel):
+    # The specification's millisecond is over before a connection is, so a longer one follows.
+    for timeout in [0.001, 0.5]:
+        with feed() as (put, requests):
+            call = full_duplex(channel)(requests, timeout)
+            put(OutputRequest(payload={"body": bytes(27182)}))
+            failure(call.__next__, grpc.StatusCode.DEADLINE_EXCEEDED)
 
 
 def connect(address, authority=None):

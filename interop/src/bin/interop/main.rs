@@ -1,4 +1,5 @@
-//! The unary cases of gRPC's interoperability specification, against a tonic server on oncue.
+//! The unary, streaming, cancellation and deadline cases of gRPC's interoperability specification,
+//! against a tonic server on oncue, and against a `grpcio` server that a host forwards to.
 //!
 //! They are run from tonic on oncue, and from Python's `grpcio` through the gateway, with TLS and
 //! without. `cargo xtask interop` builds this and the `oncue` command, and runs it.
@@ -21,6 +22,7 @@ use oncue_tonic::{Channel, Schema};
 /// The cases set no deadline, and on a busy machine the default of 40 ms would be too short.
 const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(15);
 const PYTHON_CLIENT: &str = include_str!("client.py");
+const PYTHON_SERVER: &str = include_str!("server.py");
 
 #[derive(Parser)]
 enum Role {
@@ -47,29 +49,30 @@ async fn run(oncue: &Path) -> Result<()> {
     write_files()?;
     let server = Listener::spawn(Command::new(std::env::current_exe()?).args(["serve", "secret"]))?;
     let caller = Host::bind(config("secret".as_ref())?)?.start()?;
-    let shard = caller.client().shard(&[server.address])?;
-    let channel = Channel::new(&caller.client(), &Schema::new(DESCRIPTORS)?, shard);
-    let channel = channel.with_default_timeout(TIMEOUT);
-
-    let mut tally = Tally::default();
-    for (name, case) in cases::ALL {
-        tally.note("tonic on oncue", name, case(channel.clone()).await);
-    }
-    if require(Need::Grpcio) {
+    let (mut tally, mut ends) = (Tally::default(), vec![("tonic", server.address)]);
+    let has_grpcio = require(Need::Grpcio);
+    let forwarded = has_grpcio.then(|| start_forwarded(oncue)).transpose()?;
+    ends.extend(forwarded.as_ref().map(|(_, host)| ("forwarded grpcio", host.address)));
+    for (server, address) in ends {
+        let shard = caller.client().shard(&[address])?;
+        let channel = Channel::new(&caller.client(), &Schema::new(DESCRIPTORS)?, shard);
+        let channel = channel.with_default_timeout(TIMEOUT);
+        cases::await_server(&channel).await?;
+        for (name, case) in cases::ALL {
+            tally.note(&format!("tonic to {server}"), name, case(channel.clone()).await);
+        }
         let tls = "--tls-certificate-file gateway.pem --tls-private-key-file gateway.key \
                    --descriptors descriptors.bin";
-        for (client, flags, authority) in [
-            ("grpcio through the gateway", "", None),
-            ("grpcio through the gateway, with TLS", tls, Some("gateway.pem")),
-        ] {
-            let gateway = start_gateway(oncue, server.address, flags)?;
+        let gateways = [("", "", None), (" with TLS and descriptors", tls, Some("gateway.pem"))];
+        for (with, flags, authority) in gateways.into_iter().filter(|_| has_grpcio) {
+            let gateway = start_gateway(oncue, address, flags)?;
+            let way = format!("grpcio through the gateway{with} to {server}");
             for (name, _) in cases::ALL {
-                tally.note(client, name, run_python(name, gateway.address, authority));
+                tally.note(&way, name, run_python(name, gateway.address, authority));
             }
         }
-    } else {
-        tally.skipped = 2 * cases::ALL.len();
     }
+    tally.skipped = if has_grpcio { 0 } else { 5 * cases::ALL.len() };
     let Tally { passed, failed, skipped } = tally;
     println!("interop: {passed} passed, {failed} failed, {skipped} skipped");
     ensure!(failed == 0, "the failed cases are named above");
@@ -83,6 +86,17 @@ fn write_files() -> Result<()> {
     fs::write("gateway.pem", certified.cert.pem())?;
     fs::write("gateway.key", certified.signing_key.serialize_pem())?;
     Ok(fs::set_permissions("gateway.key", std::os::unix::fs::PermissionsExt::from_mode(0o600))?)
+}
+
+/// The server, and the host in front of it.
+fn start_forwarded(oncue: &Path) -> Result<(Listener, Listener)> {
+    let server = Listener::spawn(Command::new(PYTHON).args(["-c", PYTHON_SERVER]))?;
+    let words = format!(
+        "host --listen 127.0.0.1:0 --slots 8 --descriptors descriptors.bin \
+         --forward grpc.testing.TestService={}",
+        server.address
+    );
+    Ok((server, Listener::spawn(Command::new(oncue).args(words.split_whitespace()))?))
 }
 
 /// It forwards both services, so that it is the server that says what is not implemented. One is

@@ -1,15 +1,16 @@
-//! The server that the specification describes, as far as unary calls go.
+//! The server that the specification describes.
 
 use std::future::ready;
 use std::path::Path;
 
 use anyhow::Result;
-use futures_util::stream::Pending;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use http::HeaderMap;
 use http_body_util::BodyExt;
 use oncue::Host;
 use oncue_interop::testing::test_service_server::{SERVICE_NAME, TestService, TestServiceServer};
-use oncue_interop::testing::{Empty, Payload, SimpleRequest, SimpleResponse};
+use oncue_interop::testing::{Empty, Payload, SimpleRequest, SimpleResponse, StreamingInputCallRequest, StreamingInputCallResponse, StreamingOutputCallRequest, StreamingOutputCallResponse};
 use oncue_interop::{DESCRIPTORS, config};
 use oncue_tonic::Schema;
 use prost::Message;
@@ -20,11 +21,26 @@ use tower::ServiceExt;
 pub(crate) const ECHO_INITIAL: &str = "x-grpc-test-echo-initial";
 pub(crate) const ECHO_TRAILING: &str = "x-grpc-test-echo-trailing-bin";
 
+type Responses = BoxStream<'static, Result<StreamingOutputCallResponse, Status>>;
+
+pub(crate) fn payload(size: usize) -> Option<Payload> {
+    Some(Payload { body: vec![0; size] })
+}
+
+fn responses_to(request: StreamingOutputCallRequest) -> Responses {
+    if let Some(status) = request.response_status {
+        return stream::iter([Err(Status::new(status.code.into(), status.message))]).boxed();
+    }
+    let sizes = stream::iter(request.response_parameters).map(|it| it.size as usize);
+    sizes.map(|size| Ok(StreamingOutputCallResponse { payload: payload(size) })).boxed()
+}
+
 struct Server;
 
 #[tonic::async_trait]
 impl TestService for Server {
-    type FullDuplexCallStream = Pending<Result<Empty, Status>>;
+    type StreamingOutputCallStream = Responses;
+    type FullDuplexCallStream = Responses;
 
     async fn empty_call(&self, _: Request<Empty>) -> Result<Response<Empty>, Status> {
         Ok(Response::new(Empty {}))
@@ -38,15 +54,30 @@ impl TestService for Server {
         if let Some(status) = response_status {
             return Err(Status::new(status.code.into(), status.message));
         }
-        let payload = Payload { body: vec![0; response_size as usize] };
-        Ok(Response::new(SimpleResponse { payload: Some(payload) }))
+        Ok(Response::new(SimpleResponse { payload: payload(response_size as usize) }))
+    }
+
+    async fn streaming_output_call(
+        &self,
+        request: Request<StreamingOutputCallRequest>,
+    ) -> Result<Response<Responses>, Status> {
+        Ok(Response::new(responses_to(request.into_inner())))
+    }
+
+    async fn streaming_input_call(
+        &self,
+        requests: Request<Streaming<StreamingInputCallRequest>>,
+    ) -> Result<Response<StreamingInputCallResponse>, Status> {
+        let sizes = requests.into_inner().map_ok(|it| it.payload.unwrap_or_default().body.len());
+        let size = sizes.try_fold(0, async |sum, size| Ok(sum + size)).await?;
+        Ok(Response::new(StreamingInputCallResponse { aggregated_payload_size: size as i32 }))
     }
 
     async fn full_duplex_call(
         &self,
-        _: Request<Streaming<Empty>>,
-    ) -> Result<Response<Self::FullDuplexCallStream>, Status> {
-        Err(Status::internal("a streaming handler ran"))
+        requests: Request<Streaming<StreamingOutputCallRequest>>,
+    ) -> Result<Response<Responses>, Status> {
+        Ok(Response::new(requests.into_inner().map_ok(responses_to).try_flatten().boxed()))
     }
 
     async fn unimplemented_call(&self, _: Request<Empty>) -> Result<Response<Empty>, Status> {

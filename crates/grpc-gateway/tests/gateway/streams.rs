@@ -1,0 +1,105 @@
+//! Calls that stream. The gateway has no descriptors here, so it learns that from the host.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use oncue_grpc_gateway::Limits;
+use oncue_testing::wait_until;
+use tonic::Code;
+
+use crate::{EMPTY_NOTE, Site, note, status_of};
+
+fn buffer_bytes(site: &Site) -> usize {
+    let page = site.monitor.metrics().to_string();
+    let line = page.lines().find_map(|it| it.strip_prefix("oncue_gateway_buffer_bytes "));
+    line.unwrap().parse().unwrap()
+}
+
+/// Returns once `count` has stood still.
+async fn settled(count: impl Fn() -> usize) -> usize {
+    loop {
+        let before = count();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        if before > 0 && count() == before {
+            return before;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upload_that_is_not_read_waits_at_its_client_and_holds_up_no_other_call() {
+    const NOTES: usize = 1000;
+    let mut site = Site::new(None, Limits { buffer_bytes: 16 << 20, ..Limits::default() }).await;
+    let (mut client, sent) = (site.client(None), Arc::new(AtomicUsize::new(0)));
+    let counted = Arc::clone(&sent);
+    let notes = stream::iter(0..NOTES).map(move |_| note(60_000 + counted.fetch_add(1, SeqCst)));
+    let mut echoes = client.chat(notes).await.unwrap().into_inner();
+    let release = site.puts.recv().await.unwrap();
+    assert!(settled(|| sent.load(SeqCst)).await < NOTES / 10);
+    assert!(buffer_bytes(&site) > 500_000, "what HTTP/2 keeps is not charged for");
+    assert!(client.get(note(200_000)).await.unwrap().into_inner() == note(200_000));
+
+    drop(release);
+    for number in 0..NOTES {
+        assert!(echoes.message().await.unwrap() == Some(note(60_000 + number)));
+    }
+    assert_eq!(echoes.message().await.unwrap(), None);
+    wait_until("all is given back", || buffer_bytes(&site) == 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_stops_reading_takes_little_memory_and_can_cancel() {
+    let mut site = Site::new(None, Limits::default()).await;
+    let mut notes = site.client(None).follow(note(0)).await.unwrap().into_inner();
+    assert!(notes.message().await.unwrap() == Some(note(1 << 16)));
+    assert!(settled(|| buffer_bytes(&site)).await < 2 << 20);
+    drop(notes);
+    site.puts.recv().await.unwrap().closed().await;
+    wait_until("all is given back", || buffer_bytes(&site) == 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_frames_of_one_byte_end_their_stream_before_they_fill_the_gateway() {
+    let site = Site::new(None, Limits { buffer_bytes: 1 << 20, ..Limits::default() }).await;
+    let (raw, _) = site.raw().await;
+    let request = http::Request::post("http://gateway/notes.Notes/Chat");
+    let request = request.header("content-type", "application/grpc").body(()).unwrap();
+    let (response, mut body) = raw.0.ready().await.unwrap().send_request(request, false).unwrap();
+    let mut response = response.await.unwrap().into_body();
+    body.send_data(vec![0; 400_000].into(), false).unwrap();
+    (0..100_000).for_each(|_| _ = body.send_data(Bytes::from_static(&[0]), false));
+    let trailers = poll_fn(|context| response.poll_trailers(context)).await.unwrap().unwrap();
+    assert_eq!(Code::from_bytes(trailers["grpc-status"].as_bytes()), Code::ResourceExhausted);
+    wait_until("all is given back", || buffer_bytes(&site) == 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn streams_are_refused_while_calls_still_have_room() {
+    let site = Site::new(None, Limits { buffer_bytes: 1 << 20, ..Limits::default() }).await;
+    let mut open = Vec::new();
+    let status = loop {
+        let (raw, _) = site.raw().await;
+        let response = raw.call("/notes.Notes/Chat", crate::NO_HEADER, &EMPTY_NOTE.repeat(2)).await;
+        match status_of(&response) {
+            status if status.code() == Code::Ok => open.push((raw, response)),
+            status => break status,
+        }
+    };
+    assert!(status.code() == Code::Unavailable && open.len() > 10, "{status}");
+    site.client(None).get(note(100_000)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_stops_ends_its_streams_with_a_status() {
+    let limits = Limits { drain: Duration::from_millis(100), ..Limits::default() };
+    let mut site = Site::new(None, limits).await;
+    let mut echoes = site.client(None).chat(stream::pending()).await.unwrap().into_inner();
+    site.stop.take();
+    let status = echoes.message().await.unwrap_err();
+    assert!(status.code() == Code::Internal && status.message().contains("closing"), "{status}");
+}
