@@ -1,4 +1,4 @@
-//! What the two programs share: the generated code, and their child processes.
+//! What the programs share: the generated code, and their child processes.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
@@ -6,6 +6,8 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
 use oncue::{Config, Secret};
 
 /// gRPC's test service.
@@ -18,12 +20,32 @@ pub mod narrow {
     tonic::include_proto!("narrow");
 }
 
-/// The descriptors of both.
+/// What the comparison of streams sends.
+pub mod flow {
+    tonic::include_proto!("flow");
+}
+
+/// The descriptors of all three.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 
 /// The defaults, on any port of loopback.
 pub fn config(secret_file: &Path) -> Result<Config> {
     Ok(Config { secret: Secret::load(secret_file)?, ..Config::new("127.0.0.1:0".parse()?) })
+}
+
+/// The CPUs that this process may use.
+pub fn allowed_cpus() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(Pid::from_raw(0))?;
+    Ok((0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect())
+}
+
+/// Moves this thread, and so what it starts from now on, to the next `count` of `cpus`.
+pub fn take_cpus(cpus: &mut impl Iterator<Item = usize>, count: usize) -> Result<()> {
+    let mut set = CpuSet::new();
+    for _ in 0..count {
+        set.set(cpus.next().context("this machine has too few CPUs")?)?;
+    }
+    Ok(sched_setaffinity(Pid::from_raw(0), &set)?)
 }
 
 /// A process that listens, and is killed when this is dropped.

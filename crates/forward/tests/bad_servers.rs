@@ -11,7 +11,7 @@ use h2::Reason;
 use http::{HeaderMap, Request, Response};
 use oncue::{Config, Host};
 use oncue_forward::Forwarder;
-use oncue_tonic::{Channel, Schema, WholeBody};
+use oncue_tonic::{Channel, ResponseBody, Schema, WholeBody};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tonic::{Code, Status};
@@ -85,11 +85,12 @@ impl Site {
         for _ in 0..1000 {
             let body = WholeBody { data: MESSAGE.into(), ..WholeBody::default() };
             let request = Request::post(format!("/a.B/{method}")).body(body).unwrap();
-            status = match self.channel.clone().call(request).await {
-                Ok(response) => [response.headers(), &response.body().trailers]
+            status = match self.channel.clone().call(request).await.map(|it| it.into_parts()) {
+                Ok((head, ResponseBody::Whole(body))) => [&head.headers, &body.trailers]
                     .into_iter()
                     .find_map(Status::from_header_map)
                     .unwrap(),
+                Ok(_) => panic!("it streams"),
                 Err(status) => status,
             };
             if status.code() != Code::Unavailable {

@@ -255,7 +255,10 @@ impl Client {
         }
     }
 
-    pub(crate) fn charge_for(&self, response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
+    pub(crate) fn charge_for(
+        &self,
+        response: Response<WholeBody>,
+    ) -> Result<Response<WholeBody>, Status> {
         let charge = Charge::new(&self.account);
         if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(

@@ -53,7 +53,9 @@ impl Streams {
             self.newest.fetch_max(head.stream, Relaxed);
         } else if head.kind == DATA && !self.is_empty() {
             let passage = self.paced.lock().get(&head.stream).and_then(Weak::upgrade);
-            if let Some(it) = passage.filter(|it| !it.unread.add_to_response(FRAME_BYTES + head.length)) {
+            if let Some(it) =
+                passage.filter(|it| !it.unread.add_to_response(FRAME_BYTES + head.length))
+            {
                 it.state.send_modify(|state| state.has_overflowed = true);
             }
         }
@@ -116,7 +118,12 @@ impl Passage {
                 }
             }
         };
-        Relayed { body: Some(ResponseBody::Streamed(body)), cut: cut.boxed(), passage: self, counts }
+        Relayed {
+            body: Some(ResponseBody::Streamed(body)),
+            cut: cut.boxed(),
+            passage: self,
+            counts,
+        }
     }
 }
 
@@ -208,7 +215,9 @@ impl Relayed {
         let body = Pin::new(self.body.as_mut().expect("it has not ended"));
         let Ok(frame) = ready!(body.poll_frame(context)).expect("it ends with trailers");
         Poll::Ready(match frame.into_data() {
-            Ok(data) => self.charge_for(WholeBody { data, ..<_>::default() }).map(|it| Frame::data(it.data)),
+            Ok(data) => {
+                self.charge_for(WholeBody { data, ..<_>::default() }).map(|it| Frame::data(it.data))
+            }
             Err(frame) => {
                 let trailers = frame.into_trailers().unwrap_or_default();
                 let charged = self.charge_for(WholeBody { trailers, ..<_>::default() });

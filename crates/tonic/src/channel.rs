@@ -240,7 +240,10 @@ impl Inner {
     }
 
     /// A path's service and method, and its kind if that is known.
-    pub(crate) fn method<'a>(&self, path: &'a str) -> Result<(&'a str, RawMethod, Option<Kind>), Status> {
+    pub(crate) fn method<'a>(
+        &self,
+        path: &'a str,
+    ) -> Result<(&'a str, RawMethod, Option<Kind>), Status> {
         let (service, method) = split_path(path).ok_or_else(|| {
             Status::unimplemented(format!("the path is {path}; give /package.Service/Method"))
         })?;

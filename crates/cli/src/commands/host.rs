@@ -50,7 +50,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     let entered = runtime.as_ref().map(Runtime::enter);
     let forwarders = arguments.forward.start()?;
     for forwarder in &forwarders {
-        binding = binding.service(forwarder.service()?);
+        binding = binding.service(arguments.forward.service(forwarder)?);
     }
     let host = binding.start()?;
     if let Some(listing) = listing {

@@ -6,6 +6,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use oncue::Service;
 use oncue_forward::Forwarder;
 use oncue_names::{Names, SHARDS_MAX, Shards};
 
@@ -23,6 +24,10 @@ pub(crate) struct ForwardFlags {
     /// How many calls of a forwarded service each process works on at once.
     #[arg(long, value_name = "N", requires = "forward")]
     slots: Option<NonZero<u16>>,
+    /// How many streams each forwarded service may have open. One caller may have half of them.
+    /// They take no slots [default: 16384].
+    #[arg(long, value_name = "N", requires = "forward")]
+    streams_max: Option<usize>,
     // Off by default, as is `--read`, for the reasons of the gRPC gateway's flags of these names.
     /// The forwarded services' descriptors, which say what is a read. Without them every call is a
     /// write.
@@ -67,6 +72,10 @@ impl ForwardFlags {
             Forwarder::start(name.clone().leak(), addresses, slots, schema.clone())
         };
         Ok(self.forward.iter().zip(self.slots.into_iter().cycle()).map(start).collect())
+    }
+
+    pub(crate) fn service(&self, forwarder: &Forwarder) -> Result<Service> {
+        Ok(self.streams_max.into_iter().fold(forwarder.service()?, Service::streams_max))
     }
 
     pub(crate) fn listing(&self, host: SocketAddr) -> Result<Option<Listing>> {

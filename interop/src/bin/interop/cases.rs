@@ -7,7 +7,10 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt, stream};
 use oncue_interop::testing::test_service_client::TestServiceClient;
 use oncue_interop::testing::unimplemented_service_client::UnimplementedServiceClient;
-use oncue_interop::testing::{EchoStatus, Empty, Payload, ResponseParameters, SimpleRequest, SimpleResponse, StreamingInputCallRequest, StreamingOutputCallRequest, StreamingOutputCallResponse};
+use oncue_interop::testing::{
+    EchoStatus, Empty, Payload, ResponseParameters, SimpleRequest, SimpleResponse,
+    StreamingInputCallRequest, StreamingOutputCallRequest, StreamingOutputCallResponse,
+};
 use oncue_tonic::Channel;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tonic::metadata::MetadataValue;
@@ -183,7 +186,11 @@ async fn timeout_on_sleeping_server(channel: Channel) -> Result<()> {
 fn ask(size: usize, response_sizes: &[usize]) -> StreamingOutputCallRequest {
     let parameters = response_sizes.iter().map(|&it| ResponseParameters { size: it as i32 });
     let response_parameters = parameters.collect();
-    StreamingOutputCallRequest { response_parameters, payload: payload(size), response_status: None }
+    StreamingOutputCallRequest {
+        response_parameters,
+        payload: payload(size),
+        response_status: None,
+    }
 }
 
 /// With no `size`, the responses must have ended.

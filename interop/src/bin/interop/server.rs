@@ -10,7 +10,10 @@ use http::HeaderMap;
 use http_body_util::BodyExt;
 use oncue::Host;
 use oncue_interop::testing::test_service_server::{SERVICE_NAME, TestService, TestServiceServer};
-use oncue_interop::testing::{Empty, Payload, SimpleRequest, SimpleResponse, StreamingInputCallRequest, StreamingInputCallResponse, StreamingOutputCallRequest, StreamingOutputCallResponse};
+use oncue_interop::testing::{
+    Empty, Payload, SimpleRequest, SimpleResponse, StreamingInputCallRequest,
+    StreamingInputCallResponse, StreamingOutputCallRequest, StreamingOutputCallResponse,
+};
 use oncue_interop::{DESCRIPTORS, config};
 use oncue_tonic::Schema;
 use prost::Message;

@@ -13,13 +13,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Parser, ValueEnum};
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::time::ClockId;
-use nix::unistd::Pid;
 use oncue::{Host, Secret};
-use oncue_interop::{DESCRIPTORS, Listener, config};
+use oncue_interop::{DESCRIPTORS, Listener, allowed_cpus, config, take_cpus};
 use oncue_tonic::{Channel, Schema};
 
 const CPUS_A_LEAF: usize = 2;
@@ -124,20 +122,6 @@ async fn measure(arguments: &Arguments, secret_file: &Path, leaves: &mut [Listen
                 .await
         }
     }
-}
-
-fn allowed_cpus() -> Result<Vec<usize>> {
-    let allowed = sched_getaffinity(Pid::from_raw(0))?;
-    Ok((0..CpuSet::count()).filter(|&cpu| allowed.is_set(cpu) == Ok(true)).collect())
-}
-
-/// Moves this thread, and so what it starts from now on, to the next `count` of `cpus`.
-fn take_cpus(cpus: &mut impl Iterator<Item = usize>, count: usize) -> Result<()> {
-    let mut set = CpuSet::new();
-    for _ in 0..count {
-        set.set(cpus.next().context("this needs four CPUs, and two for each leaf")?)?;
-    }
-    Ok(sched_setaffinity(Pid::from_raw(0), &set)?)
 }
 
 /// It has the kernel's time too, and on loopback that includes the delivery of what is sent.

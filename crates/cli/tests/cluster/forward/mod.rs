@@ -1,6 +1,7 @@
 //! `oncue host --forward`, in front of real grpcio servers.
 
 pub(crate) mod site;
+mod streams;
 
 use std::process::Command;
 use std::time::Duration;

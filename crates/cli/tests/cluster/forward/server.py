@@ -49,6 +49,16 @@ def chat(notes, context):
     yield Note(value=b" ".join(obey(note, context).value for note in notes))
 
 
+def follow(note, context):
+    count, size = map(int, obey(note, context).value.split()[1:3])
+    for number in range(count):
+        yield Note(value=b"%b %d %b" % (note.value, number, b"x" * size))
+
+
+# Streams take no slots, so they have threads of their own.
+chat.experimental_thread_pool = follow.experimental_thread_pool = futures.ThreadPoolExecutor(16)
+
+
 def check(request, context):
     if request:
         context.abort(grpc.StatusCode.NOT_FOUND, "it reports only on the whole server")
@@ -58,6 +68,7 @@ def check(request, context):
 codec = (Note.FromString, Note.SerializeToString)
 methods = dict.fromkeys(["Get", "Peek", "Put"], grpc.unary_unary_rpc_method_handler(obey, *codec))
 methods["Chat"] = grpc.stream_stream_rpc_method_handler(chat, *codec)
+methods["Follow"] = grpc.unary_stream_rpc_method_handler(follow, *codec)
 services = {"notes.Notes": methods}
 if "health" in sys.argv[4:]:
     services["grpc.health.v1.Health"] = {"Check": grpc.unary_unary_rpc_method_handler(check)}

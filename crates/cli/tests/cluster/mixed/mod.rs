@@ -3,7 +3,7 @@
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
 //! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
 //! host forwards to. A third strikes a gRPC gateway, whose pages call that server and read the
-//! caches. Where there are read copies, their number changes meanwhile too. For more rounds, and
+//! caches. Streams pass through both. Where there are read copies, their number changes meanwhile too. For more rounds, and
 //! other pairs:
 //!
 //! ```text
@@ -20,6 +20,7 @@ mod operator;
 mod paged;
 mod releases;
 mod rivals;
+mod streamed;
 
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ use self::load::Load;
 use self::operator::CHORES;
 use self::paged::Paged;
 use self::rivals::Rivals;
+use self::streamed::Streamed;
 use crate::read_copies::await_answers_of_copies;
 use crate::support::Cluster;
 
@@ -82,6 +84,8 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let mut forwarded =
         require(Need::Grpcio).then(|| Forwarded::start(folder.path().join("secret")));
     let mut paged = forwarded.as_ref().map(|it| Paged::start(&cluster, &it.site, &load.journals));
+    let sites = forwarded.as_ref().zip(paged.as_ref());
+    let streamed = sites.map(|(it, paged)| Streamed::start(&it.site, paged.address));
 
     let rounds = std::env::var("ONCUE_ROUNDS").map_or(faults.len(), |it| it.parse().unwrap());
     let (mut faults, mut chores) = (faults.to_vec(), CHORES);
@@ -105,10 +109,12 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
         });
         load.await_progress(&mut machines);
         paged.iter_mut().for_each(Paged::await_progress);
+        streamed.iter().for_each(Streamed::await_progress);
         if has_copies {
             await_answers_of_copies(&cluster, 100, || machines.assert_running());
         }
     }
+    streamed.into_iter().zip(&forwarded).for_each(|(streamed, it)| streamed.check(&it.site));
     let paged_writes = paged.zip(forwarded.as_ref()).map(|(paged, it)| paged.finish(&it.site));
     load.assert_no_error_passes_for_a_miss();
     load.check();

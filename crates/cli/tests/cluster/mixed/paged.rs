@@ -38,6 +38,7 @@ enum Fault {
 
 pub(super) struct Paged {
     gateway: Process,
+    pub(super) address: std::net::SocketAddr,
     state: Arc<State>,
     /// Each gives its writes, with their codes.
     builders: Vec<JoinHandle<Vec<(String, Code)>>>,
@@ -69,7 +70,7 @@ impl Paged {
                 .spawn(async move { build(connect(address), &journal, &state, random).await })
         }));
         let faults = [Fault::Kill, Fault::Pause, Fault::CleanStop, Fault::None];
-        Self { gateway, state, builders, faults, round: 0, random }
+        Self { gateway, address, state, builders, faults, round: 0, random }
     }
 
     pub(super) fn suffer_a_fault(&mut self) {
