@@ -268,7 +268,8 @@ The black box's six servers share the disk of `TMPDIR`, where [one that starts c
 
 | promise | tests |
 |---|---|
-| Generated tonic code keeps its metadata, statuses, interceptors and messages of 4 MiB. | `a_burst_of_the_largest_messages_*`, `metadata_passes_both_ways_*`, `a_status_keeps_*`, `messages_of_4_mib_*`, `streaming_methods_are_unimplemented_and_say_why` |
+| Generated tonic code keeps its metadata, statuses, interceptors and messages of 4 MiB. | `a_burst_of_the_largest_messages_*`, `metadata_passes_both_ways_*`, `a_status_keeps_*`, `messages_of_4_mib_*` |
+| A stream gives its messages in order and at most once, bounds what a slow reader holds, and ends with an error if its host dies. | `every_byte_comes_once_and_in_order_*`, `a_restart_or_a_cut_ends_both_sides_*`, `readers_that_wait_for_an_hour_*`, `each_side_gives_up_on_one_that_has_gone_*`, `a_server_stream_has_its_metadata_*` |
 | Deadlines are kept, and reach nested calls. A call that has none ends within 50 ms. | `a_call_that_sets_no_deadline_*`, `a_grpc_call_with_no_deadline_*`, `a_call_that_sends_no_message_*`, `a_channel_in_a_handler_keeps_*`, `a_clients_deadline_takes_the_place_*`, `a_call_that_is_out_of_time_*`, `a_write_that_was_never_sent_*`, `a_call_has_the_shortest_timeout_that_was_set`, `a_read_that_waits_past_its_deadline_is_dropped`, `a_nested_call_has_its_parents_rank_*`, `a_handler_that_spares_some_time_answers_in_part` |
 | A method runs at most once unless it is listed as a read. | `methods_are_writes_unless_listed_as_reads`, `grpc_reads_go_on_and_writes_run_at_most_once_while_hosts_die` |
 | A method runs only under its own name. | `a_method_is_not_reached_by_another_name` |

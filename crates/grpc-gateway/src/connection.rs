@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use http::{Request, Response};
 use http_body_util::Either;
 use hyper::body::Incoming;
@@ -202,7 +202,7 @@ fn respond(
     let response = match request.uri().path() {
         PAGE_PATH => {
             let page = page::send((gateway, client), request);
-            page.map(|it| it.map_err(|whole| whole.map(Either::Left))).right_future()
+            page.map_err(|whole| whole.map(Either::Left)).right_future()
         }
         _ => client.forward(request).map(Err).left_future(),
     };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_lite::future::block_on;
 use oncue::{
     Access, AttachConfig, Attachable, Attachment, Config, Context, ErrorKind, Host, Method,
-    Outcome, Rotation, Secret, Service,
+    Outcome, Rotation, Secret, Service, StreamError, StreamMethod,
 };
 use oncue_operate::Policy;
 use oncue_testing::wait_until;
@@ -117,6 +117,41 @@ fn an_attached_service_has_the_same_names_and_lists() {
     check_rights(&authority, &back);
     attachment.stop();
     serving.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_stream_needs_its_methods_access_for_as_long_as_it_lasts() {
+    const STREAMS: [StreamMethod<(), String>; 3] = [
+        StreamMethod::read("shop", "watch"),
+        StreamMethod::write("shop", "upload"),
+        StreamMethod::write("shop", "restore"),
+    ];
+    let add = |shop: Service, method| {
+        shop.handle_stream(method, async |context, mut requests, mut names| {
+            names.send(context.caller().unwrap().to_owned()).await?;
+            Ok(_ = requests.recv().await?)
+        })
+    };
+    let shop =
+        STREAMS.into_iter().fold(shop(), add).requiring_for_stream(STREAMS[2], Access::Admin);
+    let authority = Authority::new();
+    let back = Host::bind(authority.config("back")).unwrap().service(shop).start().unwrap();
+    let open = |caller: &Host, method| {
+        caller.client().open(&caller.client().shard(&[back.address()]).unwrap(), method)
+    };
+    let next = |names: &mut oncue::Receiver<String>| match block_on(names.recv()) {
+        Err(StreamError::Error(error)) if error.kind == ErrorKind::Denied => "-".into(),
+        name => name.unwrap().unwrap(),
+    };
+    for expected in [["leaf", "-", "-"], ["web", "web", "-"], ["boss", "boss", "boss"]] {
+        let caller = authority.start(expected[0]);
+        assert_eq!(STREAMS.map(|method| next(&mut open(&caller, method).1)), expected);
+    }
+    let web = authority.start("web");
+    let (_sender, mut names) = open(&web, STREAMS[1]);
+    assert_eq!(next(&mut names), "web");
+    authority.issue(&POLICY.replace(r#"["leaf"], write = ["web"]"#, r#"["web"]"#)).unwrap();
+    assert_eq!(next(&mut names), "-");
 }
 
 #[test]

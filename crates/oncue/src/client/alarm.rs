@@ -20,8 +20,8 @@ impl Alarm {
         Self { link: client.identity.link.clone(), set: Mutex::new((Time::NEVER, None)) }
     }
 
-    /// Has it ring no later than `at`. Returns false if the host has stopped or has no room. Hold no
-    /// lock that the sink takes.
+    /// Has it ring no later than `at`. Returns false if the host has stopped or has no room. Hold
+    /// no lock that the sink takes.
     #[must_use]
     pub(crate) fn ring_by(&self, at: Time, sink: impl FnOnce() -> Arc<dyn Sink>) -> bool {
         if !self.bring_forward(at) {

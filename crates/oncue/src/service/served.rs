@@ -138,6 +138,7 @@ impl Served {
         let next_time = waiting.iter().map(|(it, _)| it.until).fold(callee.next_time(), Time::min);
         let (stopped, wakers) = (callee.flow.stopped().cloned(), callee.flow.take_wakers());
         let unstarted = unstarted.take_if(|_| stopped.is_some());
+        stopped.iter().for_each(|_| self.cancellation.set());
         drop(state);
         drop(unstarted);
         match stopped {
@@ -150,7 +151,6 @@ impl Served {
     }
 
     fn forget(&self, why: &StreamError) {
-        self.cancellation.set();
         self.alarm.stop();
         let mut table = self.table.lock();
         if table.by_token.remove(&self.token).is_some() {

@@ -3,8 +3,8 @@
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
 //! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
 //! host forwards to. A third strikes a gRPC gateway, whose pages call that server and read the
-//! caches. Streams pass through both. Where there are read copies, their number changes meanwhile too. For more rounds, and
-//! other pairs:
+//! caches. Streams pass through both. Where there are read copies, their number changes meanwhile
+//! too. For more rounds, and other pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture

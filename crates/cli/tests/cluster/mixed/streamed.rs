@@ -51,9 +51,13 @@ struct Record {
 impl Streamed {
     pub(super) fn start(site: &Site, gateway: SocketAddr) -> Self {
         let (_entered, state) = (site.runtime.enter(), Arc::<State>::default());
-        let start = |caller| match caller % 2 {
-            0 => tokio::spawn(call(site.notes.0.clone(), caller, Arc::clone(&state))),
-            _ => tokio::spawn(call(NotesClient::new(connect(gateway)), caller, Arc::clone(&state))),
+        let start = |caller| {
+            let random = SmallRng::seed_from_u64(oncue_testing::seed() ^ (caller + 1));
+            let (own, state) = ((caller, random), Arc::clone(&state));
+            match caller % 2 {
+                0 => tokio::spawn(call(site.notes.0.clone(), own, state)),
+                _ => tokio::spawn(call(NotesClient::new(connect(gateway)), own, state)),
+            }
         };
         Self { callers: (0..4).map(start).collect(), state }
     }
@@ -109,10 +113,9 @@ impl Transport for tonic::transport::Channel {}
 
 async fn call(
     mut notes: NotesClient<impl Transport>,
-    caller: u64,
+    (caller, mut random): (u64, SmallRng),
     state: Arc<State>,
 ) -> Vec<Record> {
-    let mut random = SmallRng::seed_from_u64(oncue_testing::seed() ^ (caller + 1));
     let mut records = Vec::new();
     for number in (0u64..).take_while(|_| !state.is_over.load(SeqCst)) {
         let (count, bytes) = (random.random_range(1..40), [0, 50_000][random.random_range(0..2)]);
