@@ -10,6 +10,7 @@ use arc_swap::ArcSwap;
 use oncue_attach::Door;
 use oncue_host::Runtime;
 
+use crate::batch::tally::Tally;
 use crate::part::Tenure;
 use crate::service::Streams;
 use crate::{AttachConfig, Client, Config, Error, Executor, Poller, Service, Stats};
@@ -31,6 +32,7 @@ pub struct Host {
     client: Client,
     identities: AtomicUsize,
     streams: Vec<Streams>,
+    batched_calls: Vec<Arc<Tally>>,
 }
 
 impl Host {
@@ -39,9 +41,9 @@ impl Host {
         let runtime = Runtime::bind(config.into())?;
         let client = Client::new(runtime.dialer(), None, 0);
         let tenure = Tenure([&[runtime.dialer().address()], &*runtime.config().aliases].concat());
-        let (identities, streams) = (AtomicUsize::new(0), Vec::new());
+        let (identities, batched_calls, streams) = Default::default();
         Ok(Binding {
-            host: Self { tenure, runtime, door: None, client, identities, streams },
+            host: Self { tenure, runtime, door: None, client, identities, batched_calls, streams },
             services: Vec::new(),
             pollers: Vec::new(),
             attachments: None,
@@ -120,6 +122,7 @@ impl Host {
             let own = self.streams.iter().find(|it| it.service == service.name);
             service.streams = own.map(Streams::stats);
         }
+        self.batched_calls.iter().for_each(|tally| tally.add_to(&mut stats));
         stats
     }
 }
@@ -182,6 +185,7 @@ impl Binding {
         let addresses = Arc::new(ArcSwap::from_pointee(host.tenure.0.clone()));
         let names = Vec::from_iter(services.iter().map(Service::name));
         host.streams = services.iter().filter_map(Service::streams).collect();
+        host.batched_calls = services.iter().flat_map(Service::batch_tallies).collect();
         let hosted = |it: Service| it.into_hosted(&host.client, Arc::clone(&addresses), &names);
         let mut hosted: Vec<_> = services.into_iter().map(hosted).collect::<Result<_, _>>()?;
         if let Some(config) = &attachments {

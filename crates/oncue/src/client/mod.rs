@@ -2,6 +2,7 @@
 
 mod alarm;
 mod endpoint;
+mod gather;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod link;
@@ -13,6 +14,7 @@ mod rank;
 mod reroute;
 mod shard;
 mod stream;
+mod wishes;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -121,6 +123,11 @@ impl Client {
             Link::Own(dialer) => dialer.core_wait_max(),
             Link::Attached(_) => oncue_proto::Settings::default().core_wait_max,
         }
+    }
+
+    /// How many cores its host has, or zero if that is another process.
+    pub(crate) fn cores(&self) -> usize {
+        self.identity.link.cores()
     }
 
     /// The [`link_gbit`](crate::Config::link_gbit) of its host, or the default if it is an attached

@@ -13,10 +13,9 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::streams::Streaming;
-use super::{Context, Failure};
 use crate::client::Alarm;
 use crate::stream::{BUDGET, Callee, End, Flow, Parcel, Pipe, Question, Token};
-use crate::{Access, Buffer, ErrorKind, Loss, Outcome, Sink, StreamError, Time};
+use crate::{Access, Buffer, Context, ErrorKind, Failure, Loss, Outcome, Sink, StreamError, Time};
 
 /// One service's streams.
 #[derive(Default)]
@@ -62,7 +61,7 @@ impl Served {
     pub(super) fn new(
         table: &Arc<Mutex<Table>>,
         (peer, streams_max): (u64, usize),
-        context: &Context,
+        (context, cancellation): (&Context, Cancellation),
         need: Option<Access>,
     ) -> Result<Option<Arc<Self>>, Failure> {
         let mut places = table.lock();
@@ -76,16 +75,16 @@ impl Served {
         places.by_peer.insert(peer, own + 1);
         places.stats.open += 1;
         drop(places);
-        let callee = Callee::new(crate::now(), context.deadline, Flow::new(&BUDGET));
+        let callee = Callee::new(crate::now(), context.deadline(), Flow::new(&BUDGET));
         Ok(Some(Arc::new(Self {
             state: Mutex::new(State { callee, unstarted: None, waiting: Vec::new() }),
-            alarm: Alarm::new(&context.client),
+            alarm: Alarm::new(&context.client()),
             table: Arc::clone(table),
             token: Token::random(),
             peer,
             opener: context.caller(),
             need,
-            cancellation: context.cancellation,
+            cancellation,
         })))
     }
 
@@ -101,7 +100,7 @@ impl Served {
         call: &Context,
         parcel: Parcel,
     ) -> Result<Parcel, Failure> {
-        let is_allowed = call.caller.is_none_or(|it| it.access >= self.need);
+        let is_allowed = call.principal().is_none_or(|it| it.access >= self.need);
         if call.caller() != self.opener || !is_allowed {
             return Err(Failure::Denied("the policy no longer allows this stream".into()));
         }

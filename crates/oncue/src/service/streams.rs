@@ -10,12 +10,12 @@ use oncue_host::{Cancellation, StreamStats};
 use oncue_sched::STREAM_METHODS;
 use parking_lot::Mutex;
 
+use super::Service;
 use super::served::{Served, Table};
-use super::{Context, Failure, Service};
 use crate::stream::{Open, Opened, Parcel};
 use crate::{
-    Access, Buffer, ByteReceiver, ByteSender, Loss, Method, RawMethod, Receiver, Sender,
-    StreamError, StreamMethod, Time,
+    Access, Buffer, ByteReceiver, ByteSender, Context, Failure, Loss, Method, RawMethod, Receiver,
+    Sender, StreamError, StreamMethod, Time,
 };
 
 /// Each keeps a waiting handler, of which a service may have four times as many.
@@ -184,14 +184,18 @@ impl Door {
         let entry = self.entries.get(&Some(method.clone())).or_else(|| self.entries.get(&None));
         let (Entry { is_write, accept }, need) = entry
             .ok_or_else(|| Failure::NotHere(format!("{} has no such stream", self.service)))?;
-        if let Some(why) = call.caller.and_then(|it| it.denial([self.service, &method], (*need)?)) {
+        if let Some(why) =
+            call.principal().and_then(|it| it.denial([self.service, &method], (*need)?))
+        {
             return Err(Failure::Denied(why));
         }
         // Further off than this, a time could overflow.
         let time_left = time_left_us.filter(|&it| it < 1 << 52).map(Duration::from_micros);
         let deadline = time_left.map_or(Time::NEVER, |it| crate::now() + it);
-        let context = Context { deadline, cancellation: Cancellation::series(), ..call.clone() };
-        let Some(served) = Served::new(&self.table, (peer, self.streams_max), &context, *need)?
+        let cancellation = Cancellation::series();
+        let context = call.for_stream(deadline, cancellation);
+        let Some(served) =
+            Served::new(&self.table, (peer, self.streams_max), (&context, cancellation), *need)?
         else {
             return Ok(Opened { token: None });
         };

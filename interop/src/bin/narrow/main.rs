@@ -16,7 +16,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 use nix::time::ClockId;
-use oncue::{Host, Secret};
+use oncue::{Host, Method, Secret};
+use oncue_interop::narrow::{Hits, Query};
 use oncue_interop::{DESCRIPTORS, Listener, allowed_cpus, config, take_cpus};
 use oncue_tonic::{Channel, Schema};
 
@@ -37,8 +38,19 @@ enum Interface {
     PageAsync,
     /// A `Page`, and an attached service.
     Attached,
+    /// A `Page` of a batched method, and plain handlers.
+    Gathered,
+    /// The same, and an attached service.
+    GatheredAttached,
     /// Single calls, and plain handlers.
     Calls,
+}
+
+impl Interface {
+    fn method(self) -> Method<Query, Hits> {
+        let search = Method::read(leaf::SERVICE, "search");
+        if let Self::Gathered | Self::GatheredAttached = self { search.batched() } else { search }
+    }
 }
 
 #[derive(Parser)]
@@ -118,8 +130,8 @@ async fn measure(arguments: &Arguments, secret_file: &Path, leaves: &mut [Listen
             let client = &*Box::leak(Box::new(host.client().with_timeout(pages::TIMEOUT)));
             let shards = addresses.iter().map(|&address| client.shard(&[address]));
             let shards = &*shards.collect::<Result<Vec<_>, _>>()?.leak();
-            builder::measure(arguments, leaves, move || shape.natively(client, shards, is_page))
-                .await
+            let page = move || shape.natively(client, (shards, native.method()), is_page);
+            builder::measure(arguments, leaves, page).await
         }
     }
 }

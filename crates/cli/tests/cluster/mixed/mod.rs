@@ -3,13 +3,15 @@
 //! Native and memcached clients use a durable, a full, a flushed and a volatile cache. In each
 //! round a fault strikes while an operator's command runs, and another strikes a gRPC server that a
 //! host forwards to. A third strikes a gRPC gateway, whose pages call that server and read the
-//! caches. Streams pass through both. Where there are read copies, their number changes meanwhile
-//! too. For more rounds, and other pairs:
+//! caches, and a fourth a leaf that takes batches. Streams pass through that gateway and that host.
+//! Where there are read copies, their number changes meanwhile too. For more rounds, and other
+//! pairs:
 //!
 //! ```text
 //! ONCUE_ROUNDS=50 cargo test -p oncue-cli --test cluster mixed -- --nocapture
 //! ```
 
+mod batched;
 mod clients;
 mod faults;
 mod flood;
@@ -29,6 +31,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use self::batched::Batched;
 use self::faults::{FAULTS, Fault, Machines};
 use self::forwarded::Forwarded;
 use self::load::Load;
@@ -81,6 +84,7 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let mut machines = Machines::take_over(&cluster);
     let load = Load::start(&cluster, &mut machines, &mut random);
     let (operator, rivals) = (load.operator(), Rivals::new(&mut machines));
+    let mut batched = Batched::start();
     let mut forwarded =
         require(Need::Grpcio).then(|| Forwarded::start(folder.path().join("secret")));
     let mut paged = forwarded.as_ref().map(|it| Paged::start(&cluster, &it.site, &load.journals));
@@ -102,6 +106,7 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
                     scope.spawn(move || operator.change_copies(&mut own));
                 }
                 forwarded.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
+                scope.spawn(|| batched.suffer_a_fault());
                 paged.as_mut().map(|it| scope.spawn(|| it.suffer_a_fault()));
                 std::thread::sleep(Duration::from_millis(random.random_range(0..600)));
                 machines.inflict(fault, &mut random);
@@ -118,6 +123,7 @@ fn mix(flags: &[&str], prepare: fn(&Cluster), faults: &[Fault]) {
     let paged_writes = paged.zip(forwarded.as_ref()).map(|(paged, it)| paged.finish(&it.site));
     load.assert_no_error_passes_for_a_miss();
     load.check();
+    batched.check();
     forwarded.zip(paged_writes).into_iter().for_each(|(it, writes)| it.check(&writes));
 }
 
