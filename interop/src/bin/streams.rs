@@ -119,7 +119,10 @@ async fn serve(interface: Interface, secret_file: &Path) -> Result<()> {
         (binding.address(), Some(binding.start()?))
     };
     println!("listening on {address}");
-    std::io::stdin().lines().try_for_each(|_| Ok(println!("{}", cpu_seconds()?)))
+    for _ in std::io::stdin().lines() {
+        println!("{}", cpu_seconds()?);
+    }
+    Ok(())
 }
 
 fn cpu_seconds() -> Result<f64> {
