@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::door::Door;
 use crate::forward::Client;
-use crate::frames::HEADERS;
+use crate::frames::{Cutter, HEADERS};
 use crate::tables::Tables;
 use crate::unfinished::Unfinished;
 use crate::wear::Wear;
@@ -24,7 +24,7 @@ use crate::wear::Wear;
 const FRONT_BYTES: usize = 4;
 const FLAGS_AND_STREAM_BYTES: usize = 5;
 /// About what HTTP/2 takes to keep a frame, however short it is.
-const FRAME_BYTES: usize = 256;
+pub(crate) const FRAME_BYTES: usize = 256;
 /// A body is charged for when its call takes it, so reading waits for the calls after this much.
 const BYTES_A_TURN: usize = 32 << 10;
 /// HTTP/2 remembers each stream that it has reset for seconds. A client is broken if it has opened
@@ -41,6 +41,8 @@ pub(crate) struct Intake<Stream> {
     /// A call's outcome has gone into the socket.
     pub(crate) has_answered: bool,
     wear: Wear,
+    /// Finds the frames that the client's streams are told of.
+    received: Cutter,
     /// What has been read from the stream, and not yet let in.
     held_back: Bytes,
     door: Door,
@@ -100,6 +102,7 @@ impl<Stream> Intake<Stream> {
             unfinished: Unfinished::new(preface.len()),
             has_answered: false,
             wear: Wear::new(preface.len()),
+            received: Cutter::after(preface.len()),
             held_back: Bytes::copy_from_slice(preface),
             door: Door::new(preface.len()),
             sifted: Vec::new(),
@@ -237,6 +240,9 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Intake<Stream> {
             this.unfinished.note_received(&this.sifted);
             this.wear.note_received(&this.sifted);
             this.look_at_wear();
+            this.received.cut(&this.sifted, |head, piece| {
+                piece.is_empty().then(|| this.client.streams.note_frame(head));
+            });
             buffer.set_filled(start);
         }
         let rest = this.sifted.split_off(this.sifted.len().min(buffer.remaining()));
