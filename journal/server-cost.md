@@ -115,8 +115,23 @@ So the guess bought nothing that a run can see. With the first step a lost answe
 
 A profile of `narrow`'s leaves was as flat. Outside handlers, copying was the largest part, then the allocator, and then waiting for the lane's lock. Nothing was changed for them.
 
+## With 16 copies
+
+A slice of `peak` at 2,000, with bundles and all its keys, takes 68 to 77% of the cores on the AMD guests. The workload's own work is 18 points, and its 230,000 sends a second are about 24, at 17 µs each. So **the floor on sockets is about 42**, before anything is received or looked up.
+In a profile, the largest function of ours was the look-up, with 6.4% of all samples. Copying had 2.5%, and no other had more.
+
+The look-up was dear because **only 3.5 of the server's 19 GB were on huge pages**. It turned them off once its disk was loaded, and its read copies were filled after that. It now turns them on again for the fills of its first five minutes.
+
+| | small pages | huge pages |
+|---|---|---|
+| one look-up after another among 6 million keys, ns, in turn on a busy machine | 1,411, 1,534, 1,298 | 924, 931, 854 |
+| the slice's handlers, % of the cores, in one run each; the first was being profiled | 34.9 | 32.1 |
+
+By the first row it saves 1.4 points, and more for the copy of the value. The price is that any thread of a server may meet a huge page's slow first touch during those fills, which we did not time. Copies that are filled later stay on small pages, since the server is then carrying its load.
+
 ## Not built
 
+- **Looking a bundle's keys up together.** With 16 copies a send has 2.6 calls, so their waits for memory could overlap, for up to 2 points. They are of different services, so each would need a hook that runs before its handler, once for each level of the trie.
 - **Prefetching the keys of a whole read of the socket.** In a fleet a read brings one or two calls, for different caches, so there is nothing to overlap. In a small cluster's batch it might save 0.4 µs a call, which is 13 µs of a page's 700.
 - **A table of hints from a key's hash to its leaf and item.** It would make five misses two, for about 0.9 µs. It costs 8 bytes a key, and a second structure for every write to keep.
 - **`sendmmsg`.** A system call's entry is 0.5 µs of a send's 6.5, and [io_uring showed no gain](datapath.md). It would also hold answers back.

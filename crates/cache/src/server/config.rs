@@ -60,7 +60,8 @@ pub struct ServerConfig {
     // journal/write-rate.md.
     /// Whether the process may go on taking transparent huge pages once its keys are loaded. A
     /// thread that first touches one waits while 2 MiB are cleared, on a virtual machine for tens
-    /// of milliseconds, and every write waits with it. `false` turns them off for the process.
+    /// of milliseconds, and every write waits with it. `false` turns them off for the process,
+    /// except while it fills read copies in its first five minutes.
     pub allows_huge_pages: bool,
     // Off by default. It lets a benchmark give reads the work that its workload asks for, and gains
     // a server nothing. Set it only to measure or to test. No journal entry covers it.

@@ -57,6 +57,7 @@ mod flush_times;
 mod holding;
 mod holdings;
 mod housekeeper;
+mod huge_pages;
 mod inbox;
 mod inquiry;
 #[cfg(all(test, shuttle))]
@@ -101,7 +102,6 @@ pub use copies::{CopyStats, ReadCopyStatus};
 pub use disk_stats::DiskStats;
 pub use fatal::exit_on_panic;
 use nix::sched::{CpuSet, sched_setaffinity};
-use nix::sys::prctl::set_thp_disable;
 use nix::unistd::Pid;
 use oncue::{Client, Service};
 use oncue_store::{Checkpoint, Vouching};
@@ -114,6 +114,7 @@ use self::engine::Engine;
 use self::holding::{Holding, all_shards};
 use self::holdings::{Keeper, holdings, load_all};
 use self::housekeeper::Housekeeper;
+use self::huge_pages::HugePages;
 use self::inventory::Inventory;
 use self::links::Links;
 use self::map_saver::{MapSaver, Unsaved};
@@ -170,9 +171,7 @@ impl Server {
         disk.keep_owner();
         disk.remove_drafts()?;
         load_all(&disk, &held, &shared)?;
-        if !config.allows_huge_pages {
-            turn_huge_pages_off();
-        }
+        let huge_pages = HugePages::after_loading(config.allows_huge_pages);
 
         let housekeeper = Housekeeper::new(Arc::clone(&shared), Arc::clone(&disk));
         let scrubber = Scrubber {
@@ -197,7 +196,7 @@ impl Server {
         server.start_inventory(Arc::clone(&disk))?;
         let (retired, retired_queue) = mpsc::sync_channel(workers::RETIRED_MAX);
         server.start_engines(own_server, Arc::clone(&disk), (retired.clone(), retired_queue))?;
-        server.start_copies(plain_client, retired)?;
+        server.start_copies(plain_client, retired, huge_pages)?;
         server.start_recorder(Arc::clone(&disk))?;
         server.start_roll_call(disk)?;
         server.spawn("store-space", move || housekeeper.run())?;
@@ -241,11 +240,16 @@ impl Server {
         self.spawn(name, move || shared.driver.run(number, machine, || shared.is_stopping()))
     }
 
-    fn start_copies(&mut self, client: Client, retired: SyncSender<Retired>) -> Result<(), Error> {
+    fn start_copies(
+        &mut self,
+        client: Client,
+        retired: SyncSender<Retired>,
+        pages: HugePages,
+    ) -> Result<(), Error> {
         let shared = Arc::clone(&self.shared);
         copies::follow_map(&shared);
         let reclaimer = Reclaimer::new(Arc::clone(&shared), retired);
-        self.spawn("store-copies", move || copies::thread::run(&shared, &client, reclaimer))
+        self.spawn("store-copies", move || copies::thread::run(&shared, &client, reclaimer, pages))
     }
 
     fn start_roll_call(&mut self, disk: Arc<Disk>) -> Result<(), Error> {
@@ -497,12 +501,6 @@ fn check_routes(map: &ShardMap, held: &[Holding], client: &Client) -> Result<(),
         }
     }
     Ok(())
-}
-
-fn turn_huge_pages_off() {
-    if let Err(error) = set_thp_disable(true) {
-        tracing::warn!("cannot turn huge pages off, so writes may stall as memory grows: {error}");
-    }
 }
 
 /// Confines the calling thread to `cpus`, if any are given.

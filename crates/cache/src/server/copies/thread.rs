@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::share::Share;
 use super::{CopyStats, ReadCopyStatus, Shown};
+use crate::server::huge_pages::HugePages;
 use crate::server::reclaimer::Reclaimer;
 use crate::server::shared::Shared;
 use crate::server::workers::Retired;
@@ -149,7 +150,12 @@ fn report(holder: &Holder, outlets: &Outlets, age: Duration) {
     outlets.shared.copies.is_warming.fetch_and(is_warming, Ordering::Relaxed);
 }
 
-pub(in crate::server) fn run(shared: &Arc<Shared>, client: &Client, reclaimer: Reclaimer) {
+pub(in crate::server) fn run(
+    shared: &Arc<Shared>,
+    client: &Client,
+    reclaimer: Reclaimer,
+    mut huge_pages: HugePages,
+) {
     // This only saves time, so a failure does not matter.
     let _ = rustix::process::nice(NICENESS);
     let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
@@ -172,7 +178,11 @@ pub(in crate::server) fn run(shared: &Arc<Shared>, client: &Client, reclaimer: R
                 follow(&share, &mut holder, &mut outlets);
             }
             holder.set_memory_limit(memory_left_bytes(shared));
-            report(&holder, &outlets, crate::now() - started_at);
+            let age = crate::now() - started_at;
+            report(&holder, &outlets, age);
+            let is_filling = |it: &ReadCopyStatus| it.state == CopyState::Filling;
+            huge_pages
+                .turn(age < WARMING[1] && shared.copies.stats.load().copies.iter().any(is_filling));
         }
         let wake_at = holder.advance(&mut outlets, crate::now()).min(look_at);
         outlets.reclaimer.free_outgrown_views();
