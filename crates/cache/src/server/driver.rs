@@ -172,7 +172,8 @@ impl Driver {
         let started_at = crate::now();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
-        if took > SHORT_TURN_MAX {
+        if took > Duration::from_micros(oncue_store::knob!("SHORT", 300)) {
+ crate::tr::ev("lt", 0, took.as_nanos() as u64, 0);
             let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
         }

@@ -65,7 +65,7 @@ impl Worker {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
         let mut spinner = Spinner::default();
-        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
+        let mut poll = || (oncue_store::knob!("SPIN", 1) > 0 && host.may_spin_here()).then(|| spinner.spin(|| queue.try_recv().ok()))?;
         while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
@@ -83,6 +83,15 @@ impl Worker {
                 if let Some(estate) = save.estate.take() {
                     drop(snapshots.send(SnapshotWork::Mend(copy, estate, counted)));
                 }
+            }
+            if oncue_store::knob!("LAZY", 0) > 0 {
+                let mut seen = Vec::new();
+                let first = Vec::from_iter(saves.extract_if(.., |(slot, save)| {
+                    let is_first = save.stamping == Stamping::Only && !seen.contains(slot);
+                    seen.push(*slot);
+                    is_first
+                }));
+                if !first.is_empty() { self.flush_and_report(&first); saves.extend(queue.try_iter().flatten()); }
             }
             if self.flush_and_report(&saves).is_none() {
                 return;
@@ -104,8 +113,13 @@ impl Worker {
             self.shared
                 .order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
         };
+        let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
+        tr("l0");
         if has_batch {
+            let t0 = oncue::now().as_nanos();
             timed(&|| self.disk.log.write(by_id.clone()))?;
+            crate::tr::ev("yl", 0, t0, 0);
+            tr("l1");
         }
         let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
         if !before.is_empty() {
@@ -113,9 +127,14 @@ impl Worker {
         }
         let has_stamp = !after.is_empty();
         if has_stamp {
+            let t0 = oncue::now().as_nanos();
+            if oncue_store::knob!("NOSTAMP", 0) == 0 || !self.disk.shows_own_end() {
             timed(&|| self.disk.secure_end())?;
+            }
+            crate::tr::ev("ys", 0, t0, 0);
             report(after);
         }
+        crate::tr::ev("ye", 0, 0, 0);
         if has_batch {
             self.disk.flush_times.lock().record(took);
             self.shared.flush_times.note(took / (1 + u32::from(has_stamp)), Instant::now());
