@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use oncue_proto::{Ending, ErrorCode, MethodId, Refusal};
+use oncue_sync::thread_stripe;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::dialer::thread_stripe;
 use crate::method_names::method_name;
 use crate::{Dialer, Times};
 

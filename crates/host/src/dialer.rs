@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use oncue_proto::{Call, Caller, Downlink, Ending, FindCallees, Origin, Refusal, Settings, Time};
 use oncue_sync::atomic::AtomicBool;
+use oncue_sync::thread_stripe;
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
@@ -349,11 +350,4 @@ pub fn new_cancel_id() -> u64 {
         NEXT_ID.set(NEXT_BLOCK.fetch_add(IDS_A_BLOCK, Relaxed));
     }
     NEXT_ID.replace(NEXT_ID.get() + 1)
-}
-
-/// A thread keeps to one stripe, so that its calls stay in order unless that stripe is stuck.
-pub(crate) fn thread_stripe() -> usize {
-    static THREADS: AtomicUsize = AtomicUsize::new(0);
-    thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed));
-    STRIPE.with(|stripe| *stripe)
 }

@@ -9,10 +9,10 @@ use std::task::{Context, Poll};
 
 use async_task::{FallibleTask, Runnable};
 use oncue_proto::Refusal;
+use oncue_sync::thread_stripe;
 use tokio::runtime::Handle;
 
 use crate::Dialer;
-use crate::dialer::thread_stripe;
 use crate::stripes::Stripes;
 
 const TASKS_MAX: usize = 1 << 16;

@@ -34,3 +34,13 @@ pub fn give_way() {
     #[cfg(shuttle)]
     thread::yield_now();
 }
+
+/// A number of this thread's own, by which it picks one stripe of a shared structure. It never
+/// changes, so what a thread puts in a stripe stays in order.
+#[inline]
+pub fn thread_stripe() -> usize {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    std::thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed));
+    STRIPE.with(|stripe| *stripe)
+}

@@ -18,7 +18,7 @@ impl Shared {
     /// Leaves the end of a job for the lane's next step. A job counts toward its caller's share of
     /// memory until then, so this may not be lost.
     pub(super) fn post_end(&self, lane: usize, end: JobEnd) {
-        self.lanes[lane].server.insist(crate::dialer::thread_stripe(), end);
+        self.lanes[lane].server.insist(oncue_sync::thread_stripe(), end);
     }
 
     /// Gives a request its first turn, on `core`. A guest also says when its handler began.

@@ -1,9 +1,10 @@
 //! A count that many cores add to, each in a cache line of its own.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
+use oncue_sync::thread_stripe;
 
 const STRIPES: usize = 64;
 
@@ -18,9 +19,7 @@ impl Default for Tally {
 impl Tally {
     #[inline]
     pub(super) fn add_one(&self) {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed) % STRIPES);
-        self.0[STRIPE.with(|stripe| *stripe)].fetch_add(1, Relaxed);
+        self.0[thread_stripe() % STRIPES].fetch_add(1, Relaxed);
     }
 
     pub(super) fn sum(&self) -> u64 {
