@@ -11,6 +11,7 @@
 
 use std::io::{self, Read};
 
+use super::format::FIRST_WITH_SECRETS;
 use super::runs::{self, Find};
 use super::unreadable;
 
@@ -44,7 +45,7 @@ impl Headers {
 
     /// Comes after the first chunk, which names this `format`.
     pub(super) fn go_on_in(&mut self, format: u32) {
-        if format >= 13 {
+        if format >= FIRST_WITH_SECRETS {
             *self = Self::Keyed { secret: None, offset: FORMAT_CHUNK_END };
         }
     }

@@ -230,7 +230,7 @@ impl Export {
         match snapshots::read_start(path, (shard_id, rand::random()), chunks_max) {
             Err(error) if is_corruption(&error) => {
                 self.gaps.push(format!("{} is damaged", path.display()));
-                let (proved, guessed) = (snapshots::salvage(path)?, snapshots::guess(path)?);
+                let (proved, guessed) = snapshots::salvage(path)?;
                 Ok(Remains::Damaged { proved, guessed })
             }
             result => result.map(Remains::Whole),

@@ -25,6 +25,8 @@ use crate::Error;
 pub(super) const FORMAT: u32 = crate::format::FIRST_IN_MAPS;
 /// The first format that was released. Every later release reads it, so this never rises.
 const OLDEST: u32 = 11;
+/// The first format in which a secret marks each entry and each chunk of a snapshot.
+pub(super) const FIRST_WITH_SECRETS: u32 = 13;
 
 /// Fails unless this release reads `format`. `what` is the folder or file that has it.
 pub(super) fn check(what: &Path, format: u32) -> Result<(), Error> {

@@ -290,7 +290,8 @@ impl Log {
 
     fn add_entries(&self, batch: &mut LogBatch, shard_id: u64, all: &[Entry]) -> io::Result<()> {
         let mark = |it: &Entry| Entry { context: self.marked.context.clone(), ..it.clone() };
-        let marked = (self.format() >= 13).then(|| Vec::from_iter(all.iter().map(mark)));
+        let marked = (self.format() >= format::FIRST_WITH_SECRETS)
+            .then(|| Vec::from_iter(all.iter().map(mark)));
         batch.add_entries::<Entries>(shard_id, marked.as_deref().unwrap_or(all)).map_err(convert)
     }
 

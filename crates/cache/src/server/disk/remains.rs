@@ -15,7 +15,7 @@ use super::salvage::ShardLog;
 pub(super) enum Remains {
     /// Or there is none.
     Whole(Option<Snapshot>),
-    /// See [`snapshots::salvage`](super::snapshots::salvage) and its neighbour.
+    /// See [`snapshots::salvage`](super::snapshots::salvage).
     Damaged { proved: Snapshot, guessed: Option<Snapshot> },
 }
 

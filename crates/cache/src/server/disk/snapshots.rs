@@ -125,17 +125,13 @@ fn read_format(file: &mut impl Read, shard_id: u64) -> io::Result<(u32, Headers)
     Ok((format, headers))
 }
 
-/// The keys in those chunks of a damaged file for which no client's value can pass.
-pub(super) fn salvage(path: &Path) -> io::Result<Snapshot> {
-    let file = unreadable::read(path)?.bytes;
-    Ok(assemble(&Found { guessed: Vec::new(), ..Found::in_file(&file) }))
-}
-
-/// The same with the keys of the chunks that only seem to be its own, if there are any.
-pub(super) fn guess(path: &Path) -> io::Result<Option<Snapshot>> {
+/// The keys in those chunks of a damaged file for which no client's value can pass. Then the same
+/// with the keys of the chunks that only seem to be its own, if there are any.
+pub(super) fn salvage(path: &Path) -> io::Result<(Snapshot, Option<Snapshot>)> {
     let file = unreadable::read(path)?.bytes;
     let found = Found::in_file(&file);
-    Ok((!found.guessed.is_empty()).then(|| assemble(&found)))
+    let guessed = (!found.guessed.is_empty()).then(|| assemble(&found));
+    Ok((assemble(&Found { guessed: Vec::new(), ..found }), guessed))
 }
 
 fn assemble(found: &Found) -> Snapshot {

@@ -119,7 +119,7 @@ fn exports_crafted_keys(harm: impl FnOnce(&Path)) -> bool {
     let value = fs::read(save(&[b"crafted 1", b"crafted 2"], &[1; 300_000])).unwrap();
     let path = save(&[b"key"], &marked(&value));
     harm(&path);
-    let bytes = Vec::from_iter(snapshots::salvage(&path).unwrap().into_chunks().flatten());
+    let bytes = Vec::from_iter(snapshots::salvage(&path).unwrap().0.into_chunks().flatten());
     bytes.windows(7).any(|it| it == b"crafted")
 }
 
@@ -140,7 +140,8 @@ fn keys_of_a_cut_snapshot(format: u32, lost_bytes: usize) -> [[bool; 2]; 2] {
     bytes[..lost_bytes].fill(0);
     let path = folder.path("snapshot");
     fs::write(&path, bytes).unwrap();
-    [Some(snapshots::salvage(&path).unwrap()), snapshots::guess(&path).unwrap()].map(|snapshot| {
+    let (proved, guessed) = snapshots::salvage(&path).unwrap();
+    [Some(proved), guessed].map(|snapshot| {
         let (initial, (member, roster, limits)) = (Table::new(0), Default::default());
         let settings = Settings { rank: 0, replicas: 1, member, roster, initial, limits };
         let values = Recovery::new(settings, None, snapshot).values(wall_clock::read());
@@ -207,5 +208,5 @@ fn one_bad_byte_costs_the_export_of_a_snapshot_one_chunk() {
     let mut bytes = fs::read(&path).unwrap();
     bytes[750_000] ^= 1;
     fs::write(&path, bytes).unwrap();
-    assert_eq!(snapshots::salvage(&path).unwrap().size_bytes() / 300_000, 4);
+    assert_eq!(snapshots::salvage(&path).unwrap().0.size_bytes() / 300_000, 4);
 }
