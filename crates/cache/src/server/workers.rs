@@ -91,9 +91,9 @@ impl Worker {
                     seen.push(*slot);
                     is_first
                 }));
-                if !first.is_empty() { self.flush_and_report(&first); saves.extend(queue.try_iter().flatten()); }
+                if !first.is_empty() { self.flush_and_report(&first, host); saves.extend(queue.try_iter().flatten()); }
             }
-            if self.flush_and_report(&saves).is_none() {
+            if self.flush_and_report(&saves, host).is_none() {
                 return;
             }
             self.disk.fill_ahead();
@@ -101,7 +101,7 @@ impl Worker {
     }
 
     /// Returns `None` if the server stops first.
-    fn flush_and_report(&self, saves: &[(usize, Save)]) -> Option<()> {
+    fn flush_and_report(&self, saves: &[(usize, Save)], host: &Messenger) -> Option<()> {
         let for_log = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only);
         let by_id = for_log.map(|(slot, save)| (self.shared.slot(*slot).id, save));
         let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
@@ -110,6 +110,14 @@ impl Worker {
             self.insist(write).map(|()| took += started.elapsed())
         };
         let report = |saved: Vec<(usize, u64)>| {
+            if oncue_store::knob!("HAND", 0) > 0 && host.may_spin_here() {
+                saved.into_iter().for_each(|(slot, number)| self.shared.leave_order(Order::Saved { slot, number }));
+                let shared = Arc::clone(&self.shared);
+                return match host.executor().spawn(async move { shared.driver.visit() }) {
+                    Ok(task) => task.detach(),
+                    Err(_) => self.shared.driver.visit(),
+                };
+            }
             self.shared
                 .order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
         };
