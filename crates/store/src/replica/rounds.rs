@@ -192,7 +192,7 @@ impl Replica {
         !self.rounds.line.is_empty()
             && self.leads()
             && self.node.raft.lead_transferee.is_none()
-            && (under_way.len() < crate::knob!("FREE", 1) as usize && under_way.iter().all(|it| !it.fill.is_full) || under_way.is_empty() || self.is_flushed() && has_room())
+            && (under_way.is_empty() || self.is_flushed() && has_room())
     }
 
     /// The library sends one message for each proposal, so each holds what fits in one.

@@ -282,7 +282,7 @@ impl Replica {
     fn stamping_of_next_save(&self) -> Stamping {
         let (last, raft) = (self.last_saved(), &self.node.raft);
         let promises_more = self.needs_save() || (last.term, last.vote) != (raft.term, raft.vote);
-        let may_wait = (self.may_stamp_wait() || crate::knob!("LAZY", 0) > 0 && self.life.trusted && self.has_format_13()) && !promises_more && !self.saving.clear;
+        let may_wait = self.may_stamp_wait() && !promises_more && !self.saving.clear;
         if may_wait { Stamping::Later } else { Stamping::Now }
     }
 

@@ -75,7 +75,6 @@ pub(super) struct StampNews {
 #[derive(Default)]
 pub(super) struct OwnStamp {
     flushed: LogEnd,
-    logged: LogEnd,
     /// When to ask for it, if a save has gone without.
     due_at: Option<Time>,
     flush_time: Duration,
@@ -92,7 +91,6 @@ impl OwnStamp {
 
     /// Notes the end of a save, as of which the log ended at `end`.
     pub(super) fn note_flush(&mut self, stamping: Stamping, end: LogEnd) {
-        self.logged = end;
         if stamping != Stamping::Later {
             self.flushed = end;
         }
@@ -179,7 +177,6 @@ impl Replica {
     pub(super) fn is_stamp_due(&self) -> bool {
         self.saving.stamp.due_at.is_some_and(|due_at| {
             due_at <= self.now || self.has_uncommitted_entries() && !self.may_stamp_wait()
-                && (crate::knob!("LAZY", 0) == 0 || self.saving.stamp.logged.index > self.node.raft.raft_log.committed.max(self.saving.stamp.flushed.index))
         })
     }
 
@@ -227,7 +224,7 @@ impl Replica {
         logged.sort_unstable();
         flush_micros.sort_unstable();
         // A third log that comes within this is no later than two stamps would have been.
-        let grace = Duration::from_micros(flush_micros[1] as u64 * crate::knob!("G", 1))
+        let grace = Duration::from_micros(flush_micros[1].into())
             .clamp(Duration::from_micros(1), GRACE_MAX);
         // Two flushes in a row spread further than one, which must not keep stamps from waiting.
         let grace = if self.leading.laggard.may_stamps_wait { grace } else { grace * 7 / 5 };
