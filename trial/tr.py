@@ -28,10 +28,10 @@ def began():
 while p.poll() is None and not began(): time.sleep(.05)
 if p.poll() is not None: sys.exit(open(d + ".err").read()[-300:])
 for pid, t, c in tasks():
-    for k, policy, prio, runtime in ("SLICE", 0, 0, 100000), ("IDLE", 5, 0, 0), ("FIFO", 1, 1, 0):
+    for k, policy, prio, runtime in ("SLICE", 0, 0, 100000), ("IDLE", 5, 0, 0), ("FIFO", 1, 1, 0), ("NICE", 0, 0, 100000):
         tid = int(t.split("/")[-1])
         if k in E and re.search(E[k], c) and len(os.sched_getaffinity(tid)) > 1:
-            ctypes.CDLL(None).syscall(314, tid, struct.pack("IIQiIQQQ", 48, policy, 0, os.getpriority(0, tid), prio, runtime, 0, 0), 0)
+            ctypes.CDLL(None).syscall(314, tid, struct.pack("IIQiIQQQ", 48, policy, 0, -10 if k == "NICE" else os.getpriority(0, tid), prio, runtime, 0, 0), 0)
 A = snap(); time.sleep(3.5); B = snap(); p.wait()
 r = json.load(open(d + ".json")); [os.remove(d + e) for e in (".json", ".toml", ".err")]
 ev = C.defaultdict(list); W = []; Y = C.defaultdict(list); t0, t1 = (A[0] + .6) * 1e9, B[0] * 1e9

@@ -318,7 +318,7 @@ impl Replica {
         if self.unsaved_identities == 0 {
             self.envelopes_sent += 1;
             self.send_times.note(self.envelopes_sent, self.now);
-            let (time, stamps) = (self.clock_reading_for(&body), self.stamp_news());
+            let (time, stamps) = (self.clock_reading_for(&body), self.stamp_news_for(to));
             let envelope = Envelope { sender: self.standing(), addressee, body, time, stamps };
             self.outputs.push_back(Output::Send(to, envelope));
         }

@@ -10,7 +10,7 @@ use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
     LOYALTY, PRESENCE, next_multiple,
 };
-use super::stamps::Laggard;
+use super::laggard::Laggard;
 use super::{Replica, raft_id};
 use crate::Time;
 use crate::state::Action;

@@ -65,6 +65,7 @@ mod incoming;
 mod inspection;
 mod joining;
 mod joint;
+mod laggard;
 mod last_entries;
 mod leading;
 mod learner;

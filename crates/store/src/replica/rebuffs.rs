@@ -34,6 +34,7 @@ impl Replica {
             || sender.roster.version < self.roster().version
             || from < self.settings.replicas && self.is_replaced(from, sender);
         (is_outdated && sender.trusted && self.unsaved_identities == 0).then(|| {
+            let to = sender.member;
             // With a number to echo, it would pass for its rank's living incarnation.
             let sender = Standing { number: 0, ..self.standing() };
             Envelope {
@@ -41,7 +42,7 @@ impl Replica {
                 addressee: None,
                 body: Body::Hello,
                 time: None,
-                stamps: self.stamp_news(),
+                stamps: self.stamp_news_for(to),
             }
         })
     }

@@ -9,27 +9,20 @@
 //! The rest decides whether stamps *may wait*, which is worth it only while the third log is
 //! prompt.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::laggard::GRACE_MAX;
 use super::learner::LEARNER;
 use super::message::{Body, LogEnd};
 use super::settings::next_multiple;
-use super::{Replica, Save, raft_id};
-use crate::{REPLICAS_MAX, Time};
+use super::{Replica, Save, Settings, raft_id};
+use crate::{Member, REPLICAS_MAX, Time};
 
 /// Stamps that nobody waits for are flushed on multiples of this, so that a host's shards share
 /// one.
 const STAMP_INTERVAL: Duration = Duration::from_millis(80);
-/// A write waits this many flushes for the third log. To ask for stamps costs about as much: a
-/// round trip, the flush that is under way, and their own. They also hold up the disks' other
-/// shards, whose third logs are then late in turn.
-const GRACE_FLUSHES: u32 = 3;
-/// However slow the disks are, a write does not wait longer for a replica that may be dead.
-const GRACE_MAX: Duration = Duration::from_millis(4);
-const ROUNDS_AVERAGED: u32 = 16;
 
 /// When the stamp of a [`Save`] is flushed. A host may always treat it as `Now`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +63,7 @@ pub(super) struct StampNews {
     stamped: Option<LogEnd>,
     /// About what a stamp takes on its disk.
     flush_micros: u32,
-    /// It leads, and lets stamps wait.
+    /// It leads, and lets the receiver's stamps wait.
     may_wait: bool,
 }
 
@@ -100,42 +93,6 @@ impl OwnStamp {
     }
 }
 
-/// A leader's watch on the slowest of the three logs.
-#[derive(Default)]
-pub(super) struct Laggard {
-    /// An entry that it alone lacks, and the grace that it has for that, unless it is late already.
-    awaited: Option<(u64, Option<Range<Time>>)>,
-    /// How long the latest such entries were awaited.
-    mean_lag: Duration,
-    may_stamps_wait: bool,
-}
-
-impl Laggard {
-    /// Takes how far all three logs have come, and two of them. Returns whether the third is
-    /// prompt.
-    fn watch(&mut self, [on_three, on_two]: [u64; 2], flush: Duration, now: Time) -> bool {
-        if let Some((index, grace)) = &mut self.awaited {
-            let has_come = *index <= on_three;
-            if let Some(Range { start, end }) = grace.take_if(|it| has_come || it.end <= now) {
-                let lag = now.min(end).saturating_sub(start);
-                self.mean_lag = (self.mean_lag * (ROUNDS_AVERAGED - 1) + lag) / ROUNDS_AVERAGED;
-            }
-            self.awaited.take_if(|_| has_come);
-        }
-        if on_three < on_two {
-            let grace = (flush * GRACE_FLUSHES).min(GRACE_MAX);
-            self.awaited.get_or_insert((on_two, Some(now..now + grace)));
-        }
-        // Stamps that never wait cost a write one flush. Two flushes in a row spread further than
-        // one, which must not keep stamps from waiting again.
-        let lag_max = if self.may_stamps_wait { flush } else { flush * 7 / 5 };
-        // A leader is often new because the third has died.
-        on_three > 0
-            && self.awaited.as_ref().is_none_or(|(_, grace)| grace.is_some())
-            && self.mean_lag <= lag_max.min(GRACE_MAX / 2)
-    }
-}
-
 impl Replica {
     /// Tells it what one flush usually takes on its host's disk, which is what a stamp would add.
     /// The time until a save is reported would not do: on a busy host most of that is other waits.
@@ -143,12 +100,14 @@ impl Replica {
         self.saving.stamp.flush_time = time;
     }
 
-    pub(super) fn stamp_news(&self) -> StampNews {
+    pub(super) fn stamp_news_for(&self, to: Member) -> StampNews {
         let OwnStamp { flushed, flush_time, .. } = self.saving.stamp;
+        let may_wait = self.leading.laggard.whose_stamps_may_wait();
+        let mut members = self.roster().members.into_iter().zip(may_wait);
         StampNews {
             stamped: (!self.is_volatile()).then_some(flushed),
             flush_micros: flush_time.min(GRACE_MAX).as_micros() as u32,
-            may_wait: self.leads() && self.leading.laggard.may_stamps_wait,
+            may_wait: self.leads() && members.any(|it| it == (to, true)),
         }
     }
 
@@ -160,7 +119,8 @@ impl Replica {
     }
 
     fn stamp_news_of(&self, index: usize) -> StampNews {
-        if index == self.settings.rank { self.stamp_news() } else { self.peers[index].stamps }
+        let Settings { rank, member, .. } = self.settings;
+        if index == rank { self.stamp_news_for(member) } else { self.peers[index].stamps }
     }
 
     fn logged_by(&self, index: usize) -> u64 {
@@ -174,7 +134,7 @@ impl Replica {
         self.logged_by(index).min(self.stamp_news_of(index).stamped.map_or(u64::MAX, in_term))
     }
 
-    /// Whether the leader, be it this replica or the one that it follows, lets stamps wait.
+    /// Whether the leader, be it this replica or the one that it follows, lets its stamps wait.
     pub(super) fn may_stamp_wait(&self) -> bool {
         let leader = self.peer_ranks().find(|&rank| self.follows(rank));
         self.life.trusted && self.stamp_news_of(leader.unwrap_or(self.settings.rank)).may_wait
@@ -226,57 +186,31 @@ impl Replica {
         if self.is_volatile() || self.settings.replicas < REPLICAS_MAX {
             return;
         }
-        let mut logged = [0, 1, 2].map(|rank| self.logged_by(rank));
-        let mut flush_micros = [0, 1, 2].map(|rank| self.stamp_news_of(rank).flush_micros);
-        logged.sort_unstable();
-        flush_micros.sort_unstable();
-        // The median, so that a slow disk cannot set its own grace.
-        let flush = Duration::from_micros(flush_micros[1].max(1).into());
+        let logged = [0, 1, 2].map(|rank| self.logged_by(rank));
+        let flush_of = |rank| Duration::from_micros(self.stamp_news_of(rank).flush_micros.into());
+        let flushes = [0, 1, 2].map(flush_of);
         // A move's last steps wait for stamps, and so would a new leader for what is under way.
         let is_settled = self.open_invitation().is_none() && !self.is_joint() && !self.stopping;
-        let is_prompt = self.leading.laggard.watch([logged[0], logged[1]], flush, self.now);
-        let may_wait = is_prompt && is_settled && self.has_format_13();
-        let did_wait = std::mem::replace(&mut self.leading.laggard.may_stamps_wait, may_wait);
-        if did_wait && !may_wait && self.has_uncommitted_entries() {
-            self.peer_ranks().for_each(|rank| self.send(rank, Body::Hello));
+        let is_allowed = is_settled && self.has_format_13();
+        let did_wait = self.leading.laggard.whose_stamps_may_wait();
+        self.leading.laggard.watch((logged, flushes), is_allowed, self.now);
+        let may_wait = self.leading.laggard.whose_stamps_may_wait();
+        for rank in self.peer_ranks().filter(|&rank| did_wait[rank] && !may_wait[rank]) {
+            if self.has_uncommitted_entries() {
+                self.send(rank, Body::Hello);
+            }
         }
     }
 
     /// When a stamp may next have to be asked for.
     pub(super) fn stamps_due_at(&self) -> Option<Time> {
-        let Laggard { awaited, may_stamps_wait, .. } = &self.leading.laggard;
-        let grace = awaited.as_ref().filter(|_| *may_stamps_wait).and_then(|it| it.1.as_ref());
-        grace.map(|it| it.end).into_iter().chain(self.saving.stamp.due_at).min()
+        self.leading.laggard.due_at().into_iter().chain(self.saving.stamp.due_at).min()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// The share of 200 rounds, of flushes of 400 µs, through which stamps may wait.
-    fn share_without_stamps(lag_us: impl Fn(u64) -> u64) -> f64 {
-        let mut laggard = Laggard::default();
-        let mut watch = |logs, at_us| {
-            laggard.may_stamps_wait =
-                laggard.watch(logs, Duration::from_micros(400), Time::from_micros(at_us));
-            laggard.may_stamps_wait
-        };
-        let waits = |&round: &u64| {
-            let (start_us, logs) = (10_000 * round, [round, round + 1]);
-            let waited = watch(logs, start_us) & watch(logs, start_us + lag_us(round));
-            watch([round + 1; 2], start_us + lag_us(round));
-            waited
-        };
-        (1..=200).filter(waits).count() as f64 / 200.0
-    }
-
-    #[test]
-    fn stamps_wait_for_a_third_that_often_queues_and_not_for_one_that_is_far_or_stalled() {
-        assert_eq!(share_without_stamps(|round| [50, 700][round as usize % 2]), 1.0);
-        assert_eq!(share_without_stamps(|round| if round % 50 == 0 { 5000 } else { 50 }), 0.98);
-        assert!(share_without_stamps(|_| 700) < 0.15);
-    }
 
     #[test]
     fn a_save_is_reported_before_the_stamp_only_if_no_earlier_one_of_its_replica_waits() {
