@@ -27,11 +27,20 @@ fn unstamped_saves(world: &World) -> u64 {
 
 /// The share of the saves of entries that go without a stamp.
 fn unstamped_share(world: &mut World, milliseconds: u64) -> f64 {
-    let all =
-        |world: &World| world.servers.iter().map(|it| it.ledger.saves_of_entries).sum::<u64>();
-    let (unstamped_before, all_before) = (unstamped_saves(world), all(world));
+    unstamped_share_of(&[0, 1, 2], world, milliseconds)
+}
+
+fn unstamped_share_of(ranks: &[usize], world: &mut World, milliseconds: u64) -> f64 {
+    let count = |world: &World| {
+        let ledgers = ranks.iter().map(|&rank| &world.servers[rank].ledger);
+        ledgers.fold([0, 0], |[unstamped, all], it| {
+            [unstamped + it.saves_unstamped, all + it.saves_of_entries]
+        })
+    };
+    let [unstamped_before, all_before] = count(world);
     world.run_ms(milliseconds);
-    (unstamped_saves(world) - unstamped_before) as f64 / (all(world) - all_before) as f64
+    let [unstamped, all] = count(world);
+    (unstamped - unstamped_before) as f64 / (all - all_before) as f64
 }
 
 #[test]
@@ -75,7 +84,7 @@ fn no_stamp_waits_beside_a_dead_slow_or_distant_replica_and_they_do_again_afterw
         // Its log and its stamp may each wait behind another flush, with the grace in between.
         assert!(took < Duration::from_millis(30), "seed {seed}: {took:?}");
         world.run_ms(500);
-        let share = unstamped_share(&mut world, 1_000);
+        let share = unstamped_share_of(&[0, 3 - rank], &mut world, 1_000);
         assert!(share < 0.01, "seed {seed}: {share}");
 
         (world.servers[rank].flush_time, world.network.queues) =
@@ -83,6 +92,28 @@ fn no_stamp_waits_beside_a_dead_slow_or_distant_replica_and_they_do_again_afterw
         world.start(rank);
         world.run_ms(2_000);
         assert!(unstamped_share(&mut world, 1_000) > 0.6, "seed {seed}");
+        world.check();
+    }
+}
+
+#[test]
+fn a_replica_that_is_always_last_stamps_only_once_another_has_died() {
+    for seed in 0..10 {
+        let (mut world, slow) = (steady_world(seed), 1 + seed as usize % 2);
+        world.servers[slow].flush_time = Some(4 * STEADY_FLUSH);
+        world.run_ms(500);
+        let share = unstamped_share_of(&[slow], &mut world, 1_000);
+        assert!(share > 0.9, "seed {seed}: {share}");
+
+        world.crash(3 - slow);
+        let end = world.status(0).unwrap().last_index;
+        world.run_until("there is an entry", |world| world.status(0).unwrap().last_index > end);
+        let took = world.run_until("it is applied", |world| world.status(0).unwrap().applied > end);
+        // Its own timer could take 80 ms to ask for the stamp.
+        assert!(took < Duration::from_millis(70), "seed {seed}: {took:?}");
+        let share = unstamped_share_of(&[0, slow], &mut world, 1_000);
+        assert!(share < 0.01, "seed {seed}: {share}");
+        world.start(3 - slow);
         world.check();
     }
 }
