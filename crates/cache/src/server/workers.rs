@@ -101,7 +101,7 @@ impl Worker {
             self.insist(write).map(|()| took += started.elapsed())
         };
         let report = |saved: Vec<(usize, u64)>| {
-            if oncue_store::knob!("HAND", 0) > 0 && host.may_spin_here() {
+            if oncue_store::knob!("HAND", 1) > 0 && host.may_spin_here() {
                 saved.into_iter().for_each(|(slot, number)| self.shared.leave_order(Order::Saved { slot, number }));
                 let shared = Arc::clone(&self.shared);
                 return match host.executor().spawn(async move { shared.driver.visit() }) {
