@@ -81,4 +81,3 @@ pub use wire::PULL;
 fn now() -> oncue_store::Time {
     oncue_store::Time::from_nanos(oncue::now().as_nanos())
 }
-mod tr;

@@ -57,11 +57,6 @@ impl Messenger {
         self.dialer.awake.cpu_to_keep(os::now()).is_some()
     }
 
-    /// Runs tasks on this host's cores.
-    pub fn executor(&self) -> crate::Executor {
-        crate::Executor(Arc::clone(&self.dialer))
-    }
-
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.
     pub fn listen(&self, listener: Listener) {
         self.dialer.notes.listener.store(Some(Arc::new(listener)));

@@ -180,7 +180,6 @@ impl ShardWriter {
         retry: Retry,
         caller: Caller,
     ) {
-        self.tr("c0", 0);
         self.handle(0, Input::Write(write, deadline, retry, caller));
     }
 
@@ -473,7 +472,6 @@ impl ShardWriter {
     }
 
     fn send_write(self: &Arc<Self>, sending: Sending, payload: Buffer) {
-        self.tr("c1", 0);
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
@@ -497,7 +495,6 @@ impl ShardWriter {
     }
 
     fn finish(self: &Arc<Self>, sending: Sending, mut input: Input) {
-        self.tr("c2", matches!(&input, Input::Answer(Answer::Done(..), ..)) as u64);
         let Sending { number, gate, rank, sent_at, size_time, .. } = sending;
         let (timeout, replicas) = (self.timeout(), self.routes.place(self.shard).replicas);
         match &input {
@@ -672,4 +669,3 @@ mod tests {
         assert!(matches!(enter(), Some(Verdict::Go { .. })), "the place was kept");
     }
 }
-impl ShardWriter { fn tr(&self, k: &'static str, y: u64) { crate::tr::ev(k, self.routes.header(self.shard, Default::default(), 0, Default::default()).shard_id.get(), self.owner.as_ref().map_or(0, |it| it.client as u64), y); } }

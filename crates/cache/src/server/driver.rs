@@ -170,13 +170,10 @@ impl Driver {
     fn take_turn(&self, machine: &Machine, driven: &mut dyn Driven) {
         machine.has_news.swap(false, SeqCst);
         let started_at = crate::now();
-        let had_worked = cpu_time();
         let due_at_ns = nanoseconds(abort_on_panic(|| driven.turn()));
         let took = crate::now().saturating_sub(started_at);
-        let took = if took > SHORT_TURN_MAX && oncue_store::knob!("CPU", 1) > 0 { cpu_time() - had_worked } else { took };
-        if took > Duration::from_micros(oncue_store::knob!("SHORT", 300)) {
- crate::tr::ev("lt", 0, took.as_nanos() as u64, 0);
-            let visits_from = crate::now() + REST_MAX.min(took * REST_FACTOR);
+        if took > SHORT_TURN_MAX {
+            let visits_from = started_at + took + REST_MAX.min(took * REST_FACTOR);
             machine.visits_from_ns.fetch_max(nanoseconds(visits_from), Relaxed);
         }
         machine.due_at_ns.store(due_at_ns, SeqCst);
@@ -184,10 +181,6 @@ impl Driver {
             wake(&self.timekeeper);
         }
     }
-}
-
-fn cpu_time() -> Duration {
-    nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux has this clock").into()
 }
 
 fn wake(thread: &OnceLock<Thread>) {

@@ -255,7 +255,7 @@ impl Shared {
         self.order(Order::EndDoubt(Arc::default()));
     }
 
-    pub(super) fn leave_order(&self, order: Order) {
+    fn leave_order(&self, order: Order) {
         let leave = |(engine, order): (usize, Order)| {
             self.inboxes[engine].order(order);
             self.driver.notify(engine);

@@ -65,7 +65,7 @@ impl Worker {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
         let mut spinner = Spinner::default();
-        let mut poll = || (oncue_store::knob!("SPIN", 1) > 0 && host.may_spin_here()).then(|| spinner.spin(|| queue.try_recv().ok()))?;
+        let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
         while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
             let mut bytes = entry_bytes(&saves);
             while bytes < FLUSH_BYTES_MAX
@@ -84,7 +84,7 @@ impl Worker {
                     drop(snapshots.send(SnapshotWork::Mend(copy, estate, counted)));
                 }
             }
-            if self.flush_and_report(&saves, host).is_none() {
+            if self.flush_and_report(&saves).is_none() {
                 return;
             }
             self.disk.fill_ahead();
@@ -92,7 +92,7 @@ impl Worker {
     }
 
     /// Returns `None` if the server stops first.
-    fn flush_and_report(&self, saves: &[(usize, Save)], host: &Messenger) -> Option<()> {
+    fn flush_and_report(&self, saves: &[(usize, Save)]) -> Option<()> {
         let for_log = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only);
         let by_id = for_log.map(|(slot, save)| (self.shared.slot(*slot).id, save));
         let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
@@ -101,24 +101,11 @@ impl Worker {
             self.insist(write).map(|()| took += started.elapsed())
         };
         let report = |saved: Vec<(usize, u64)>| {
-            if oncue_store::knob!("HAND", 1) > 0 && host.may_spin_here() {
-                saved.into_iter().for_each(|(slot, number)| self.shared.leave_order(Order::Saved { slot, number }));
-                let shared = Arc::clone(&self.shared);
-                return match host.executor().spawn(async move { shared.driver.visit() }) {
-                    Ok(task) => task.detach(),
-                    Err(_) => self.shared.driver.visit(),
-                };
-            }
             self.shared
                 .order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
         };
-        let tr = |k| by_id.clone().for_each(|(id, s)| if let Some(e) = s.entries.last() { crate::tr::ev(k, id, e.index, 0) });
-        tr("l0");
         if has_batch {
-            let t0 = oncue::now().as_nanos();
             timed(&|| self.disk.log.write(by_id.clone()))?;
-            crate::tr::ev("yl", 0, t0, 0);
-            tr("l1");
         }
         let [before, after] = Stamping::sort_reports(saves, self.disk.shows_own_end());
         if !before.is_empty() {
@@ -126,9 +113,7 @@ impl Worker {
         }
         let has_stamp = !after.is_empty();
         if has_stamp {
-            let t0 = oncue::now().as_nanos();
             timed(&|| self.disk.secure_end())?;
-            crate::tr::ev("ys", 0, t0, 0);
             report(after);
         }
         if has_batch {

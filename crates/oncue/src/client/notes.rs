@@ -25,11 +25,6 @@ impl Messenger {
         self.0.may_spin_here()
     }
 
-    /// See [`oncue_host::Messenger::executor`].
-    pub fn executor(&self) -> crate::Executor {
-        self.0.executor()
-    }
-
     /// See [`oncue_host::Messenger::lanes`].
     pub fn lanes(&self) -> usize {
         self.0.lanes()

@@ -62,7 +62,7 @@ impl Stamper {
 
 impl Awaited {
     fn lag_for(self, rank: usize, now: Time) -> Duration {
-        if rank == self.rank && crate::knob!("PER", 1) > 0 { Duration::ZERO } else { now.saturating_sub(self.since) }
+        if rank == self.rank { Duration::ZERO } else { now.saturating_sub(self.since) }
     }
 }
 
@@ -87,11 +87,11 @@ impl Laggard {
         sorted.sort_unstable();
         let flush_min = sorted[1].max(Duration::from_micros(1));
         for (rank, stamper) in self.stampers.iter_mut().enumerate() {
-            stamper.flush = if crate::knob!("PER", 1) > 0 { flushes[rank].max(flush_min) } else { flush_min };
+            stamper.flush = flushes[rank].max(flush_min);
             come.into_iter().for_each(|it| stamper.note_lag(it.lag_for(rank, now)));
             let lag = self.awaited.map_or(Duration::ZERO, |it| it.lag_for(rank, now));
             // A leader is often new because the third has died.
-            stamper.may_wait = is_allowed && on_three > 0 && stamper.gains_by_waiting(lag) && crate::knob!("ALWAYS", 0) == 0;
+            stamper.may_wait = is_allowed && on_three > 0 && stamper.gains_by_waiting(lag);
         }
     }
 
@@ -135,7 +135,8 @@ mod tests {
 
     #[test]
     fn stamps_wait_for_a_third_that_often_queues_and_not_for_one_that_is_far_or_stalled() {
-        let share = |lag_us: fn(u64) -> u64| shares_without_stamps([400; 3], |it| (2, lag_us(it)))[0];
+        let share =
+            |lag_us: fn(u64) -> u64| shares_without_stamps([400; 3], |it| (2, lag_us(it)))[0];
         assert_eq!(share(|round| [50, 700][round as usize % 2]), 1.0);
         assert_eq!(share(|round| if round % 50 == 0 { 5000 } else { 50 }), 0.98);
         assert!(share(|_| 700) < 0.15);

@@ -5,12 +5,12 @@ use std::time::Duration;
 use raft::StateRole;
 
 use super::failover::LostLeader;
+use super::laggard::Laggard;
 use super::learner::LEARNER;
 use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
     LOYALTY, PRESENCE, next_multiple,
 };
-use super::laggard::Laggard;
 use super::{Replica, raft_id};
 use crate::Time;
 use crate::state::Action;

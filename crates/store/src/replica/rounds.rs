@@ -110,7 +110,7 @@ impl Rounds {
     /// Whether it has so few writes, in line and under way, that gathering them would save little.
     fn is_light(&self) -> bool {
         let waiting = self.line.iter().map(|(_, request)| request.weight_bytes);
-        crate::knob!("LIGHT", 1) > 0 && self.backlog.is_none()
+        self.backlog.is_none()
             && self.under_way.len() + self.line.len() <= LIGHT_WRITES_MAX
             && self.bytes_under_way() + waiting.sum::<usize>() < BYTES_MIN
     }

@@ -71,7 +71,6 @@ impl Host for Outlets {
     }
 
     fn show(&mut self, shard_id: u64, view: Option<View>) {
-        if oncue_store::knob!("YIELD", 0) > 0 { std::thread::yield_now() }
         if let Some(shown) = self.shown.get(&shard_id) {
             self.reclaimer.replace(&shown.view, view);
         }
