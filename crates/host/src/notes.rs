@@ -9,7 +9,7 @@ use oncue_proto::{Note, Replicas, Transmit};
 use crate::core::Shared;
 use crate::restore::RestoreWatch;
 use crate::secret::KeysView;
-use crate::{Dialer, os};
+use crate::{Dialer, Executor, os};
 
 /// Takes the notes of one read of a socket, on the core that read them. It must not block, and if
 /// it panics the process ends.
@@ -55,6 +55,11 @@ impl Messenger {
     /// [may keep more awake](crate::Config::keep_callers_awake).
     pub fn may_spin_here(&self) -> bool {
         self.dialer.awake.cpu_to_keep(os::now()).is_some()
+    }
+
+    /// The host's cores, if they are polling as [`Self::may_spin_here`] requires.
+    pub fn polling_cores(&self) -> Option<Executor> {
+        self.may_spin_here().then(|| Executor(Arc::clone(&self.dialer)))
     }
 
     /// Gives all the notes that this host receives to `listener`, in place of any earlier one.

@@ -51,6 +51,7 @@ pub(crate) mod disk;
 mod disk_stats;
 mod driver;
 mod engine;
+mod errand;
 mod exchange;
 mod fatal;
 mod flush_times;

@@ -255,7 +255,8 @@ impl Shared {
         self.order(Order::EndDoubt(Arc::default()));
     }
 
-    fn leave_order(&self, order: Order) {
+    /// A [visit](Driver::visit) must follow.
+    pub(super) fn leave_order(&self, order: Order) {
         let leave = |(engine, order): (usize, Order)| {
             self.inboxes[engine].order(order);
             self.driver.notify(engine);

@@ -13,6 +13,7 @@ use oncue::Messenger;
 use oncue_store::{Estate, Replica, Save, Snapshot, Stamping, Table, View};
 
 use super::disk::Disk;
+use super::errand::Errand;
 use super::fatal::{exit_if_disk_failed, naming};
 use super::inbox::Order;
 use super::shared::Shared;
@@ -64,6 +65,16 @@ impl Worker {
         let entry_bytes = |saves: &[(usize, Save)]| -> usize {
             saves.iter().flat_map(|(_, save)| &save.entries).map(|entry| entry.data.len()).sum()
         };
+        // The engine's turn would hold up the next flush. And on a crowded CPU it is often cut off
+        // halfway, with the engine's lock in its hands.
+        let errand = Errand::default();
+        let report = |saved: Vec<(usize, u64)>| {
+            let shared = Arc::clone(&self.shared);
+            for (slot, number) in saved {
+                shared.leave_order(Order::Saved { slot, number });
+            }
+            errand.run(host.polling_cores(), move || shared.driver.visit());
+        };
         let mut spinner = Spinner::default();
         let mut poll = || host.may_spin_here().then(|| spinner.spin(|| queue.try_recv().ok()))?;
         while let Some(mut saves) = poll().or_else(|| queue.recv().ok()) {
@@ -84,7 +95,7 @@ impl Worker {
                     drop(snapshots.send(SnapshotWork::Mend(copy, estate, counted)));
                 }
             }
-            if self.flush_and_report(&saves).is_none() {
+            if self.flush_and_report(&saves, report).is_none() {
                 return;
             }
             self.disk.fill_ahead();
@@ -92,17 +103,17 @@ impl Worker {
     }
 
     /// Returns `None` if the server stops first.
-    fn flush_and_report(&self, saves: &[(usize, Save)]) -> Option<()> {
+    fn flush_and_report(
+        &self,
+        saves: &[(usize, Save)],
+        report: impl Fn(Vec<(usize, u64)>),
+    ) -> Option<()> {
         let for_log = saves.iter().filter(|(_, save)| save.stamping != Stamping::Only);
         let by_id = for_log.map(|(slot, save)| (self.shared.slot(*slot).id, save));
         let (has_batch, mut took) = (by_id.clone().next().is_some(), Duration::ZERO);
         let mut timed = |write: &dyn Fn() -> std::io::Result<()>| {
             let started = Instant::now();
             self.insist(write).map(|()| took += started.elapsed())
-        };
-        let report = |saved: Vec<(usize, u64)>| {
-            self.shared
-                .order_all(saved.into_iter().map(|(slot, number)| Order::Saved { slot, number }))
         };
         if has_batch {
             timed(&|| self.disk.log.write(by_id.clone()))?;

@@ -25,6 +25,11 @@ impl Messenger {
         self.0.may_spin_here()
     }
 
+    /// See [`oncue_host::Messenger::polling_cores`].
+    pub fn polling_cores(&self) -> Option<crate::Executor> {
+        self.0.polling_cores()
+    }
+
     /// See [`oncue_host::Messenger::lanes`].
     pub fn lanes(&self) -> usize {
         self.0.lanes()
