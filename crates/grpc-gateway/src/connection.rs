@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use http::{Request, Response};
 use http_body_util::Either;
 use hyper::body::Incoming;
@@ -16,7 +16,6 @@ use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use oncue::TIMEOUT_MAX;
-use oncue_tonic::WholeBody;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Shared;
-use crate::forward::Client;
+use crate::forward::{Answer, Client};
 use crate::intake::Intake;
 use crate::memory::Charge;
 use crate::page::{self, PAGE_PATH};
@@ -168,7 +167,7 @@ async fn serve(
                 shuts_all_out |= client.account.shuts_all_out();
                 let time = if shuts_all_out { patience / 4 } else { drain + TIMEOUT_MAX };
                 let for_tables = client.account.should_give_up_tables().then_some(time);
-                let is_idle = idleness.since.elapsed() >= moment && client.account.charges() == 0;
+                let is_idle = idleness.since.elapsed() >= moment && client.account.charges() == 0 && client.streams.is_empty();
                 only_hoards = for_tables.is_some() && drained_at.is_some() && is_idle;
                 makes_way.then_some(drain).or(for_tables)
             }
@@ -198,18 +197,24 @@ async fn serve(
 fn respond(
     (gateway, client): (&Arc<Shared>, &Arc<Client>),
     request: Request<Incoming>,
-) -> impl Future<Output = Result<Response<Either<WholeBody, page::Frames>>, Infallible>> + use<> {
+) -> impl Future<Output = Result<Response<Either<Answer, page::Frames>>, Infallible>> + use<> {
     let (read_at, counts) = (Instant::now(), Arc::clone(&gateway.counts));
     let response = match request.uri().path() {
-        PAGE_PATH => page::send((gateway, client), request).right_future(),
+        PAGE_PATH => {
+            let page = page::send((gateway, client), request);
+            page.map_err(|whole| whole.map(Either::Left)).right_future()
+        }
         _ => client.forward(request).map(Err).left_future(),
     };
     response.map(move |response| match response {
         // Its calls are counted one by one.
         Ok(page) => Ok(page.map(Either::Right)),
-        Err(whole) => {
-            counts.count_call(&whole, read_at.elapsed());
-            Ok(whole.map(Either::Left))
+        Err(call) => {
+            // A stream is counted at its end.
+            if let Either::Left(body) = call.body() {
+                counts.count_call([&body.trailers, call.headers()], read_at.elapsed());
+            }
+            Ok(call.map(Either::Left))
         }
     })
 }

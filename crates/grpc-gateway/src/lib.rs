@@ -1,4 +1,4 @@
-//! Takes unary gRPC over HTTP/2, from a client in any language, and forwards it to services that
+//! Takes gRPC over HTTP/2, from a client in any language, and forwards it to services that
 //! run on oncue. It never decodes a message, so it needs no `.proto` file.
 //!
 //! `oncue grpc-gateway` runs it, and `docs/grpc.md` says how.
@@ -13,6 +13,7 @@ mod memory;
 mod metrics;
 mod page;
 mod reader;
+mod stream;
 mod tables;
 mod unfinished;
 mod unread;

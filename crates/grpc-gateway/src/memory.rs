@@ -26,6 +26,8 @@ pub(crate) struct Account {
 pub(crate) struct Charge {
     account: Arc<Account>,
     bytes: AtomicUsize,
+    /// Whether it stands for one of its connection's streams.
+    is_counted: bool,
 }
 
 impl Memory {
@@ -47,6 +49,11 @@ impl Account {
     pub(crate) fn new(memory: &Arc<Memory>) -> Self {
         let (held_bytes, table_bytes, is_overgrown, charges) = Default::default();
         Self { memory: Arc::clone(memory), held_bytes, table_bytes, is_overgrown, charges }
+    }
+
+    /// As [`Memory::is_short`].
+    pub(crate) fn is_short(&self) -> bool {
+        self.memory.is_short()
     }
 
     /// About how many streams are open: each has a charge for its request, or for its response.
@@ -102,7 +109,21 @@ impl Account {
 impl Charge {
     pub(crate) fn new(account: &Arc<Account>) -> Self {
         account.charges.fetch_add(1, Relaxed);
-        Self { account: Arc::clone(account), bytes: AtomicUsize::new(0) }
+        Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: true }
+    }
+
+    /// One for a call that has another.
+    pub(crate) fn aside(account: &Arc<Account>) -> Self {
+        Self { account: Arc::clone(account), bytes: AtomicUsize::new(0), is_counted: false }
+    }
+
+    /// Gives back so many of its bytes, or all that it has.
+    pub(crate) fn give_back(&self, bytes: usize) {
+        let less = |held: usize| (held > 0).then(|| held.saturating_sub(bytes));
+        if let Ok(held) = self.bytes.fetch_update(Relaxed, Relaxed, less) {
+            self.account.held_bytes.fetch_sub(held.min(bytes), Relaxed);
+            self.account.memory.used_bytes.fetch_sub(held.min(bytes), Relaxed);
+        }
     }
 
     /// Says whether a request has room. A connection may hold as much as is still free: half at
@@ -117,17 +138,17 @@ impl Charge {
     }
 
     fn add(&self, bytes: usize, limit_bytes: usize) -> bool {
+        // In this order, so that nothing is given back before the account has it.
+        let has_room = self.account.add(bytes, limit_bytes);
         self.bytes.fetch_add(bytes, Relaxed);
-        self.account.add(bytes, limit_bytes)
+        has_room
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let bytes = *self.bytes.get_mut();
-        self.account.charges.fetch_sub(1, Relaxed);
-        self.account.held_bytes.fetch_sub(bytes, Relaxed);
-        self.account.memory.used_bytes.fetch_sub(bytes, Relaxed);
+        self.account.charges.fetch_sub(self.is_counted.into(), Relaxed);
+        self.give_back(usize::MAX);
     }
 }
 

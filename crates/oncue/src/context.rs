@@ -139,6 +139,15 @@ impl Context {
         client.nested(self.deadline, self.priority, self.trace.clone())
     }
 
+    /// The context of the stream that this call opens.
+    pub(crate) fn for_stream(&self, deadline: Time, cancellation: Cancellation) -> Self {
+        Self { deadline, cancellation, ..self.clone() }
+    }
+
+    pub(crate) fn principal(&self) -> Option<&'static Principal> {
+        self.caller
+    }
+
     /// Lets other requests have this core. A handler that computes for long should do this every
     /// 100 µs or so.
     pub async fn yield_now(&self) {
