@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::flight::Flight;
 use super::pending::Due;
-use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, RETRY_TIME, Step, Writer, size_time};
+use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, Step, Writer, size_time};
 use crate::gate::Verdict;
 use crate::{Delays, Stamp, Time, WriteRequest};
 
@@ -16,6 +16,9 @@ const PATIENT_EXTENSIONS_MAX: u32 = 15;
 const PROBE_TIME: Duration = Duration::from_millis(5);
 /// An expiry counted from a log time older than this may be too near for the leader to accept.
 const LOG_TIME_AGE_MAX: Duration = Duration::from_millis(1_200);
+/// A writer makes up for this much more age without a probe. A client of a large fleet writes to
+/// each shard only every few seconds, so nearly every write would otherwise need one.
+const AGE_MADE_UP_MAX: Duration = Duration::from_secs(30);
 
 impl<Tag> Writer<Tag> {
     /// Says what to do next. Call it after each of the other calls, then [`Writer::take_ended`].
@@ -175,7 +178,14 @@ impl<Tag> Writer<Tag> {
 
     fn next_flight(&mut self, now: Time) -> Flight<Tag> {
         self.sequence += 1;
-        let expires_ms = self.doubt_ms.max(self.known.time_ms + self.request_life_ms());
+        let age = self.time_heard_at.map_or(Duration::MAX, |at| now.saturating_sub(at));
+        let excess_age = age.saturating_sub(LOG_TIME_AGE_MAX);
+        // Request time runs no faster than our clock. If it has stood still, the shard only keeps
+        // the result for longer, and `doubt_ms` holds the later requests' expiries up to this one.
+        let can_guess = !self.is_shared && excess_age <= AGE_MADE_UP_MAX;
+        let time_ms =
+            self.known.time_ms + if can_guess { excess_age.as_millis() as u64 } else { 0 };
+        let expires_ms = self.doubt_ms.max(time_ms + self.request_life_ms());
         let request = WriteRequest {
             client: self.client,
             sequence: self.sequence,
@@ -184,10 +194,9 @@ impl<Tag> Writer<Tag> {
         };
         let mut flight = Flight::new(request, now);
         flight.take_from(&mut self.waiting);
-        // A request with no patient write needs little of the life that it is given for those.
-        let slack =
-            if self.is_shared && flight.is_brief() { RETRY_TIME / 2 } else { Duration::ZERO };
-        if self.time_heard_at.is_none_or(|heard_at| heard_at + LOG_TIME_AGE_MAX + slack < now) {
+        // A shared request with no patient write has that much life to spare already.
+        let needs_all_its_life = self.is_shared && !flight.is_brief();
+        if excess_age > if needs_all_its_life { Duration::ZERO } else { AGE_MADE_UP_MAX } {
             flight.probe =
                 Some(WriteRequest { expires_ms: 0, writes: Vec::new(), ..flight.request });
         }

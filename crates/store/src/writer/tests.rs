@@ -205,6 +205,34 @@ fn a_shared_writer_that_has_been_idle_for_seconds_probes_only_for_a_write_that_m
 }
 
 #[test]
+fn an_idle_writer_counts_the_time_on_and_lets_no_later_request_expire_before_one_in_doubt() {
+    let expiry = |writer: &mut Writer<()>, at_ms, answer: &Answer| {
+        let now = Time::from_millis(at_ms);
+        writer.push(Write::delete("k"), now + Time::from_millis(22), ());
+        let Step::Send(attempt) = writer.poll(now) else { panic!("it should send") };
+        let expires_ms = attempt.request.expires_ms;
+        writer.handle_answer(answer.clone());
+        expires_ms
+    };
+    let writer = || {
+        let mut writer = Writer::new(1, 3);
+        writer.learn(Hints { time_ms: 500, heard_at: Some(Time::ZERO), ..Hints::default() });
+        writer
+    };
+    // The shard has been idle too, so its time has stood still.
+    let done = Answer::Done(vec![Reply::Deleted], Progress { time_ms: 600, ..Progress::default() });
+    for (idle_ms, expires_ms) in [(1_200, 3_500), (11_200, 13_500), (31_200, 33_500), (31_201, 0)] {
+        assert_eq!(expiry(&mut writer(), idle_ms, &done), expires_ms);
+    }
+    for (first, later_ms) in [(&done, 3_600), (&Answer::Unknown, 13_500)] {
+        let mut writer = writer();
+        expiry(&mut writer, 11_200, first);
+        expiry(&mut writer, 11_300, &done);
+        assert_eq!(expiry(&mut writer, 11_400, &done), later_ms);
+    }
+}
+
+#[test]
 fn expiries_follow_a_time_that_has_gone_back_unless_an_attempt_may_still_arrive() {
     let (week_ms, ms) = (604_800_000, Time::from_millis);
     let before = Hints { leader: 0, time_ms: week_ms, heard_at: Some(ms(1)), stamp: None };

@@ -1,6 +1,9 @@
 //! The calls of a page.
 
+use std::time::Duration;
+
 use rand::Rng;
+use rand_distr::Exp1;
 
 use super::{Key, Plan, Purpose};
 use crate::payload::{ComputeRequest, Pattern, REQUEST_HEADER_BYTES};
@@ -77,6 +80,16 @@ impl Plan {
     fn write_of(&self, key: Key) -> Call {
         let key = if self.size.whole_pages { key } else { key.in_shard(0) };
         Call { service: key.service(), shard: key.shard(), operation: Operation::Write(key) }
+    }
+
+    /// Draws how long before the run one of so many `clients` last wrote to the shard of `key`, had
+    /// the load always been as it is. `None` if that is never.
+    pub fn last_written(&self, key: Key, (client, clients): (u32, usize)) -> Option<Duration> {
+        let service = key.service();
+        let per_page = self.workload.services[service].calls_per_page * self.write_share(service);
+        let per_second = self.pages_per_second() * per_page / (clients * self.size.shards) as f64;
+        let mut random = self.random(Purpose::LastWrite, key.shard_id().into(), client.into());
+        Duration::try_from_secs_f64(random.sample::<f64, _>(Exp1) / per_second).ok()
     }
 
     /// Of a service's calls.

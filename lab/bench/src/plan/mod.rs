@@ -75,6 +75,7 @@ enum Purpose {
     ReadWork,
     Bundles,
     WritesElsewhere,
+    LastWrite,
 }
 
 impl Plan {

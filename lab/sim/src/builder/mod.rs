@@ -88,6 +88,8 @@ pub(crate) struct Builder {
     pages: Slab<Page>,
     /// Hosts take turns at these, so that no two clients, writes or calls have the same.
     next_id: u32,
+    /// It has been writing since before the run. One that has died, or has no warm-up, has not.
+    has_a_past: bool,
     /// One in this many pairs of a client and a shard has its reads kept for the checker.
     read_sampling: u32,
 }
@@ -114,6 +116,8 @@ impl Builder {
         Self {
             number: world.builder_number(host),
             epoch_ns: world.epoch_ns,
+            has_a_past: plan.measure_from_ns() > 0
+                && std::env::var_os("ONCUE_TRIAL_COLD").is_none(),
             source,
             source_due_ns,
             burst: world.burst.as_ref().map(BurstCalls::new).unwrap_or_default(),
@@ -207,11 +211,14 @@ impl Builder {
         }
     }
 
-    /// Treats the calls from `first_call` on as the public `Page` does. Writes go their own way.
+    /// Treats the calls from `first_call` on as the public `Page` does. Writes go their own way,
+    /// after the large calls and before the small ones.
     fn submit_page(&mut self, first_call: usize, context: &mut Context) {
         let now = context.now();
         let Some(why) = PageCutoffs::default().refuse(now, &context.calls[first_call..]) else {
-            return plan_page(now, &mut context.calls[first_call..], context.random);
+            let calls = &mut context.calls[first_call..];
+            plan_page(now, calls, context.random);
+            return calls.sort_by_key(|(call, _)| (!call.is_large(), !call.is_write));
         };
         for (call, token) in context.calls.split_off(first_call) {
             match token {
@@ -285,6 +292,7 @@ impl Builder {
         }
         self.pauses.clear();
         self.fetches.clear();
+        self.has_a_past = false;
     }
 
     pub(crate) fn holds_credit(&self) -> bool {

@@ -11,7 +11,7 @@ use oncue_proto::{Call, Ending, Time};
 use oncue_store::gate::{self, Gate, Notice, Sample, Sign, Want};
 use oncue_store::wire::Addressed;
 use oncue_store::{
-    Answer, Attempt, Change, Refusal, Reply, Step, Value, Write, Writer, decode, encode,
+    Answer, Attempt, Change, Hints, Refusal, Reply, Step, Value, Write, Writer, decode, encode,
 };
 use rand::Rng;
 use zerocopy::IntoBytes;
@@ -129,15 +129,15 @@ impl Builder {
         let mut value = Value { bytes: vec![0; pattern.bytes], flags: write_id, ttl: None };
         pattern.write(&mut value.bytes);
         let (tag, shard_id) = (self.pending.insert(pending), context.world.shard_id(key));
-        let lane =
-            self.client(pending.client, context).writers.entry(shard_id).or_insert_with(|| {
-                WriteLane {
-                    shard: key,
-                    writer: Writer::new(context.random.random(), REPLICAS),
-                    call: None,
-                    has_timer: false,
-                }
-            });
+        let clients = self.has_a_past.then_some(self.clients.len() * context.world.builders.len());
+        let Client { id, writers, .. } = self.client(pending.client, context);
+        let lane = writers.entry(shard_id).or_insert_with(|| {
+            let mut writer = Writer::new(context.random.random(), REPLICAS);
+            let ago = clients.and_then(|it| context.world.plan.last_written(key, (*id, it)));
+            let heard_at = ago.and_then(|ago| context.store_now().checked_sub(ago));
+            writer.learn(Hints { heard_at, ..Hints::default() });
+            WriteLane { shard: key, writer, call: None, has_timer: false }
+        });
         let write = Write::new(key.name(), Change::Set(value));
         lane.writer.push(write, context.store_now() + TIMEOUT, tag);
         self.drive_writer(pending.client, shard_id, None, context);
