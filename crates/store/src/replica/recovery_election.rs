@@ -85,6 +85,7 @@ impl Replica {
         let are_alive = self.awaited_ranks().all(|rank| self.peers[rank].has_answered(self.now));
         let everyone = 1 + self.awaited_ranks().count();
         let is_safe = are_alive
+            && !self.is_unwarranted_pair(attendance.len())
             && (self.awaited_newcomer().is_none() || self.does_without_newcomer(&attendance))
             && !self.has_lost_majority(&attendance)
             && !is_in_doubt(&attendance);
@@ -190,7 +191,11 @@ impl Replica {
 
     /// Counts a vote; our own, too, once it is flushed.
     pub(super) fn handle_recovery_vote(&mut self, from: usize, term: u64) {
-        if term != self.term() || self.node.raft.state != StateRole::Candidate {
+        // Votes can be late, as behind a slow flush.
+        if term != self.term()
+            || self.node.raft.state != StateRole::Candidate
+            || self.is_unwarranted_pair(self.recovery_election.votes_needed)
+        {
             return;
         }
         self.peers[from].recovery_vote_term = Some(term);

@@ -90,11 +90,12 @@ impl Replica {
     }
 
     /// Takes a peer's answer to this start. If the disk names a peer, no other's word may push that
-    /// one's last start off the list.
+    /// one's last start off the list, unless it has left or is written off.
     pub(super) fn list_start(&mut self, sender: &Standing, addressee: Addressee) {
-        let is_peer = |member: &_| self.roster().members.contains(member);
+        let members = self.roster().members;
+        let is_awaited = |member: &_| self.awaited_ranks().any(|rank| members[rank] == *member);
         let may_vouch =
-            self.promises.only_peer.filter(is_peer).is_none_or(|it| it == sender.member);
+            self.promises.only_peer.filter(is_awaited).is_none_or(|it| it == sender.member);
         if may_vouch && self.is_unlisted() {
             let starts = &mut self.promises.starts;
             starts.heard =

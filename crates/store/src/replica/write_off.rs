@@ -38,6 +38,12 @@ impl Replica {
         self.peer_ranks().filter(|&rank| !self.does_without(rank))
     }
 
+    /// Whether a recovery election of so many members does without one, and has no warrant. That
+    /// server may have returned, and an operator may have trusted it since.
+    pub(super) fn is_unwarranted_pair(&self, members: usize) -> bool {
+        members < self.settings.replicas && self.lacks_warrant()
+    }
+
     /// Whether a recovery election may do without the newcomer that it would wait for.
     pub(super) fn does_without_newcomer(&self, attendance: &Attendance) -> bool {
         self.moving.written_off.is_some_and(|it| self.awaited_newcomer() == Some(it))

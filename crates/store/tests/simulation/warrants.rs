@@ -91,6 +91,24 @@ fn a_pair_that_wakes_from_a_long_pause_serves_only_once_somebody_has_answered() 
 }
 
 #[test]
+fn a_pair_whose_third_is_written_off_holds_no_recovery_election_without_a_warrant() {
+    for seed in 0..4 {
+        let mut world = world_with(seed, WarrantNeed::Always);
+        (0..3).for_each(|rank| world.crash(rank));
+        for rank in PAIR {
+            let server = &mut world.servers[rank];
+            (server.written_off, server.warrant_need) = (Some(2), WarrantNeed::Always);
+            world.start(rank);
+        }
+        assert_stands_still(&mut world);
+        run_beside_an_outsider(&mut world, 1_000, |_| {});
+        world.await_write();
+        world.start(2);
+        world.check();
+    }
+}
+
+#[test]
 fn a_pair_with_one_kind_of_outsider_needs_no_word_while_it_runs() {
     let mut world = world_with(0, WarrantNeed::AfterPauses);
     world.crash(0);

@@ -90,6 +90,14 @@ fn overrule(run: &mut Run, random: &mut StdRng) -> u64 {
         outsiders.iter_mut().for_each(|it| it.cut_from.extend(&others));
     }
     let epoch = fence(world, (chosen, newcomer), random);
+    // Their maps may be from a time when the chosen server was taken for dead.
+    if run.plan.seed.is_multiple_of(3) {
+        for &index in &others {
+            world.crash(index);
+            world.servers[index].written_off = Some(chosen as u32);
+            world.start(index);
+        }
+    }
     for _ in 0..100 {
         for &index in &others {
             let serves = world.status(index).is_some_and(|it| it.ready && it.epoch < epoch);

@@ -137,7 +137,22 @@ fn a_shard_whose_stayer_dies_as_a_move_ends_goes_on_or_waits_for_just_that_one()
 }
 
 #[test]
-#[ignore = "known bug: a-write-off-can-leave-a-move-stuck"]
 fn a_shard_goes_on_when_a_server_that_died_in_its_move_is_written_off() {
     run(3_006_243_682);
+}
+
+#[test]
+fn a_start_whose_disk_names_only_the_written_off_server_is_confirmed_by_the_other() {
+    let mut world = World::new(0, 3);
+    world.network.severed.extend([(1, 2), (2, 1)]);
+    world.replica(1).prepare_to_stop();
+    world.run_ms(100);
+    world.kill(1);
+    world.crash(0);
+    world.network.severed.clear();
+    world.start(1);
+    world.run_ms(3_000);
+    assert!(!world.status(1).unwrap().ready, "only the dead server could vouch for it");
+    tell(&mut world, Some(0), |_| true);
+    world.check();
 }
