@@ -25,9 +25,11 @@ const TIME_A_PULSE: Duration = Duration::from_micros(125);
 /// Pulses go on for this long after a client's write. A silence that outlasts the promise was an
 /// outage, and says nothing of the usual delays.
 const LINGER: Duration = Duration::from_millis(200);
-/// With this much, a report would come no sooner than the replicas' own timers. A peer that has not
-/// been watched lately starts here, since the load that ends its rest may be a flood.
+/// With this much, a report would come no sooner than the replicas' own timers.
 const LATENESS_MAX: Duration = Duration::from_millis(30);
+/// A peer is allowed all of that for so long after a rest, since the load that ends one may be a
+/// flood, and after an overload. By then its real delays have been seen.
+const WARY_TIME: Duration = Duration::from_millis(500);
 const LATENESS_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A silence is reported once it is this many times as late as any recent one.
 const LATENESS_FACTOR: u32 = 3;
@@ -184,6 +186,7 @@ impl Overload {
 pub struct Watch {
     /// By how much the peer has lately been later than it promised.
     lateness: Duration,
+    wary_until: Time,
     wrong_reports: f32,
     /// When it last looked while the peer's promise ran.
     looked_at: Option<Time>,
@@ -214,10 +217,11 @@ impl Watch {
         }
         self.learn(health.longest_silence.replace(Duration::ZERO), gap, now);
         if health.is_overloaded.load(Relaxed) || health.is_peer_overloaded.load(Relaxed) {
-            self.lateness = LATENESS_MAX;
+            self.wary_until = now + WARY_TIME;
         }
+        let lateness = if now < self.wary_until { LATENESS_MAX } else { self.lateness };
         let doublings = (self.wrong_reports.ceil() as u32).saturating_sub(1);
-        let patience = (2 * gap + TICK + LATENESS_FACTOR * self.lateness) * (1 << doublings);
+        let patience = (2 * gap + TICK + LATENESS_FACTOR * lateness) * (1 << doublings);
         let silent_at = (heard_at + patience).max(self.awake_since + gap);
         if now < silent_at {
             return Finding::SilentAt(silent_at);
@@ -237,10 +241,10 @@ impl Watch {
         if was_wrong {
             self.wrong_reports = WRONG_REPORTS_MAX.min(self.wrong_reports + 1.0);
         }
-        let faded = match since < LATENESS_HALF_LIFE {
-            true => self.lateness.mul_f32(0.5_f32.powf(since.div_duration_f32(LATENESS_HALF_LIFE))),
-            false => LATENESS_MAX,
-        };
+        if since >= LATENESS_HALF_LIFE {
+            self.wary_until = now + WARY_TIME;
+        }
+        let faded = self.lateness.mul_f32(0.5_f32.powf(since.div_duration_f32(LATENESS_HALF_LIFE)));
         self.lateness = faded.max(longest_silence.saturating_sub(gap)).min(LATENESS_MAX);
     }
 }

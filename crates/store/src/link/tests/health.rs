@@ -75,6 +75,19 @@ fn a_link_that_falls_idle_stops_its_pulses_and_is_not_reported() {
 }
 
 #[test]
+fn a_death_soon_after_an_outage_or_an_overload_is_reported_as_quickly() {
+    let mut scene = Scene::settled();
+    scene.run(Leader::Stalls, ms(2_000));
+    scene.run(Leader::Writes, ms(600));
+    assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(10)]);
+    scene.leader.set_overloaded(true);
+    scene.run(Leader::Writes, ms(10));
+    scene.leader.set_overloaded(false);
+    scene.run(Leader::Writes, ms(600));
+    assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(10)]);
+}
+
+#[test]
 fn a_stall_of_its_own_is_not_blamed_on_the_peer() {
     let mut scene = Scene::settled();
     scene.run(Leader::GoesUnread, ms(50));
