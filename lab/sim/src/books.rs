@@ -6,10 +6,19 @@ use oncue_history::Record;
 
 use crate::world::World;
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pages {
+    pub(crate) offered: u64,
+    /// And within the limit for pages.
+    pub(crate) whole: u64,
+}
+
 /// One group's. Merging them in any order gives the same figures.
 pub(crate) struct Books {
     pub(crate) tally: Tally,
     pub(crate) pulse: Pulse,
+    /// By the millisecond of the measured time in which they were due.
+    pub(crate) pages: Vec<Pages>,
     /// For each service, when the latest call was due that was not answered rightly and in time.
     pub(crate) last_missed_ns: Vec<Option<u64>>,
     /// For each service, the measured calls that were late before any transport had them.
@@ -33,6 +42,7 @@ impl Books {
         Self {
             tally,
             pulse,
+            pages: vec![Pages::default(); (world.plan.workload.seconds * 1e3).ceil() as usize + 1],
             stalled_in_making,
             last_missed_ns,
             handler_waits,
@@ -42,6 +52,13 @@ impl Books {
         }
     }
 
+    /// The count for a page that was due then. There is none in the warm-up.
+    pub(crate) fn pages_at(&mut self, due_ns: u64, world: &World) -> Option<&mut Pages> {
+        let measured_ns = due_ns.checked_sub(world.plan.measure_from_ns())?;
+        self.pages.get_mut((measured_ns / 1_000_000) as usize)
+    }
+
+    /// Leaves out the counts that are only read from the fleet.
     pub(crate) fn merge(&mut self, other: &Self) {
         self.tally.merge(&other.tally);
         for (ours, &theirs) in self.last_missed_ns.iter_mut().zip(&other.last_missed_ns) {

@@ -14,6 +14,7 @@
 //! | `digest` | a hash of every datagram, to compare two builds by |
 //! | `run` | one measurement: its faults, its audit and its report |
 //! | [`bursts`] | lone bursts on idle hosts, held against an ideal scheduler |
+//! | [`recovery`] | a server or a rack that fails at the peak and returns, and how soon pages are whole |
 //! | [`streams`] | pages to a few replicas, held against other ways to choose among them |
 //! | [`swarm`] | small clusters under random faults |
 //!
@@ -28,6 +29,7 @@ mod fleet;
 mod hardware;
 mod host;
 mod options;
+pub mod recovery;
 mod reports;
 mod routes;
 mod run;

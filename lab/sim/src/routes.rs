@@ -49,6 +49,10 @@ impl Routes {
         self.servers[server].as_ref().is_some_and(|route| alone(route).are_away(now))
     }
 
+    pub(crate) fn is_silent(&self, server: usize) -> bool {
+        self.servers[server].as_ref().is_some_and(|route| route.is_silent())
+    }
+
     /// Where a shard's calls start; on a slice, the one server that is measured.
     pub(crate) fn shard(&mut self, shard: usize, context: &mut Context) -> Arc<Replicas> {
         if let Some(replicas) = &self.shards[shard] {

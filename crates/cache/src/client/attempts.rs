@@ -5,11 +5,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
 use oncue_store::Reading;
-use oncue_store::link::TICK;
+use oncue_store::link::{QUESTION_TIME, TICK};
 use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -17,9 +16,6 @@ use super::once::once;
 use super::open_attempts::Replica;
 use super::routes::Routes;
 use crate::wire::join;
-
-/// A question is asked again at each tick, so few are ever open.
-const QUESTION_TIME: Duration = Duration::from_millis(6);
 
 impl Routes {
     /// Makes exactly one attempt, on one replica.

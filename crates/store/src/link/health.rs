@@ -20,6 +20,10 @@ use crate::Time;
 /// How often a host has its [`Watch`]es look, while any wants to.
 pub const TICK: Duration = Duration::from_millis(2);
 
+/// A client whose leader is silent asks a follower at each tick who leads, and gives the question
+/// this long, so few are ever open.
+pub const QUESTION_TIME: Duration = Duration::from_millis(6);
+
 /// A server with many peers pulses less often, so that it sends at most one in this time.
 const TIME_A_PULSE: Duration = Duration::from_micros(125);
 /// Pulses go on for this long after a client's write. A silence that outlasts the promise was an

@@ -42,7 +42,8 @@ impl Slo {
         self.call_us * 1000
     }
 
-    pub(super) fn page_ns(self) -> u64 {
+    /// The limit for a whole page.
+    pub fn page_ns(self) -> u64 {
         self.call_ns() + 3_000_000
     }
 

@@ -54,6 +54,11 @@ impl Builder {
     ) -> Option<usize> {
         (calls > 0).then(|| {
             context.books.tally.offer_page(due_ns);
+            context
+                .books
+                .pages_at(due_ns, context.world)
+                .into_iter()
+                .for_each(|it| it.offered += 1);
             self.pages.insert(Page { calls_left: calls, has_hole: false })
         })
     }
@@ -116,6 +121,10 @@ impl Builder {
         page.has_hole |= !is_right;
         if page.calls_left == 0 && !self.pages.remove(key).has_hole {
             books.tally.complete_page(offer.intended_ns, now_ns);
+            if let Some(pages) = books.pages_at(offer.intended_ns, context.world) {
+                let limit_ns = context.world.options.slo.page_ns();
+                pages.whole += u64::from(now_ns - offer.intended_ns <= limit_ns);
+            }
             books.pulse.pages_whole += 1;
             books.pulse.page_latencies_ns += now_ns - offer.intended_ns;
         }

@@ -1,6 +1,7 @@
 //! A host's share of the load: what is due, and whose calls those are.
 
 mod burst;
+mod failover;
 mod hot;
 mod ledger;
 mod reads;
@@ -17,6 +18,7 @@ use rand::Rng;
 use slab::Slab;
 
 use self::burst::BurstCalls;
+use self::failover::AttemptKey;
 use self::ledger::{Expected, Page, Pending};
 use self::stream::StreamCalls;
 use self::writes::{GateKey, Gates, Probe, WriteLane};
@@ -33,7 +35,11 @@ const TURN_NS_MAX: u64 = 100_000;
 pub(crate) enum Errand {
     /// The pending read or compute call with this key.
     Read(usize),
-    /// A client's writes to the shard with this number.
+    /// An attempt at a write.
+    Attempt(AttemptKey),
+    /// The timer that looks whether its server is silent, or a question about that.
+    Silence(AttemptKey),
+    /// The pause of a client's writes to the shard with this number.
     Write { client: usize, shard_id: u32 },
     /// The timer of those that wait behind an attempt or at a gate.
     HeldWrites { client: usize, shard_id: u32 },
@@ -147,7 +153,10 @@ impl Builder {
                     self.review_writes(client, shard_id, context)
                 }
                 Errand::Gate { client, to } => self.review_gate(client, to, context),
-                Errand::Burst(_) | Errand::Stream(_) => unreachable!("such calls never pause"),
+                Errand::Silence(attempt) => self.look_for_silence(attempt, context),
+                Errand::Attempt(_) | Errand::Burst(_) | Errand::Stream(_) => {
+                    unreachable!("such calls never pause")
+                }
             }
         }
         if let Some(burst) = &context.world.burst {
@@ -258,12 +267,13 @@ impl Builder {
     pub(crate) fn hear(&mut self, errand: Errand, ending: Ending, context: &mut Context) {
         match errand {
             Errand::Read(key) => self.hear_read(key, ending, context),
-            Errand::HeldWrites { .. } | Errand::Gate { .. } => unreachable!("it is only a timer"),
+            Errand::Write { .. } | Errand::HeldWrites { .. } | Errand::Gate { .. } => {
+                unreachable!("it is only a timer")
+            }
             Errand::Stream(key) => self.hear_stream_call(key, ending, context),
             Errand::Burst(key) => self.hear_burst_call(key, ending, context),
-            Errand::Write { client, shard_id } => {
-                self.hear_write(client, shard_id, ending, context)
-            }
+            Errand::Attempt(attempt) => self.hear_attempt(attempt, ending, context),
+            Errand::Silence(attempt) => self.hear_who_leads(attempt, ending, context),
         }
     }
 

@@ -7,7 +7,7 @@ use oncue_bench::measure::Ending as Verdict;
 use oncue_bench::plan::{Key, REPLICAS};
 use oncue_bench::workload::Effect;
 use oncue_history::{Ending as Outcome, Event, Record};
-use oncue_proto::{Call, Ending, Time};
+use oncue_proto::{Ending, Time};
 use oncue_store::gate::{self, Gate, Notice, Sample, Sign, Want};
 use oncue_store::wire::Addressed;
 use oncue_store::{
@@ -16,10 +16,11 @@ use oncue_store::{
 use rand::Rng;
 use zerocopy::IntoBytes;
 
+use super::failover::AttemptKey;
 use super::ledger::{Expected, Pending};
 use super::{Builder, Client, Errand};
 use crate::NEVER;
-use crate::host::{Context, Token};
+use crate::host::Context;
 use crate::routes::{join, plain_call};
 use crate::world::World;
 
@@ -28,18 +29,18 @@ const PROBE_EVERY_NS: u64 = 10_000_000;
 
 /// One client's writes to one shard.
 pub(super) struct WriteLane {
-    shard: Key,
+    pub(super) shard: Key,
     writer: Writer<usize>,
-    call: Option<Sent>,
+    pub(super) call: Option<Sent>,
     has_timer: bool,
 }
 
 /// The call that is on the transport. It has a place at its server's gate.
-struct Sent {
-    id: u32,
+pub(super) struct Sent {
+    pub(super) id: u32,
     start_ns: u64,
-    server: usize,
-    sent_at: oncue_store::Time,
+    pub(super) server: usize,
+    pub(super) sent_at: oncue_store::Time,
     size_time: Duration,
     writes: usize,
     due_at: oncue_store::Time,
@@ -287,7 +288,7 @@ impl Builder {
                     join(&[header.as_bytes(), &request]),
                     (context.now(), Time::ZERO + deadline),
                 );
-                context.calls.push((Call { is_write: true, ..call }, Token::Builder(errand)));
+                self.send_attempt(AttemptKey { client, shard_id, id }, call, context);
             }
         }
         // Only a waiter can be left with an unused place, and its gate is being opened.

@@ -163,7 +163,8 @@ impl Server {
                 ([NO_RANK; 2], view.filter(|view| may_answer(view, &get, &[get.key], now)))
             }
         };
-        let Some(view) = view else {
+        // A read that only checks is a question for the leader, which either answer names.
+        let Some(view) = view.filter(|_| get.request.only_checks == 0) else {
             return (0, get.send_elsewhere(&[], ranks, join));
         };
         let mut preloaded = Buffer::new();

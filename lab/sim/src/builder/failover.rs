@@ -1,0 +1,85 @@
+//! Attempts at writes, which end early if their server is silent and a follower names another
+//! leader. The library's client does the same in `crates/cache/src/client/attempts.rs`.
+
+use oncue_bench::plan::REPLICAS;
+use oncue_proto::{Call, Ending};
+use oncue_store::PAUSE;
+use oncue_store::link::{QUESTION_TIME, TICK};
+use oncue_store::wire::{Again, GetRequest, GetResponse, NO_RANK, Place};
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
+
+use super::writes::Sent;
+use super::{Builder, Errand};
+use crate::host::{Context, Token};
+use crate::routes::{join, plain_call};
+
+/// A client, a shard's number, and the call's.
+#[derive(Clone, Copy)]
+pub(crate) struct AttemptKey {
+    pub(super) client: usize,
+    pub(super) shard_id: u32,
+    pub(super) id: u32,
+}
+
+impl Builder {
+    pub(super) fn send_attempt(&mut self, key: AttemptKey, call: Call, context: &mut Context) {
+        context.calls.push((Call { is_write: true, ..call }, Token::Builder(Errand::Attempt(key))));
+        // Without a fault no leader changes, and the timers would only slow the simulation.
+        if context.world.plan.workload.has_faults() {
+            self.pause(Errand::Silence(key), context);
+        }
+    }
+
+    pub(super) fn hear_attempt(&mut self, key: AttemptKey, ending: Ending, context: &mut Context) {
+        if self.awaited(key).is_some() {
+            self.hear_write(key.client, key.shard_id, ending, context);
+        }
+    }
+
+    /// Comes after each pause, and asks at each tick.
+    pub(super) fn look_for_silence(&mut self, key: AttemptKey, context: &mut Context) {
+        let Some((shard, &Sent { server, sent_at, .. })) = self.awaited(key) else { return };
+        self.pause(Errand::Silence(key), context);
+        let (waited, now) = (context.store_now() - sent_at, context.now());
+        let routes = &mut self.client(key.client, context).routes;
+        if waited.as_nanos() % TICK.as_nanos() >= PAUSE.as_nanos() || !routes.is_silent(server) {
+            return;
+        }
+        let voters = context.world.placement.replicas(shard.shard());
+        let rank = voters.iter().position(|&it| it == server).expect("it writes to a voter");
+        let mut others = (1..REPLICAS).map(|step| voters[(rank + step) % REPLICAS]);
+        let Some(other) = others.find(|&it| !routes.is_away(it, now)) else { return };
+        let shard_id = u64::from(key.shard_id).into();
+        let header = GetRequest { shard_id, only_checks: 1, ..GetRequest::new_zeroed() };
+        let question = plain_call(
+            routes.to([other], context.random),
+            context.world.method(shard.service(), false),
+            join(&[header.as_bytes(), Place::default().as_bytes()]),
+            (now, now + QUESTION_TIME),
+        );
+        context.calls.push((question, Token::Builder(Errand::Silence(key))));
+    }
+
+    pub(super) fn hear_who_leads(
+        &mut self,
+        key: AttemptKey,
+        ending: Ending,
+        context: &mut Context,
+    ) {
+        let (Some((shard, sent)), Ending::Response(_, body)) = (self.awaited(key), ending) else {
+            return;
+        };
+        let (Again { leader, .. }, _) = Again::read_from_prefix(&body[size_of::<GetResponse>()..])
+            .expect("the transport delivers what was sent");
+        let voters = context.world.placement.replicas(shard.shard());
+        if leader != NO_RANK && voters[usize::from(leader)] != sent.server {
+            self.hear_write(key.client, key.shard_id, Ending::Timeout, context);
+        }
+    }
+
+    /// The attempt and a key of its shard, unless it has ended.
+    fn awaited(&self, key: AttemptKey) -> Option<(oncue_bench::plan::Key, &Sent)> {
+        let lane = self.clients[key.client].as_ref()?.writers.get(&key.shard_id)?;
+        Some((lane.shard, lane.call.as_ref().filter(|it| it.id == key.id)?))
+    }
+}
