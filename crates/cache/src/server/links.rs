@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, fence};
+use std::time::Duration;
 
 use crossbeam_queue::ArrayQueue;
 use oncue::{Buffer, Client, Messenger, Outcome, Shard, Sink};
 use oncue_store::link::{
-    Arrival, CALL_TIMEOUT, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, Parcel, Rebuffs,
-    SnapshotPace, link_id_of, receive,
+    Arrival, CALLS_MAX, Carrier, Due, Link, NOTE_BYTES_MAX, Parcel, Rebuffs, SnapshotPace,
+    link_id_of, receive,
 };
 use oncue_store::{Time, Urgency};
 use parking_lot::Mutex;
@@ -27,8 +28,8 @@ const _: () = assert!(NOTE_BYTES_MAX <= oncue::NOTE_BYTES_MAX);
 
 /// How a link's calls have ended, since it was last told.
 struct CallEnds {
-    /// Each call's token, and whether its frame was delivered.
-    ended: ArrayQueue<(u64, bool)>,
+    /// Each call's token, whether its frame was delivered, and when it ended.
+    ended: ArrayQueue<(u64, bool, Time)>,
     /// The link has more to send. Otherwise it gets no turn, which keeps an idle server idle.
     awaited: AtomicBool,
     shared: Arc<Shared>,
@@ -48,7 +49,9 @@ impl CallEnds {
 impl Sink for CallEnds {
     fn finish(&self, token: u64, outcome: Outcome<Buffer>) {
         let is_delivered = matches!(outcome, Outcome::Response(Ok(_)));
-        self.ended.push((token, is_delivered)).expect("a link's window bounds its calls");
+        self.ended
+            .push((token, is_delivered, crate::now()))
+            .expect("a link's window bounds its calls");
         let is_rebuffed = match outcome {
             Outcome::Response(Ok(response)) if !response.is_empty() => {
                 self.shared.hear(Heard::Rebuffs(response)).is_ok()
@@ -83,8 +86,9 @@ impl Carrier for Way<'_> {
         self.messenger.send(self.route, message)
     }
 
-    fn call(&mut self, message: &[u8], token: u64) {
-        self.client.start(self.route, REPLICATE, message.into(), self.call_ends.clone(), token);
+    fn call(&mut self, message: &[u8], timeout: Duration, token: u64) {
+        let client = self.client.with_timeout(timeout);
+        client.start(self.route, REPLICATE, message.into(), self.call_ends.clone(), token);
     }
 }
 
@@ -128,7 +132,7 @@ impl Links {
         client: &Client,
         shared: &Arc<Shared>,
     ) -> Result<Self, Error> {
-        let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
+        let client = client.with_hedging(false).with_retries(false);
         Ok(Self {
             own_server,
             messenger: messenger_of(&client)?,
@@ -244,6 +248,8 @@ impl Links {
     fn note_peers(&mut self) {
         let count = self.peers.len();
         self.peers.iter_mut().for_each(|peer| peer.link.share_with(count));
+        let healths = self.peers.iter().map(|it| (it.watched.server, Arc::clone(it.link.health())));
+        self.shared.distances.set_links(healths.collect());
         self.pulses.set_peers(self.peers.iter().map(|peer| Arc::clone(&peer.watched)).collect());
     }
 
@@ -258,8 +264,8 @@ impl Links {
             let (client, messenger) = (&self.client, &mut self.messenger);
             let mut way = Way { client, messenger, route: &watched.route, call_ends };
             loop {
-                while let Some((token, is_delivered)) = call_ends.ended.pop() {
-                    link.handle_call_end(token, is_delivered, now);
+                while let Some((token, is_delivered, at)) = call_ends.ended.pop() {
+                    link.handle_call_end(token, is_delivered, at);
                 }
                 due = due.min(link.pump(&mut way, &mut self.snapshot_pace, now));
                 if !call_ends.has_missed(link.has_more()) {

@@ -49,6 +49,7 @@ mod config;
 mod copies;
 pub(crate) mod disk;
 mod disk_stats;
+mod distances;
 mod driver;
 mod engine;
 mod exchange;
@@ -342,6 +343,11 @@ impl Server {
             && self.has_disk_room()
             && self.stalled_shards().next().is_none()
             && members.all(|slot| status::is_ready(&self.shared, &slot))
+    }
+
+    /// A sentence that names a server which shares a shard with this one and is too far away.
+    pub fn too_far(&self) -> Option<String> {
+        status::explain_distance(&self.shared, |_| true)
     }
 
     /// The cache and the number of each shard here whose writes have waited two seconds without

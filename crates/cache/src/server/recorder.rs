@@ -104,7 +104,11 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
         if map.has_recorder_quorum() && !shared.roll_call.has_complete_copy() {
             catch_up_with_recorders(shared, client, &map, (&duty, &records));
             if is_on_duty {
-                canvass.make_round(shared, &client.with_timeout(CATCH_UP_TIME), (&map, &records));
+                canvass.make_round(
+                    shared,
+                    &client.with_timeout(shared.distances.stretch(CATCH_UP_TIME)),
+                    (&map, &records),
+                );
             }
         }
         rest(shared, started_at + ROUND);
@@ -154,7 +158,7 @@ fn catch_up_with_recorders(
     let asked = &Vec::from_iter(unsure.take(CATCH_UPS_MAX));
     let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
     let others = recorders.filter(|it| it.name != shared.name && !asked.is_empty());
-    let client = &client.with_timeout(CATCH_UP_TIME);
+    let client = &client.with_timeout(shared.distances.stretch(CATCH_UP_TIME));
     // It wants no warrant, so it names no server as the asker.
     let calls = others.map(|it| admin::ask_for_warrants(client, (&shared.cluster, it), 0, asked));
     for answer in block_on(join_all(calls)).into_iter().filter_map(|it| it.into_result().ok()) {

@@ -67,6 +67,7 @@ pub(super) struct Shared {
     pub(super) scans: Scans,
     pub(super) roll_call: RollCall,
     pub(super) disk_verdict: ArcSwap<Verdict>,
+    pub(super) distances: super::distances::Distances,
     pub(super) flush_times: super::flush_times::FlushTimes,
     /// From when the log counts as blocked, unless the write that is under way ends first.
     pub(super) log_blocked_from_ns: AtomicU64,
@@ -114,6 +115,7 @@ impl Shared {
             scans: Scans::default(),
             roll_call: RollCall::default(),
             disk_verdict: ArcSwap::from_pointee(Verdict::AMPLE),
+            distances: Default::default(),
             flush_times: Default::default(),
             log_blocked_from_ns: AtomicU64::new(u64::MAX),
             driver: Driver::new(engines + 1),

@@ -120,7 +120,13 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         ReplicaState::Serving | ReplicaState::Unknown => None,
         ReplicaState::Stopped => Some(STOPPED.into()),
         ReplicaState::UnfoundedMap => Some(UNFOUNDED_MAP.into()),
-        ReplicaState::Hindered(problem) => Some(explain(shared, slot, problem, name)),
+        ReplicaState::Hindered(problem) => {
+            // It comes first, since the replica's own reason may advise accepting a loss.
+            let is_peer = |it| roster.members[..slot.replicas].iter().any(|peer| peer.server == it);
+            let cause = explain_distance(shared, |server| !may_serve && is_peer(server));
+            let cause = cause.map(|it| it + "; until that is mended, ");
+            Some(cause.unwrap_or_default() + &explain(shared, slot, problem, name))
+        }
     };
     let status = published.map_or_else(Status::default, |status| (*status).clone());
     ReplicaStatus {
@@ -154,6 +160,18 @@ fn describe(shared: &Shared, slot: &Slot) -> ReplicaStatus {
         problem,
         state,
     }
+}
+
+/// Names a server that is too far away, of those that `matter`.
+pub(super) fn explain_distance(shared: &Shared, matter: impl Fn(u32) -> bool) -> Option<String> {
+    let (server, trip) = shared.distances.too_far(matter)?;
+    Some(format!(
+        "{} is too far away, or the way to it is congested: a call to it takes {} ms, and a shard's \
+         servers must be within a round trip of {} ms",
+        name_of(shared, server),
+        trip.as_millis(),
+        oncue_store::ROUND_TRIP_MAX.as_millis()
+    ))
 }
 
 fn explain_wait_for_map(shared: &Shared, slot: &Slot) -> String {

@@ -4,6 +4,7 @@
 mod calls;
 mod copies;
 mod disks;
+mod distances;
 mod former_addresses;
 mod founding;
 mod harness;

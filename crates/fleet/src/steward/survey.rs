@@ -18,8 +18,8 @@ use super::plan::MOVE_PATIENCE;
 use super::saved_moves::SavedMoves;
 use crate::{Error, call_all, invalid};
 
-/// A server that is busy refuses at once, so it is asked again.
-const ATTEMPTS: usize = 2;
+/// A server that is busy refuses at once, so it is asked again. One that is far needs more time.
+const ATTEMPTS: u32 = 2;
 pub(super) const CALL_TIME: Duration = Duration::from_millis(200);
 /// With four caches their answers are up to 4 MB.
 const ASKED_AT_ONCE: usize = 128;
@@ -45,12 +45,12 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Asks all the map's servers. It blocks for under half a second for every 128 that are silent.
+    /// Asks all the map's servers. It blocks for 0.6 s for every 128 that are silent.
     pub fn take(client: &Client, map: &ShardMap) -> Self {
         Self::take_within(client, map, CALL_TIME)
     }
 
-    /// The same, with this much time for each of two attempts.
+    /// The same, with this much time for the first attempt, and twice that for the second.
     pub fn take_within(client: &Client, map: &ShardMap, time: Duration) -> Self {
         let mut survey = block_on(Self::ask(client, map, &Vec::from_iter(&map.servers), time));
         survey.skips_disks = !(super::is_moving(map) || super::placing::has_work(map));
@@ -88,8 +88,9 @@ impl Survey {
         servers: &[&ServerEntry],
         time: Duration,
     ) -> Self {
-        let (client, mut survey) = (client.with_timeout(time), Self::default());
-        for _ in 0..ATTEMPTS {
+        let mut survey = Self::default();
+        for attempt in 1..=ATTEMPTS {
+            let client = client.with_timeout(time * attempt);
             let silent = servers.iter().filter(|it| !survey.hears(&it.name));
             let calls = silent.map(async |it| (it, admin::report(&client, map, it).await));
             let calls = Vec::from_iter(calls);

@@ -99,6 +99,7 @@ pub struct Health {
     heard_at: SharedTime,
     /// The longest silence that has ended since the watch last looked.
     longest_silence: SharedTime,
+    trip: SharedTime,
     is_overloaded: AtomicBool,
     is_peer_overloaded: AtomicBool,
 }
@@ -120,6 +121,15 @@ impl Health {
         if self.own_promise_ends_at.get() + TICK < now + LINGER {
             self.own_promise_ends_at.replace(now + LINGER);
         }
+    }
+
+    pub(super) fn set_trip(&self, trip: Duration) {
+        self.trip.replace(trip);
+    }
+
+    /// What the quickest of the link's latest calls took: one round trip, or two with a grant.
+    pub fn trip(&self) -> Duration {
+        self.trip.get()
     }
 
     pub(super) fn note_sent(&self, now: Time) {

@@ -104,8 +104,12 @@ impl Replica {
         // The log was cut since an earlier term set that goal. An idle one stays short of it.
         peer.round.take_if(|(goal, _)| *goal > end);
         let finished = peer.round.take_if(|(goal, _)| matched >= *goal);
-        peer.round.get_or_insert((end, now));
-        peer.has_caught_up = finished.is_some_and(|(_, began_at)| now <= began_at + PRESENCE);
+        let (_, since) = *peer.round.get_or_insert((end, now));
+        peer.has_caught_up = match finished {
+            Some((_, began_at)) => now <= began_at + PRESENCE + 2 * peer.distance(),
+            // A far follower's shortest round takes several beats.
+            None => peer.has_caught_up && now < since + 3 * peer.distance(),
+        };
         // Or a follower that is stuck would have writes refused for its sake.
         let is_stuck = self.headroom.is_used_up && peer.standing.is_some_and(|it| !it.room.disk);
         let is_over = peer.has_caught_up || is_stuck || peer.heard_at + GIVE_UP_AFTER < now;

@@ -129,6 +129,9 @@ impl Replica {
             self.peers[from].sent_before = self.envelopes_sent;
         }
         let peer = &mut self.peers[from];
+        if let Some(sent_at) = self.send_times.sent_at(echo).filter(|_| echo > peer.echo) {
+            peer.trips.note(self.now.saturating_sub(sent_at));
+        }
         (peer.heard_at, peer.is_silent, peer.echo) = (self.now, false, peer.echo.max(echo));
         if peer.standing.is_none_or(|known| known.number < standing.number) {
             peer.standing = Some(standing);

@@ -42,7 +42,7 @@ impl Replica {
 
     /// If the chosen one has not won within a beat, the usual timers take over.
     fn just_lost_leader(&self) -> Option<LostLeader> {
-        self.leading.lost_leader.filter(|lost| self.now < lost.found_at + BEAT)
+        self.leading.lost_leader.filter(|lost| self.now < lost.found_at + BEAT + self.distance())
     }
 
     /// Takes the other follower's request for a pre-vote in `term`. Returns whether this replica

@@ -6,14 +6,15 @@ use raft::StateRole;
 
 use super::failover::LostLeader;
 use super::learner::LEARNER;
+use super::peer::Peer;
 use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
     LOYALTY, PRESENCE, next_multiple,
 };
 use super::stamps::Laggard;
 use super::{Replica, raft_id};
-use crate::Time;
 use crate::state::Action;
+use crate::{ROUND_TRIP_MAX, Time};
 
 /// Disks that take longer to commit an entry would stop reads for seconds, if they had to elect.
 const DISK_TRIAL_MAX: Duration = Duration::from_secs(1);
@@ -22,12 +23,16 @@ const HANDOVER_TIME_MAX: Duration = Duration::from_millis(50);
 /// The least time from taking the lead, or from a failed handover, to a handover.
 const HANDOVER_INTERVAL: Duration = Duration::from_millis(500);
 /// Behind answers that take so long, no replica can tell that it is up to date.
-const ROUND_TRIP_MAX: Duration = Duration::from_millis(800);
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(800);
 /// If every link is that slow, no leader does better, so each stays for at least this long.
 const SLOW_TENURE_MIN: Duration = Duration::from_secs(5);
 /// An election that is lost doubles the wait, this many times at most, so that one succeeds on slow
 /// disks too.
 const ELECTION_DOUBLINGS_MAX: u32 = 5;
+/// What a replica with a far peer adds to its wait for an election, and to the stagger. Neither
+/// follows the measured distance, since two that measured it differently could stand together.
+const FAR_ELECTION: Duration = ROUND_TRIP_MAX.saturating_mul(3);
+const FAR_STAGGER: Duration = ROUND_TRIP_MAX.saturating_mul(2);
 /// A follower that lacks more committed entries than this is not in step.
 const IN_STEP_LAG_MAX: u64 = 16;
 
@@ -60,8 +65,14 @@ impl Leading {
 }
 
 impl Replica {
+    /// That of its furthest peer, which each of its waits for the others allows for.
+    pub(super) fn distance(&self) -> Duration {
+        self.peers.iter().map(Peer::distance).max().unwrap_or_default()
+    }
+
     /// Whether it leads, or heard from a leader within `span`.
     pub(super) fn is_led_within(&self, span: Duration) -> bool {
+        let span = span + self.distance() / 2;
         self.leads()
             || self.leading.leader_heard_at.is_some_and(|heard_at| self.now <= heard_at + span)
     }
@@ -121,14 +132,17 @@ impl Replica {
     }
 
     pub(super) fn election_due_at(&self) -> Option<Time> {
-        let wait = match self.node.raft.state {
+        let (wait, far_wait) = match self.node.raft.state {
             // Asking again disturbs nobody.
-            StateRole::PreCandidate => BEAT / 2,
-            _ => ELECTION,
-        } + ELECTION_STAGGER * self.settings.rank as u32;
+            StateRole::PreCandidate => (BEAT / 2, Duration::ZERO),
+            _ => (ELECTION, FAR_ELECTION),
+        };
+        let rank = self.settings.rank as u32;
+        let wait = (wait + ELECTION_STAGGER * rank) * (1 << self.leading.elections_lost)
+            + (far_wait + FAR_STAGGER * rank) * u32::from(!self.distance().is_zero());
         let able = self.may_campaign() && self.is_log_flushed();
         let wait = if self.is_hurried() { Duration::ZERO } else { wait };
-        able.then(|| self.leading.quiet_since + wait * (1 << self.leading.elections_lost))
+        able.then(|| self.leading.quiet_since + wait)
     }
 
     pub(super) fn campaign_if_due(&mut self) {
@@ -177,7 +191,7 @@ impl Replica {
 
     /// Whether, as leader, it has heard from a majority within `span`, or is too new to know.
     pub(super) fn is_followed_within(&self, span: Duration) -> bool {
-        self.leading.tenure.is_none_or(|(_, since)| self.now <= since + span)
+        self.leading.tenure.is_none_or(|(_, since)| self.now <= since + span + self.distance())
             || self.majority_with(|peer| peer.followed_within(span, self.now))
     }
 
@@ -205,11 +219,11 @@ impl Replica {
         self.take_over_catch_ups();
         self.name_log_to_keep();
         self.node.ping();
-        if self.now >= self.leading.handover_at + HANDOVER_TIME_MAX {
+        if self.now >= self.leading.handover_at + HANDOVER_TIME_MAX + 5 * self.distance() {
             self.node.raft.abort_leader_transfer();
         }
         if (self.stopping || self.can_disks_elect())
-            && self.now >= self.leading.handover_at + HANDOVER_INTERVAL
+            && self.now >= self.leading.handover_at + HANDOVER_INTERVAL + 10 * self.distance()
             && let Some(rank) = self.peer_ranks().find(|&rank| self.should_hand_over_to(rank))
         {
             self.leading.handover_at = self.now;
@@ -249,7 +263,7 @@ impl Replica {
         let is_behind_a_queue = self.has_led_for(SLOW_TENURE_MIN)
             && self.peer_ranks().all(|rank| {
                 let peer = &self.peers[rank];
-                peer.followed_within(PRESENCE, self.now) && peer.round_trip() > ROUND_TRIP_MAX
+                peer.followed_within(PRESENCE, self.now) && peer.round_trip() > ANSWER_TIME_MAX
             });
         let must_go = !can_wait
             || is_behind_a_queue
@@ -260,7 +274,7 @@ impl Replica {
         let is_catching_up = self.peers.iter().any(|peer| peer.catch_up.is_some());
         let peer = &self.peers[rank];
         let is_preferred = rank == 0
-            && peer.round_trip() <= ROUND_TRIP_MAX / 2
+            && peer.round_trip() <= ANSWER_TIME_MAX / 2
             && peer.standing.is_some_and(|it| !it.is_better_led_elsewhere);
         let had_better_go = (is_preferred || !self.own_room().disk) && !is_catching_up;
         let is_able = !peer.is_silent && !self.is_due_to_leave(rank);
@@ -274,8 +288,10 @@ impl Replica {
             && peer.standing.is_some_and(|standing| {
                 standing.trusted && standing.room.disk && !standing.stopping
             });
-        let near =
-            self.progress_of(rank).matched + IN_STEP_LAG_MAX >= self.node.raft.raft_log.committed;
+        // A far peer always lacks what the other two have committed within its last round trip.
+        let near = peer.has_caught_up && !peer.distance().is_zero()
+            || self.progress_of(rank).matched + IN_STEP_LAG_MAX
+                >= self.node.raft.raft_log.committed;
         // The library probes a peer that was away until it acknowledges an entry, and on an idle
         // shard one that has them all never does.
         let has_all = self.progress_of(rank).matched == self.log_end().index;

@@ -7,9 +7,15 @@ use super::exchange::Letter;
 use super::forks::Verdict;
 use super::message::{LogEnd, Standing};
 use super::outgoing::Outgoing;
-use super::settings::{FRESHNESS, PRESENCE, STALENESS_MAX};
+use super::settings::{BEAT, FRESHNESS, PRESENCE, STALENESS_MAX};
 use super::stamps::StampNews;
-use crate::Time;
+use crate::distance::Trips;
+use crate::{ROUND_TRIP_MAX, Time};
+
+/// Even a near peer's echo may wait for its next beat.
+const NEAR_TRIP_MAX: Time = Time::from_millis(BEAT.as_millis() as u64 + 10);
+/// A message that needs a grant crosses three times.
+const TRIP_MAX: Time = ROUND_TRIP_MAX.saturating_mul(3);
 
 /// Everything here is about one incarnation of the peer, and is dropped when another appears.
 #[derive(Default)]
@@ -20,6 +26,8 @@ pub(super) struct Peer {
     pub(super) is_silent: bool,
     /// The number of our last envelope that it is known to have had, or 0.
     pub(super) echo: u64,
+    /// From the sending of each of those until its echo came.
+    pub(super) trips: Trips,
     /// How many envelopes we had sent when it appeared, or when we last won or lost the lead.
     pub(super) sent_before: u64,
     /// What we make of its log, and what it makes of ours.
@@ -52,7 +60,7 @@ pub(super) struct Peer {
     pub(super) catch_up: Option<CatchUp>,
     /// Where our log ended, and when, as it began its present round of catching up.
     pub(super) round: Option<(u64, Time)>,
-    /// At the last beat it had just finished a short round.
+    /// At the last beat it had just finished a short round, or is far and was prompt with the next.
     pub(super) has_caught_up: bool,
 }
 
@@ -61,9 +69,15 @@ impl Peer {
         self.standing.map(|standing| standing.incarnation)
     }
 
+    /// What the quickest of its latest answers took, or zero if the usual timers allow for that.
+    pub(super) fn distance(&self) -> Time {
+        let least = self.trips.least();
+        if least <= NEAR_TRIP_MAX { Time::ZERO } else { least.min(TRIP_MAX) }
+    }
+
     /// Its standing, if it is not away.
     pub(super) fn present(&self, now: Time) -> Option<&Standing> {
-        self.standing.as_ref().filter(|_| now <= self.heard_at + PRESENCE)
+        self.standing.as_ref().filter(|_| now <= self.heard_at + PRESENCE + self.distance())
     }
 
     /// Whether it is here, and has had an envelope that we sent after both of those.
@@ -77,6 +91,6 @@ impl Peer {
     }
 
     pub(super) fn followed_within(&self, span: Time, now: Time) -> bool {
-        self.followed_at.is_some_and(|followed_at| now <= followed_at + span)
+        self.followed_at.is_some_and(|followed_at| now <= followed_at + span + self.distance())
     }
 }

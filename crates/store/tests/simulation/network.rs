@@ -41,6 +41,8 @@ pub(crate) enum Packet {
 /// The address of all clients. Those of the replicas are their ranks.
 pub(crate) const CLIENTS: usize = 3;
 
+const JITTER_US: u64 = 100;
+
 /// How fast envelopes travel to each server.
 #[derive(Clone, Copy)]
 pub(crate) struct Speeds {
@@ -63,6 +65,10 @@ pub(crate) struct Network {
     pub(crate) severed: BTreeSet<(usize, usize)>,
     /// How long packets wait in a standing queue, by sender and then receiver.
     pub(crate) queues: [[Duration; 4]; 4],
+    /// By rank. The round trip between two servers is the sum of theirs.
+    pub(crate) distances: [Duration; 3],
+    /// When the last envelope between far servers arrives, by sender and then receiver.
+    far_until: [[Time; 3]; 3],
     pub(crate) sent: u64,
     in_flight: BTreeMap<(Time, u64), (usize, Packet)>,
 }
@@ -91,19 +97,33 @@ impl Network {
         if self.cut[from][to] || random.random_bool(self.harm) {
             return;
         }
+        let now = self.cross_distance(from, to, now, random);
         // The transport delivers an attempt at a write at most once.
         let repeated = matches!(packet, Packet::Envelope { .. }) && random.random_bool(self.harm);
         for _ in 0..=u8::from(repeated) {
             let delay_us_max = match random.random_bool(self.harm) {
                 true => *[5_000, 50_000, 500_000, 5_000_000].choose(random).unwrap(),
                 false if self.speeds.is_some() => 2,
-                false => 100,
+                false => JITTER_US,
             };
             self.sent += 1;
             let delay = Duration::from_micros(random.random_range(1..delay_us_max));
             let arrival = now + self.queues[from][to] + delay;
             self.in_flight.insert((arrival, self.sent), (to, packet.clone()));
         }
+    }
+
+    /// A frame that needs a grant crosses three times, and holds up those behind it.
+    fn cross_distance(&mut self, from: usize, to: usize, now: Time, random: &mut StdRng) -> Time {
+        let ends = self.distances.get(from).zip(self.distances.get(to));
+        let one_way = ends.map_or(Duration::ZERO, |(one, other)| (*one + *other) / 2);
+        if one_way.is_zero() {
+            return now;
+        }
+        let crossings = if random.random_bool(0.2) { 3 } else { 1 };
+        let in_order = self.far_until[from][to] + Duration::from_micros(JITTER_US);
+        self.far_until[from][to] = in_order.max(now + crossings * one_way);
+        self.far_until[from][to]
     }
 
     pub(crate) fn lose_all_in_flight(&mut self) {

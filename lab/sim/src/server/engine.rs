@@ -7,8 +7,7 @@ use oncue_proto::{Answer, Buffer, Call, Replicas, Status, Time};
 use oncue_store::copy::Feed;
 use oncue_store::gate::{Usher, Visit};
 use oncue_store::link::{
-    Arrival, CALL_TIMEOUT, Carrier, Due, Finding, Link, Parcel, Pulse, SnapshotPace, TICK, Watch,
-    receive,
+    Arrival, Carrier, Due, Finding, Link, Parcel, Pulse, SnapshotPace, TICK, Watch, receive,
 };
 use oncue_store::wire::Addressed;
 use oncue_store::{
@@ -261,10 +260,10 @@ impl Carrier for Way<'_, '_> {
         send_note(self.route, message, self.context)
     }
 
-    fn call(&mut self, message: &[u8], token: u64) {
+    fn call(&mut self, message: &[u8], timeout: std::time::Duration, token: u64) {
         let Self { number, route, context } = self;
         let method = context.world.method(context.world.store_service(), true);
-        let times = (context.now(), context.now() + CALL_TIMEOUT);
+        let times = (context.now(), context.now() + timeout);
         let call = plain_call(Arc::clone(route), method, message.into(), times);
         context.calls.push((Call { is_write: true, ..call }, Token::Link(*number, token)));
     }

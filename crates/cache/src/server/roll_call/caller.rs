@@ -28,7 +28,6 @@ const LATE_ROUND_PAUSE: Duration = Duration::from_secs(2);
 
 /// Blocks until the server stops.
 pub(in crate::server) fn run(shared: &Shared, disk: &Disk, client: &Client, wait: Duration) {
-    let client = client.with_timeout(CALL_TIME);
     let mut caller =
         Caller { shared, disk, client, steward_wait: wait, told: Clearance::default() };
     let (mut call, mut relay_at) = (caller.begin(), Instant::now());
@@ -47,7 +46,7 @@ pub(in crate::server) fn run(shared: &Shared, disk: &Disk, client: &Client, wait
 struct Caller<'a> {
     shared: &'a Shared,
     disk: &'a Disk,
-    client: Client,
+    client: &'a Client,
     steward_wait: Duration,
     /// What the engine has been told.
     told: Clearance,
@@ -221,9 +220,10 @@ impl Caller<'_> {
         &self,
         questions: impl Iterator<Item = (&'a ServerEntry, Exchange, Option<Ticket>)>,
     ) -> Vec<(u32, Option<Exchanged>)> {
+        let client = &self.client.with_timeout(self.shared.distances.stretch(CALL_TIME));
         let ask = async |(server, request, ticket): (&ServerEntry, Exchange, _)| {
             let request = Exchange { roll_call: Some(Question { ticket }), ..request };
-            let outcome = admin::exchange(&self.client, &self.shared.cluster, server, &request);
+            let outcome = admin::exchange(client, &self.shared.cluster, server, &request);
             (server.id(), outcome.await.into_result().ok())
         };
         block_on(join_all(questions.map(ask)))

@@ -72,7 +72,8 @@ async fn ready(State(running): State<Shared>) -> Result<&'static str, Unavailabl
             "{cache}/{shard} cannot commit its writes; check its other servers and the network\n"
         )
     });
-    let reasons = doubt.into_iter().chain(full).chain(stalled);
+    let far = server.too_far().map(|it| it + "\n");
+    let reasons = far.into_iter().chain(doubt).chain(full).chain(stalled);
     Err(unavailable(reasons.chain(troubled.map(|it| format!("{it}\n"))).collect()))
 }
 

@@ -25,6 +25,7 @@ type Call = (u64, Vec<u8>);
 struct Messages {
     notes: Vec<Vec<u8>>,
     calls: Vec<Call>,
+    timeouts: Vec<Duration>,
 }
 
 impl Carrier for Messages {
@@ -34,7 +35,8 @@ impl Carrier for Messages {
         true
     }
 
-    fn call(&mut self, message: &[u8], token: u64) {
+    fn call(&mut self, message: &[u8], timeout: Duration, token: u64) {
+        self.timeouts.push(timeout);
         self.calls.push((token, message.to_vec()));
     }
 }
@@ -136,6 +138,24 @@ fn a_server_that_is_away_gets_one_frame_at_a_time_until_it_takes_one() {
     let third = pair.send(Urgency::Entries, b"d");
     pair.end(&third[0], true);
     assert_eq!(pair.send(Urgency::Entries, &large()).len(), 4);
+}
+
+#[test]
+fn a_server_that_moves_far_away_is_reached_again_and_then_every_call_has_time() {
+    for trip in [90, 110, 200, 300, 900].map(Duration::from_millis) {
+        let (mut pair, mut failed_at) = (Pair::new(), START);
+        while pair.now < START + Duration::from_secs(10) {
+            pair.sender.push_with((Urgency::Control, true), (1, 0), |frame| frame.push(0));
+            let mut sent = Messages::default();
+            pair.sender.pump(&mut sent, &mut SnapshotPace::default(), pair.now);
+            let timeout = sent.timeouts.into_iter().min().unwrap_or(Duration::from_millis(40));
+            pair.now += timeout.min(trip);
+            sent.calls.iter().for_each(|call| pair.end(call, trip <= timeout));
+            failed_at = if trip <= timeout || sent.calls.is_empty() { failed_at } else { pair.now };
+        }
+        assert!(failed_at < START + Duration::from_secs(2), "{trip:?}: {failed_at:?}");
+        assert_eq!(pair.sender.health().trip(), trip);
+    }
 }
 
 #[test]

@@ -59,6 +59,7 @@ impl Run {
         world.stewards = if plan.has_stewards { Steward::of_all_ages() } else { Vec::new() };
         let speeds = Speeds { entries_bytes_per_ms: 5_000, snapshot_bytes_per_ms: 500 };
         world.network.speeds = plan.has_slow_links.then_some(speeds);
+        world.network.distances = plan.distances;
         world.copies = Copies::new(plan.read_copies, plan.seed, !plan.has(Strike::JumpClock));
         world.copies.strike_odds = plan.copy_strike_odds;
         let (striker, callers) = (Striker::new(&world), Callers::new(&plan));
@@ -86,6 +87,8 @@ impl Run {
         trial.world.copies.heal();
         (0..1_000).for_each(|_| callers.run_1_ms(&mut trial, &plan));
         let commands = striker.finish(&mut trial.world);
+        // Most of the clients are too impatient for far servers.
+        trial.world.network.distances = Default::default();
         let [late, dropped, flushes, expired, shared] = callers.finish(&mut trial, &plan);
         if plan.has_appends {
             trial.world.check();

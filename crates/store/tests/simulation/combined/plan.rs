@@ -46,6 +46,8 @@ pub(super) struct Plan {
     pub(super) copy_strike_odds: f64,
     /// Beside disks that are alike, most stamps wait.
     pub(super) flush_time: Option<Duration>,
+    /// As in the network.
+    pub(super) distances: [Duration; 3],
 }
 
 impl Plan {
@@ -98,6 +100,12 @@ impl Plan {
             flush_time: random.random_bool(0.4).then_some(crate::stamps::STEADY_FLUSH),
             read_copies: random.random_range(0..4),
             copy_strike_odds: *[0.0, 0.002, 0.01].choose(random).unwrap(),
+            distances: match random.random_bool(0.15) {
+                true => {
+                    [(); 3].map(|()| Duration::from_millis(*[0, 20, 50].choose(random).unwrap()))
+                }
+                false => Default::default(),
+            },
         };
         // Drawn last, so that `plain` can take them out again.
         if plan.flush_time.is_some() && replicas > 1 {
@@ -106,9 +114,9 @@ impl Plan {
         plan
     }
 
-    /// Without read copies and steady disks, which change a run's timing and its strikes.
+    /// Without read copies, steady disks and distances, which change a run's timing and its strikes.
     pub(super) fn plain(mut self) -> Self {
-        (self.flush_time, self.read_copies) = (None, 0);
+        (self.flush_time, self.read_copies, self.distances) = Default::default();
         self.strikes.retain(|it| it.0 != Strike::UndoFlushes);
         self
     }
