@@ -29,6 +29,9 @@ struct Arguments {
     /// For how long the pages are watched after that.
     #[arg(long, default_value_t = 200)]
     watched_ms: usize,
+    /// Gives each shard so many KiB, so that its read copies take a while to be filled again.
+    #[arg(long, default_value_t = 0)]
+    shard_kib: usize,
     /// Prints the share of whole pages in each step too.
     #[arg(long)]
     steps: bool,
@@ -62,7 +65,12 @@ fn main() -> Result<()> {
     let filters = &arguments.filters;
     cases.retain(|it| filters.is_empty() || filters.iter().any(|part| it.0.contains(part)));
     let threads = (cases.len() > 1).then_some(1);
-    let options = Options { servers: Some(arguments.servers), threads, ..Options::default() };
+    let options = Options {
+        servers: Some(arguments.servers),
+        threads,
+        ballast_bytes: arguments.shard_kib << 10,
+        ..Options::default()
+    };
     println!("copies, case; after the failure and after the return: 99% whole from ms, worst step");
     cases.par_iter().with_max_len(1).try_for_each(|(name, copies, case)| {
         let outcome =

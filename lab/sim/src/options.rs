@@ -36,6 +36,9 @@ pub struct Options {
     pub hardware: Hardware,
     /// The bounds on what each replica keeps.
     pub limits: Limits,
+    /// What each shard holds besides the keys that are written. Nobody reads it, but a read copy
+    /// must be filled with it.
+    pub ballast_bytes: usize,
     /// How many threads to use; by default, as many as help. The result does not depend on it.
     pub threads: Option<usize>,
 }

@@ -11,6 +11,7 @@ use oncue_bench::plan::{Key, Placement, Plan, REPLICAS, Size, Window};
 use oncue_bench::workload::{Effect, Loss, ServiceKind, Workload};
 use oncue_proto::{Downlink, MethodId, Settings};
 use oncue_sched::{MethodSpec, ServiceSpec};
+use oncue_store::Table;
 use rand::Rng;
 use rand::seq::index::sample_array;
 
@@ -46,6 +47,8 @@ pub(crate) struct World {
     /// For each incast sender, its event and its number in that.
     pub(crate) incast_senders: Vec<(usize, usize)>,
     pub(crate) services: Vec<ServiceSpec>,
+    /// What every shard starts with, if anything.
+    pub(crate) ballast: Option<Table>,
     /// For each service, as in [`METHODS`].
     methods: Vec<[MethodId; 2]>,
     losses: Vec<(Window, Loss, BTreeSet<usize>)>,
@@ -97,6 +100,7 @@ impl World {
         Ok(Self {
             settings: settings(workload, &options),
             placement: plan.placement().clone(),
+            ballast: (options.ballast_bytes > 0).then(|| ballast(options.ballast_bytes)),
             methods: services.iter().map(ids).collect(),
             epoch_ns: NEVER,
             reports: Reports::idle(servers.max(REPLICAS), services.len()),
@@ -258,4 +262,12 @@ mod tests {
         assert_eq!(firsts(Balance::LeastLoaded), BTreeSet::from([7]));
         assert!(firsts(Balance::Credit).len() > 900);
     }
+}
+
+fn ballast(bytes: usize) -> Table {
+    let (mut table, value) = (Table::new(0), [0; 1024]);
+    for key in 0..bytes.div_ceil(value.len()) {
+        table.insert(format!("ballast{key}").as_bytes(), &value).expect("it is a small value");
+    }
+    table
 }

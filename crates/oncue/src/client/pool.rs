@@ -12,7 +12,7 @@ use super::Shard;
 use super::link::Link;
 use super::shard::share_ip_version;
 
-/// Enough for a hedge and a retry. Each costs every page a look at its load.
+/// Enough for a hedge and a retry.
 const FAR_REPLICAS: usize = 2;
 
 /// Any number of hosts that can all answer the same calls. Make it with

@@ -39,6 +39,8 @@ use crate::{Time, View};
 
 /// How long a holder's host gives each of its calls.
 pub const CALL_TIMEOUT: Duration = Duration::from_millis(100);
+/// A holder's fills take this part of its link, which leaves room for a peak's reads.
+pub const FILL_SHARE: f64 = 0.25;
 
 /// What a holder's call asks a voter's server for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

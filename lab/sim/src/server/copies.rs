@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use oncue_bench::plan::Key;
-use oncue_proto::Buffer;
-use oncue_store::copy::{Ask, CALL_TIMEOUT, Feed, Holder, Host, Wanted, answer_fill, answer_pull};
+use oncue_proto::{Buffer, PageClass};
+use oncue_store::copy::{
+    Ask, CALL_TIMEOUT, FILL_SHARE, Feed, Holder, Host, Wanted, answer_fill, answer_pull,
+};
 use oncue_store::{Time, View};
 use rand::Rng;
 
 use crate::host::{Context, Token};
 use crate::routes::{Routes, join, plain_call};
-
-/// Simulated shards hold only what has been written, so this is never reached.
-const FILL_BYTES_PER_S: u64 = 1 << 30;
 
 pub(super) struct Copies {
     holder: Holder,
@@ -44,8 +43,9 @@ impl Copies {
                 known: Default::default(),
             }));
         }
+        let fill_bytes_per_s = world.plan.workload.fleet.link_gbit * 1e9 / 8.0 * FILL_SHARE;
         let mut this = Self {
-            holder: Holder::new(context.random.random(), FILL_BYTES_PER_S),
+            holder: Holder::new(context.random.random(), fill_bytes_per_s as u64),
             routes: Routes::new(world, Arc::clone(context.link), context.random),
             shown: wanted.iter().map(|it| (it.shard_id, Shown::default())).collect(),
         };
@@ -112,7 +112,10 @@ impl Host for Outlets<'_, '_> {
         let route = routes.to([server as usize], context.random);
         let method = context.world.method(context.world.store_service(), false);
         let times = (context.now(), context.now() + CALL_TIMEOUT);
-        let call = plain_call(route, method, join(&[&[ask as u8], &request]), times);
+        let mut call = plain_call(route, method, join(&[&[ask as u8], &request]), times);
+        if ask == Ask::Fill {
+            call.priority = PageClass::Background.priority(context.random.random());
+        }
         context.calls.push((call, Token::Copies(token)));
     }
 

@@ -112,7 +112,8 @@ impl Engine {
                         });
                     }
                 }
-                let initial = Table::new(context.random.random());
+                let initial =
+                    world.ballast.clone().unwrap_or_else(|| Table::new(context.random.random()));
                 let limits = world.options.limits;
                 let roster = oncue_store::Roster::founding(servers.map(|server| server as u32));
                 let (replicas, member) = (REPLICAS, roster.members[rank]);

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use oncue::{Buffer, Client, Outcome, PageClass, Shard, Sink};
-use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, Holder, Host, Wanted};
+use oncue_store::copy::{Ask, CALL_TIMEOUT, CopyState, Counts, FILL_SHARE, Holder, Host, Wanted};
 use oncue_store::{Table, Time, Usage, View};
 use rustc_hash::FxHashMap;
 
@@ -24,8 +24,6 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// The log's thread passes it, but it keeps a quarter of a contended CPU. With less, busy copies
 /// fall so far behind that they are filled again, which costs far more; see journal/read-copies.md.
 const NICENESS: i32 = 5;
-/// Fills take this part of the link, which leaves room for a peak's reads.
-const FILL_SHARE: f64 = 0.25;
 /// After a start, `/ready` waits for the first answers, and then for the fills up to this limit.
 const WARMING: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(300)];
 

@@ -42,7 +42,7 @@ impl Ends {
 
     /// Delivers all that one end sends now. Returns how many notes and calls that was.
     fn exchange(&mut self, from: usize) -> (usize, usize) {
-        let (Messages { notes, calls }, _) = self.pump(from);
+        let (Messages { notes, calls, .. }, _) = self.pump(from);
         notes.iter().for_each(|note| self.arrive(1 - from, note));
         for (token, message) in &calls {
             self.arrive(1 - from, message);
