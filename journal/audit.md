@@ -226,7 +226,7 @@ Each was run once. The two narrow races show only in the simulation, so it is no
 
 **Commit `4ab3006`: no wrong answer and no lost write.** The three runs that had shown those findings are clean, as are
 three of the four runs of 60 s (seed 16836104 and those after it). In the fourth, etcd came back from a backup, and then
-every server was killed. All shards stopped, which is [the fix's documented price](../docs/fleet.md#the-map). The black
+every server was killed. All shards stopped, which is [the fix's documented price](../docs/etcd.md#when-etcd-fails). The black
 box now does what that page asks, after 15 s. The same seed then stopped in the same place, went on, and was clean.
 
 13. **In that state some advice is wrong.** `cluster status` says "version 41, in etcd" of a copy that etcd does not
@@ -259,7 +259,7 @@ an etcd from a backup.
 14. **`oncue shard trust` could found a ghost, and the status advised it.** With etcd down, two former servers start on old
     disks, and an operator with their old map trusts one. 10 of 60 writes that were saved afterwards were erased. The command
     now refuses if it finds the shard running elsewhere, and the same steps lose nothing. **If the shard's new servers are
-    silent it still makes a ghost**, and 10 of 10 writes were lost. That is [a stated limit](../docs/fleet.md#old-maps).
+    silent it still makes a ghost**, and 10 of 10 writes were lost. That is [a stated limit](../docs/recovery.md#old-maps).
 
 The tests that were changed or added after `aed34ae` were read. No check of an answer or of a saved write became weaker.
 Four checks ask less in other ways, each for a sound reason:
