@@ -61,6 +61,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
+- [far-servers](far-servers.md): why a round trip of 50 ms stopped a cluster, and the waits that now follow the distance.
 - [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
 - [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.
 - [engines](engines.md): several engines on one log, and saved writes against cores.
