@@ -52,7 +52,6 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-#[ignore = "known bug: a-few-calls-lag-after-a-lossy-outage"]
 fn a_quiet_callers_thousand_calls_end_soon_after_loss_and_a_partition() {
     oncue_sim::swarm::run_lasting(3_006_244_211, |_| {}).unwrap();
 }

@@ -221,10 +221,9 @@ impl Server {
         let (session, attempt) = (&mut self.sessions[session_key], announce.attempt);
         // The last number is never used, so that the watermark can always pass a used one.
         if session.has_forgotten(attempt) || attempt == u64::MAX {
-            return match session.turned_away.contains(attempt) {
-                true => self.turn_away_as_full(session_key, announce),
-                false => self.turn_away(session_key, attempt, Reason::Forgotten),
-            };
+            let was_full = session.turned_away.contains(attempt);
+            let reason = if was_full { Reason::Full } else { Reason::Forgotten };
+            return self.turn_away(session_key, announce, reason);
         }
         session.gaps.fill(attempt);
         self.make_record(at, session_key, announce, target)
@@ -248,7 +247,7 @@ impl Server {
             }
             self.counters.turned_away += 1;
             target.inspect(|&it| self.shedder.note_loss(at, it, announce.timeout));
-            return self.turn_away_as_full(session_key, announce);
+            return self.turn_away(session_key, announce, Reason::Full);
         }
         let forget_at = at + announce.timeout.clamp(MEMORY_MIN, TIMEOUT_MAX);
         self.next_serial += 1;
@@ -282,32 +281,24 @@ impl Server {
         Some(key)
     }
 
-    /// A whole page can be read between two sends, and each of its calls needs its refusal.
-    fn turn_away_as_full(&mut self, key: usize, announce: &Announce) -> Option<usize> {
-        let session = &mut self.sessions[key];
+    /// Refuses an attempt that has no record, as `Full` or `Forgotten`. A whole page, or the probes
+    /// of one, can be read between two sends, and each of its calls needs its refusal.
+    fn turn_away(&mut self, key: usize, announce: &Announce, reason: Reason) -> Option<usize> {
+        let (session, attempt) = (&mut self.sessions[key], announce.attempt);
         // A write or a short header names this incarnation. Any other may be a copy from a forged
         // source, which must not draw a flood.
-        if announce.kind != Kind::Write && !session.header.is_short {
-            return self.turn_away(key, announce.attempt, Reason::Full);
-        }
-        self.counters.unanswered += u64::from(session.owed_full.insert(announce.attempt));
-        self.outbox.send(key, Urgency::Now);
-        None
-    }
-
-    pub(super) fn turn_away(
-        &mut self,
-        session: usize,
-        attempt: u64,
-        reason: Reason,
-    ) -> Option<usize> {
-        let refusals = &mut self.sessions[session].words;
-        if refusals.len() < TURNED_AWAY_MAX {
-            refusals.push(Frame::refusal(attempt, reason));
+        if announce.kind == Kind::Write || session.header.is_short {
+            let owed = match reason {
+                Reason::Full => &mut session.owed_full,
+                _ => &mut session.owed_forgotten,
+            };
+            self.counters.unanswered += u64::from(owed.insert(attempt));
+        } else if session.words.len() < TURNED_AWAY_MAX {
+            session.words.push(Frame::refusal(attempt, reason));
         } else {
             self.counters.unanswered += 1;
         }
-        self.outbox.send(session, Urgency::Now);
+        self.outbox.send(key, Urgency::Now);
         None
     }
 

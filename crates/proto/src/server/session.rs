@@ -58,6 +58,8 @@ pub(super) struct Session {
     pub(super) turned_away: TurnedAway,
     /// Attempts that found no room, and whose caller is yet to be told.
     pub(super) owed_full: TurnedAway,
+    /// Likewise, those that the watermark has passed.
+    pub(super) owed_forgotten: TurnedAway,
     /// Where the search for finished attempts goes on from, while there are too many.
     pub(super) swept_to: u64,
     pub(super) running: u32,
@@ -260,6 +262,7 @@ impl Sessions {
             gaps: Gaps::default(),
             turned_away: TurnedAway::default(),
             owed_full: TurnedAway::default(),
+            owed_forgotten: TurnedAway::default(),
             swept_to: 0,
             running: 0,
             granted_tail: GrantedTail::default(),

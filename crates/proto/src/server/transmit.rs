@@ -99,7 +99,8 @@ impl Server {
         let pong = session.owes_pong.take().map(|echo| Frame::Pong { echo });
         pong.into_iter().chain(session.words.drain(..)).for_each(|frame| packer.frame(frame));
         self.replies.pack(key, &reporter, &mut packer);
-        pack_full_refusals(&mut packer, &mut session.owed_full);
+        pack_refusals(&mut packer, &mut session.owed_full, Reason::Full);
+        pack_refusals(&mut packer, &mut session.owed_forgotten, Reason::Forgotten);
         while packer.has_room()
             && let Some(attempt) = session.sending.pop_front()
         {
@@ -151,18 +152,19 @@ impl Server {
         }
         pack_cutoffs(&mut packer, link.cutoffs(now));
         let wrote = packer.finish();
-        if !session.sending.is_empty() || !session.owed_full.is_empty() {
+        let owes_refusals = !session.owed_full.is_empty() || !session.owed_forgotten.is_empty();
+        if !session.sending.is_empty() || owes_refusals {
             self.outbox.send(key, Urgency::Now);
         }
         wrote
     }
 }
 
-fn pack_full_refusals(packer: &mut Packer<'_>, owed: &mut TurnedAway) {
+fn pack_refusals(packer: &mut Packer<'_>, owed: &mut TurnedAway, reason: Reason) {
     while packer.has_room()
         && let Some(attempt) = owed.pop_first()
     {
-        packer.frame(Frame::refusal(attempt, Reason::Full));
+        packer.frame(Frame::refusal(attempt, reason));
     }
 }
 
