@@ -14,6 +14,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::once::once;
 use super::open_attempts::Replica;
+use super::pause;
 use super::routes::Routes;
 use crate::wire::join;
 
@@ -34,6 +35,22 @@ impl Routes {
         if needs_timer {
             self.set_timer();
         }
+    }
+
+    /// Returns a token for an attempt that needs no flush. If that is still held after a pause, a
+    /// follower is asked at once, since the transport waits as long for it as for a write.
+    ///
+    /// A caller that reads in a cell does not know which leaders have died, and its first write to
+    /// each of their shards begins with such an attempt.
+    pub(super) fn expect_prompt_answer(self: &Arc<Self>, replica: Replica) -> Arc<()> {
+        let (token, routes) = (Arc::new(()), Arc::clone(self));
+        let held = Arc::downgrade(&token);
+        pause::then(&self.client, move || {
+            if held.strong_count() > 0 {
+                routes.ask_who_leads(replica, move || held.strong_count() > 0);
+            }
+        });
+        token
     }
 
     fn set_timer(self: &Arc<Self>) {
@@ -57,13 +74,17 @@ impl Routes {
         replicas.dedup();
         for (shard, rank) in replicas {
             if self.to_replica(shard, rank).is_some_and(|route| route.is_silent()) {
-                self.ask_who_leads((shard, rank));
+                self.ask_who_leads((shard, rank), || true);
             }
         }
     }
 
     /// The answer to a read that only checks a position names the leader.
-    fn ask_who_leads(self: &Arc<Self>, silent @ (shard, rank): Replica) {
+    fn ask_who_leads(
+        self: &Arc<Self>,
+        silent @ (shard, rank): Replica,
+        is_unanswered: impl FnOnce() -> bool + Send + 'static,
+    ) {
         let (other, deadline) = (self.next_rank(shard, rank), oncue::now() + QUESTION_TIME);
         let (header, _) = self.read_header(shard, deadline, &Reading::default());
         let header = GetRequest { only_checks: 1, ..header };
@@ -71,7 +92,7 @@ impl Routes {
             (self.cache.methods.get, join(&[header.as_bytes(), Place::default().as_bytes()]));
         let routes = Arc::clone(self);
         let hear = move |outcome| {
-            if named_leader(outcome).is_some_and(|leader| leader != rank) {
+            if named_leader(outcome).is_some_and(|leader| leader != rank) && is_unanswered() {
                 routes.give_up_on(silent);
             }
         };

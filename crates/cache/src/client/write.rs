@@ -475,7 +475,10 @@ impl ShardWriter {
         let (this, write) = (Arc::clone(self), self.routes.cache.methods.write);
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
-        self.routes.attempt((self.shard, rank), (write, payload), deadline, move |outcome| {
+        let replica = (self.shard, rank);
+        let unanswered = (sending.writes == 0).then(|| self.routes.expect_prompt_answer(replica));
+        self.routes.attempt(replica, (write, payload), deadline, move |outcome| {
+            drop(unanswered);
             let input = match outcome {
                 Outcome::Response(Ok(bytes)) => {
                     let answer = this.routes.place(this.shard).read_answer(&bytes);

@@ -102,13 +102,10 @@ pub(super) fn make_rounds(shared: &Shared, client: &Client) {
             shared.has_lost_records.store(false, Ordering::Release);
         }
         if map.has_recorder_quorum() && !shared.roll_call.has_complete_copy() {
+            let client = &client.with_timeout(shared.distances.stretch(CATCH_UP_TIME));
             catch_up_with_recorders(shared, client, &map, (&duty, &records));
             if is_on_duty {
-                canvass.make_round(
-                    shared,
-                    &client.with_timeout(shared.distances.stretch(CATCH_UP_TIME)),
-                    (&map, &records),
-                );
+                canvass.make_round(shared, client, (&map, &records));
             }
         }
         rest(shared, started_at + ROUND);
@@ -158,7 +155,6 @@ fn catch_up_with_recorders(
     let asked = &Vec::from_iter(unsure.take(CATCH_UPS_MAX));
     let recorders = map.recorders().into_iter().map(|index| &map.servers[index]);
     let others = recorders.filter(|it| it.name != shared.name && !asked.is_empty());
-    let client = &client.with_timeout(shared.distances.stretch(CATCH_UP_TIME));
     // It wants no warrant, so it names no server as the asker.
     let calls = others.map(|it| admin::ask_for_warrants(client, (&shared.cluster, it), 0, asked));
     for answer in block_on(join_all(calls)).into_iter().filter_map(|it| it.into_result().ok()) {

@@ -16,7 +16,7 @@ fn far_world(seed: u64) -> World {
         rank @ 0..3 => std::array::from_fn(|it| ROUND_TRIP_MAX * u32::from(it == rank)),
         _ => [ROUND_TRIP_MAX / 2; 3],
     };
-    world.clients.writing = seed / 6 % 2 == 0;
+    world.clients.writing = (seed / 6).is_multiple_of(2);
     world.run_ms(5_000);
     world
 }

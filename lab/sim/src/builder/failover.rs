@@ -36,13 +36,18 @@ impl Builder {
         }
     }
 
-    /// Comes after each pause, and asks at each tick.
+    /// Comes after each pause, and asks at each tick. An empty request needs no flush, so it is
+    /// overdue after the first pause.
     pub(super) fn look_for_silence(&mut self, key: AttemptKey, context: &mut Context) {
-        let Some((shard, &Sent { server, sent_at, .. })) = self.awaited(key) else { return };
+        let Some((shard, &Sent { server, sent_at, writes, .. })) = self.awaited(key) else {
+            return;
+        };
         self.pause(Errand::Silence(key), context);
         let (waited, now) = (context.store_now() - sent_at, context.now());
         let routes = &mut self.client(key.client, context).routes;
-        if waited.as_nanos() % TICK.as_nanos() >= PAUSE.as_nanos() || !routes.is_silent(server) {
+        let is_tick = waited.as_nanos() % TICK.as_nanos() < PAUSE.as_nanos();
+        let is_overdue = writes == 0 && waited < 2 * PAUSE;
+        if !(is_overdue || is_tick && routes.is_silent(server)) {
             return;
         }
         let voters = context.world.placement.replicas(shard.shard());

@@ -42,7 +42,7 @@ pub(super) struct Sent {
     pub(super) server: usize,
     pub(super) sent_at: oncue_store::Time,
     size_time: Duration,
-    writes: usize,
+    pub(super) writes: usize,
     due_at: oncue_store::Time,
 }
 

@@ -60,7 +60,7 @@ impl Scene {
 
 #[test]
 fn a_death_is_reported_once_within_10_ms() {
-    assert_eq!(Scene::settled().run(Leader::Stalls, ms(5_000)), [ms(10)]);
+    assert_eq!(Scene::settled().run(Leader::Stalls, ms(5_000)), [ms(8)]);
 }
 
 #[test]
@@ -79,12 +79,12 @@ fn a_death_soon_after_an_outage_or_an_overload_is_reported_as_quickly() {
     let mut scene = Scene::settled();
     scene.run(Leader::Stalls, ms(2_000));
     scene.run(Leader::Writes, ms(600));
-    assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(10)]);
+    assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(8)]);
     scene.leader.set_overloaded(true);
     scene.run(Leader::Writes, ms(10));
     scene.leader.set_overloaded(false);
     scene.run(Leader::Writes, ms(600));
-    assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(10)]);
+    assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(8)]);
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn stalls_that_grow_are_not_reported_and_are_forgotten() {
 fn rare_stalls_draw_few_reports_in_an_hour_and_outages_count_for_nothing() {
     let (mut scene, mut reports) = (Scene::settled(), 0);
     for _ in 0..10 {
-        assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(10)]);
+        assert_eq!(scene.run(Leader::Stalls, ms(500)), [ms(8)]);
         scene.run(Leader::Writes, ms(10_000));
     }
     for _ in 0..360 {
