@@ -221,6 +221,14 @@ fn lasting(name: &str) -> &'static str {
     name
 }
 
+fn ballast(bytes: usize) -> Table {
+    let (mut table, value) = (Table::new(0), [0; 1024]);
+    for key in 0..bytes.div_ceil(value.len()) {
+        table.insert(format!("ballast{key}").as_bytes(), &value).expect("it is a small value");
+    }
+    table
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
@@ -262,12 +270,4 @@ mod tests {
         assert_eq!(firsts(Balance::LeastLoaded), BTreeSet::from([7]));
         assert!(firsts(Balance::Credit).len() > 900);
     }
-}
-
-fn ballast(bytes: usize) -> Table {
-    let (mut table, value) = (Table::new(0), [0; 1024]);
-    for key in 0..bytes.div_ceil(value.len()) {
-        table.insert(format!("ballast{key}").as_bytes(), &value).expect("it is a small value");
-    }
-    table
 }
