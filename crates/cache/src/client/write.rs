@@ -129,6 +129,7 @@ struct Sending {
     size_time: Duration,
     places: u16,
     writes: usize,
+    overdue_after: Option<Duration>,
 }
 
 impl Drop for ShardWriter {
@@ -262,15 +263,9 @@ impl ShardWriter {
             verdict
         });
         let next = match step {
-            Step::Send(Attempt {
-                replica: rank,
-                request,
-                delays,
-                deadline,
-                spare,
-                size_time,
-                places,
-            }) => {
+            Step::Send(attempt) => {
+                let Attempt { replica: rank, request, delays, deadline, spare, .. } = attempt;
+                let Attempt { size_time, places, overdue_after, .. } = attempt;
                 let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
                 let writes = request.writes.len();
@@ -285,6 +280,7 @@ impl ShardWriter {
                     size_time,
                     places,
                     writes,
+                    overdue_after,
                 };
                 Next::Send(sending, request.encode_attempt(&delays))
             }
@@ -476,7 +472,7 @@ impl ShardWriter {
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
         let replica = (self.shard, rank);
-        let unanswered = (sending.writes == 0).then(|| self.routes.expect_prompt_answer(replica));
+        let unanswered = sending.overdue_after.map(|it| self.routes.expect_answer(replica, it));
         self.routes.attempt(replica, (write, payload), deadline, move |outcome| {
             drop(unanswered);
             let input = match outcome {

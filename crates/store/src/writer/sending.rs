@@ -6,7 +6,7 @@ use super::flight::Flight;
 use super::pending::Due;
 use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, Step, Writer, size_time};
 use crate::gate::Verdict;
-use crate::{Delays, Stamp, Time, WriteRequest};
+use crate::{Delays, PAUSE, Stamp, Time, WriteRequest};
 
 /// A patient request that has had so many is waiting out an outage, and leaves longer pauses.
 const ATTEMPTS_WITH_SHORT_PAUSE: u32 = 32;
@@ -14,6 +14,8 @@ const ATTEMPTS_WITH_SHORT_PAUSE: u32 = 32;
 const PATIENT_EXTENSIONS_MAX: u32 = 15;
 /// A probe is answered without a flush, and giving up on it costs nothing.
 const PROBE_TIME: Duration = Duration::from_millis(5);
+/// Nearly every write is saved within this.
+const USUAL_WRITE_TIME: Duration = Duration::from_millis(3);
 /// An expiry counted from a log time older than this may be too near for the leader to accept.
 const LOG_TIME_AGE_MAX: Duration = Duration::from_millis(1_200);
 /// A writer makes up for this much more age without a probe. A client of a large fleet writes to
@@ -167,7 +169,13 @@ impl<Tag> Writer<Tag> {
         let spare = deadline.saturating_sub(flight.deadline);
         flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
-        Attempt { replica: self.leader, request, delays, deadline, spare, size_time, places }
+        let is_out_of_touch = self.time_heard_at.is_none_or(|at| at + LOG_TIME_AGE_MAX < now);
+        let overdue_after = match flight.probe {
+            Some(_) => Some(PAUSE),
+            None => is_out_of_touch.then_some(USUAL_WRITE_TIME),
+        };
+        let replica = self.leader;
+        Attempt { replica, request, delays, deadline, spare, size_time, places, overdue_after }
     }
 
     /// Ends a [`Step::Pause`].

@@ -86,6 +86,9 @@ pub struct Attempt<'a> {
     pub size_time: Duration,
     /// As in its gate's [`Verdict`].
     pub places: u16,
+    /// If it has had no answer for this long, a follower should be asked who leads. It is set only
+    /// when the writer has not heard from the shard lately, so its leader may be long dead.
+    pub overdue_after: Option<Duration>,
 }
 
 /// What the caller of [`Writer::poll`] does next.

@@ -36,17 +36,17 @@ impl Builder {
         }
     }
 
-    /// Comes after each pause, and asks at each tick. An empty request needs no flush, so it is
-    /// overdue after the first pause.
+    /// Comes after each pause. It asks at each tick of a silence, and once if it is overdue.
     pub(super) fn look_for_silence(&mut self, key: AttemptKey, context: &mut Context) {
-        let Some((shard, &Sent { server, sent_at, writes, .. })) = self.awaited(key) else {
+        let Some((shard, &Sent { server, sent_at, overdue_after, .. })) = self.awaited(key) else {
             return;
         };
         self.pause(Errand::Silence(key), context);
         let (waited, now) = (context.store_now() - sent_at, context.now());
         let routes = &mut self.client(key.client, context).routes;
         let is_tick = waited.as_nanos() % TICK.as_nanos() < PAUSE.as_nanos();
-        let is_overdue = writes == 0 && waited < 2 * PAUSE;
+        let is_overdue =
+            overdue_after.is_some_and(|it| (it..it + PAUSE).contains(&(waited + PAUSE / 2)));
         if !(is_overdue || is_tick && routes.is_silent(server)) {
             return;
         }

@@ -122,8 +122,7 @@ impl Builder {
         Self {
             number: world.builder_number(host),
             epoch_ns: world.epoch_ns,
-            has_a_past: plan.measure_from_ns() > 0
-                && std::env::var_os("ONCUE_TRIAL_COLD").is_none(),
+            has_a_past: plan.measure_from_ns() > 0,
             source,
             source_due_ns,
             burst: world.burst.as_ref().map(BurstCalls::new).unwrap_or_default(),

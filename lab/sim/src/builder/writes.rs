@@ -42,7 +42,8 @@ pub(super) struct Sent {
     pub(super) server: usize,
     pub(super) sent_at: oncue_store::Time,
     size_time: Duration,
-    pub(super) writes: usize,
+    pub(super) overdue_after: Option<Duration>,
+    writes: usize,
     due_at: oncue_store::Time,
 }
 
@@ -264,14 +265,30 @@ impl Builder {
                 self.watch_gate(client, (service, it), context);
             }),
             Step::Pause => self.pause(errand, context),
-            Step::Send(Attempt { request, deadline, spare, size_time, places, .. }) => {
+            Step::Send(Attempt {
+                request,
+                deadline,
+                spare,
+                size_time,
+                places,
+                overdue_after,
+                ..
+            }) => {
                 let server = place.take().expect("it sends only with a place");
                 let (writes, due_at) = (request.writes.len(), deadline - spare);
                 by_server.entry(server).or_default().0.weigh(shard, writes, now);
                 let (request, route) = (encode(request), routes.to([server], context.random));
                 let (id, start_ns) = (self.new_id(context), context.now_ns);
-                self.lane(client, shard_id).call =
-                    Some(Sent { id, start_ns, server, sent_at: now, size_time, writes, due_at });
+                self.lane(client, shard_id).call = Some(Sent {
+                    id,
+                    start_ns,
+                    server,
+                    sent_at: now,
+                    size_time,
+                    overdue_after,
+                    writes,
+                    due_at,
+                });
                 // Nothing is staged here, so that field carries the call's number, which is unique
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {
