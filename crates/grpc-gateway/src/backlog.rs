@@ -57,11 +57,11 @@ impl Backlog {
 /// A body that is in the backlog from when a frame comes until it is next found empty.
 pub(crate) struct Watched<Source> {
     pub(crate) body: Source,
-    bell: Arc<Bell>,
+    pub(crate) bell: Arc<Bell>,
 }
 
 /// Stands between HTTP/2 and the waker of the body's task.
-struct Bell {
+pub(crate) struct Bell {
     backlog: Arc<Backlog>,
     state: Mutex<(State, Waker)>,
 }
@@ -72,11 +72,20 @@ enum State {
     Behind,
     /// As `Behind`, but no frame has come since it was last looked at.
     Taking,
-    Dropped,
+    /// Reading no longer waits for it.
+    Left,
 }
 
 impl Bell {
+    /// Takes its body out of the backlog for good.
+    pub(crate) fn leave(&self) {
+        self.set(&mut self.state.lock().0, State::Left);
+    }
+
     fn set(&self, state: &mut State, next: State) {
+        if *state == State::Left {
+            return;
+        }
         let counts = |state| matches!(state, State::Behind | State::Taking);
         match (counts(std::mem::replace(state, next)), counts(next)) {
             (false, true) => self.backlog.0.lock().bodies += 1,
@@ -89,10 +98,8 @@ impl Bell {
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
         let (state, task) = &mut *self.state.lock();
-        if *state != State::Dropped {
-            self.set(state, State::Behind);
-            task.wake_by_ref();
-        }
+        self.set(state, State::Behind);
+        task.wake_by_ref();
     }
 }
 
@@ -123,7 +130,7 @@ impl<Source: Body<Data = Bytes> + Unpin> Watched<Source> {
 
 impl<Source> Drop for Watched<Source> {
     fn drop(&mut self) {
-        self.bell.set(&mut self.bell.state.lock().0, State::Dropped);
+        self.bell.leave();
     }
 }
 

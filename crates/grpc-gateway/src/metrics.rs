@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use http::Response;
+use http::HeaderMap;
 use oncue::ErrorCode;
 use oncue_operate::metrics::{Durations, Page};
-use oncue_tonic::WholeBody;
 use tonic::Code;
 
 use crate::Shared;
@@ -25,8 +24,7 @@ pub(crate) struct Counts {
 
 impl Counts {
     /// One that is not gRPC's has no status, and counts as unknown.
-    pub(crate) fn count_call(&self, response: &Response<WholeBody>, took: Duration) {
-        let fields = [&response.body().trailers, response.headers()];
+    pub(crate) fn count_call(&self, fields: [&HeaderMap; 2], took: Duration) {
         let status = fields.into_iter().find_map(|fields| fields.get("grpc-status"));
         let code = status.map_or(Code::Unknown, |status| Code::from_bytes(status.as_bytes()));
         self.count_code(code);
