@@ -13,9 +13,10 @@ use bytes::Bytes;
 use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body::{Body, Frame};
+use http_body_util::Either;
 use hyper::body::Incoming;
 use oncue::Unanswered;
-use oncue_tonic::{Channel, WholeBody};
+use oncue_tonic::{Channel, Pacing, ResponseBody, WholeBody};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 use tonic::{Code, Status};
@@ -25,6 +26,8 @@ use crate::Shared;
 use crate::backlog::Backlog;
 use crate::connection::STREAMS_MAX;
 use crate::memory::{Account, Charge};
+use crate::metrics::Counts;
+use crate::stream::{Hook, Passage, Relayed, Streams, Upload};
 use crate::unread::{RequestBody, Waits};
 use crate::unsent::{Room, Unsent};
 
@@ -50,6 +53,8 @@ pub(crate) struct Client {
     /// Those that have certainly not run.
     calls_refused: AtomicU64,
     pub(crate) unsent: Arc<Unsent>,
+    pub(crate) streams: Streams,
+    counts: Arc<Counts>,
     pub(crate) is_closing: watch::Sender<bool>,
     /// It is near a limit that HTTP/2 sets for its whole life.
     pub(crate) worn_out: Notify,
@@ -61,11 +66,16 @@ pub(crate) struct Client {
     pub(crate) takes_no_frames: AtomicBool,
 }
 
-struct AbortOnDrop(tokio::task::AbortHandle);
+/// The body of a unary call's response, or of a stream's.
+pub(crate) type Answer = Either<WholeBody, Relayed>;
 
-impl Drop for AbortOnDrop {
+/// Has a read's task, and the passage of a call that may stream.
+struct GiveUpOnDrop(Option<tokio::task::AbortHandle>, Option<Arc<Passage>>);
+
+impl Drop for GiveUpOnDrop {
     fn drop(&mut self) {
-        self.0.abort();
+        self.0.iter().for_each(|task| task.abort());
+        self.1.iter().for_each(|passage| passage.give_up());
     }
 }
 
@@ -82,6 +92,8 @@ impl Client {
             calls_made: AtomicU64::new(0),
             calls_refused: AtomicU64::new(0),
             unsent: Arc::default(),
+            streams: Streams::default(),
+            counts: Arc::clone(&gateway.counts),
             is_closing: watch::Sender::new(false),
             worn_out: Notify::new(),
             takes_no_streams: AtomicBool::new(false),
@@ -92,7 +104,8 @@ impl Client {
 
     /// How many calls it has made, if none is open.
     pub(crate) fn calls_if_idle(&self) -> Option<u64> {
-        self.unsent.all_gone().filter(|_| self.calls.available_permits() == CALLS_MAX)
+        let is_idle = self.calls.available_permits() == CALLS_MAX && self.streams.is_empty();
+        self.unsent.all_gone().filter(|_| is_idle)
     }
 
     /// Answers every open call now. A client takes a closed connection for `UNAVAILABLE` and tries
@@ -114,35 +127,47 @@ impl Client {
     /// The call, or its refusal, is charged for before this returns, and so before another is read.
     ///
     /// A write's handler goes on when its call is given up. So the call stays open too, in a task
-    /// of its own, and counts against its client until the server has answered. A read does not.
+    /// of its own, and counts against its client until the server has answered. A read does not,
+    /// nor does a stream.
     pub(crate) fn forward(
         self: &Arc<Self>,
         request: Request<Incoming>,
-    ) -> impl Future<Output = Response<WholeBody>> + use<> {
-        let (client, mut is_closing) = (Arc::clone(self), self.is_closing.subscribe());
-        let admitted = self.receive(request);
+    ) -> impl Future<Output = Response<Answer>> + use<> {
+        let (client, mut is_closing) = (Arc::clone(self), self.closing());
+        let admitted = self.receive(request).map(|(request, charge)| {
+            let may_stream = !self.channel.is_unary(request.uri().path());
+            (may_stream.then(|| Passage::new(self, request.body().bell())), request, charge)
+        });
         async move {
-            let (request, charge) = match admitted {
+            let (passage, request, charge) = match admitted {
                 Ok(call) => call,
-                Err(refusal) => return *refusal,
+                Err(refusal) => return refusal.map(Either::Left),
             };
-            let caller = Arc::clone(&client);
+            let (caller, shared) = (Arc::clone(&client), passage.clone());
             let is_read = client.channel.is_read(request.uri().path());
             let call = tokio::spawn(async move {
-                let outcome = caller.call(request, charge).await;
-                outcome.and_then(|it| caller.charge_for(it)).unwrap_or_else(|it| caller.fail(&it))
+                let outcome = caller.call(request, charge, shared.as_ref()).await;
+                let outcome = outcome.and_then(|it| caller.answer(it, shared, is_read));
+                outcome.unwrap_or_else(|it| caller.fail(&it).map(Either::Left))
             });
-            let _read = is_read.then(|| AbortOnDrop(call.abort_handle()));
-            tokio::select! {
+            let _given_up = GiveUpOnDrop(is_read.then(|| call.abort_handle()), passage);
+            let status = tokio::select! {
                 biased;
-                ended = call => {
-                    ended.unwrap_or_else(|it| client.fail(&Status::internal(it.to_string())))
-                }
-                _ = is_closing.changed() => client.fail(&Status::deadline_exceeded(
+                ended = call => match ended {
+                    Ok(response) => return response,
+                    Err(error) => Status::internal(error.to_string()),
+                },
+                _ = is_closing.changed() => Status::deadline_exceeded(
                     "the gateway closed this connection before an answer came; it may have run",
-                )),
-            }
+                ),
+            };
+            client.fail(&status).map(Either::Left)
         }
+    }
+
+    /// Changes when every open call is to be answered.
+    pub(crate) fn closing(&self) -> watch::Receiver<bool> {
+        self.is_closing.subscribe()
     }
 
     /// Counts a call, and charges for it or for its refusal.
@@ -188,7 +213,8 @@ impl Client {
         &self,
         mut request: Request<RequestBody>,
         charge: Charge,
-    ) -> Result<Response<WholeBody>, Status> {
+        passage: Option<&Arc<Passage>>,
+    ) -> Result<Response<ResponseBody>, Status> {
         let _place = self.calls.try_acquire().map_err(|_| {
             Status::unavailable(
                 "too many calls that were given up are still running; wait for them",
@@ -197,11 +223,42 @@ impl Client {
         // This outlives the body, whose bytes are held until the call ends.
         let charge = Arc::new(charge);
         request.headers_mut().append("x-forwarded-for", self.address.clone());
-        let request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
-        self.channel.clone().call(request).await.map_err(without_catalogue)
+        let mut request = request.map(|body| Counted { body, charge: Arc::clone(&charge) });
+        let Some(passage) = passage else {
+            return self.channel.clone().call(request).await.map_err(without_catalogue);
+        };
+        request.extensions_mut().insert(Arc::new(Hook(Arc::clone(passage))) as Arc<dyn Pacing>);
+        let request = request.map(|body| Upload { body, passage: Arc::clone(passage) });
+        tokio::select! {
+            biased;
+            status = passage.cut_short() => Err(status),
+            outcome = self.channel.clone().call(request) => outcome.map_err(without_catalogue),
+        }
     }
 
-    fn charge_for(&self, response: Response<WholeBody>) -> Result<Response<WholeBody>, Status> {
+    fn answer(
+        &self,
+        response: Response<ResponseBody>,
+        passage: Option<Arc<Passage>>,
+        is_read: bool,
+    ) -> Result<Response<Answer>, Status> {
+        match response.into_parts() {
+            (head, ResponseBody::Whole(body)) => {
+                Ok(self.charge_for(Response::from_parts(head, body))?.map(Either::Left))
+            }
+            (head, ResponseBody::Streamed(body)) => {
+                let passage = passage.expect("only a call that may stream does");
+                let body = passage.relay(body, is_read, Arc::clone(&self.counts));
+                let head = self.charge_for(Response::from_parts(head, WholeBody::default()))?;
+                Ok(head.map(|_| Either::Right(body)))
+            }
+        }
+    }
+
+    pub(crate) fn charge_for(
+        &self,
+        response: Response<WholeBody>,
+    ) -> Result<Response<WholeBody>, Status> {
         let charge = Charge::new(&self.account);
         if !charge.add_to_response(bytes_in(&response)) {
             return Err(Status::internal(

@@ -121,7 +121,7 @@ impl Core<'_> {
             // After the first turn, the clock has just been read.
             let now = if had_work { self.meter.now() } else { self.meter.lap(Spent::Network) };
             self.keep_home(now);
-            self.planner.begin_brief_turn(now);
+            self.planner.begin_brief_turn(now, &reads);
             let started = reads.drain(..).map(|read| u64::from(self.start(lane, read))).sum();
             self.figures.brief_reads.add(started);
             (self.network.reads, had_work) = (reads, true);
@@ -173,8 +173,10 @@ impl Core<'_> {
             Request { payload, is_traced, arrived_at, deadline, priority, cancellation, caller };
         let order = Order { method, is_write, start_by, request };
         let (started, at) = match &shared.slots[service] {
-            Some(slots) => shared.start_in_slot(slots, self.index, target, order),
-            None => shared.start(self.index, target, order),
+            Some(slots) if !shared.scheduler.carries_streams(target.method) => {
+                shared.start_in_slot(slots, self.index, target, order)
+            }
+            _ => shared.start(self.index, target, order),
         };
         if !is_write && matches!(started, Started::Later(_)) && shared.guests[service].is_some() {
             self.network.ends.push(JobEnd::Waits(handle));
