@@ -62,6 +62,7 @@ day on which it was written. [`docs/`](../docs) says how things are now.
 - [write-path](write-path.md): pipelined writes, once and in order, and how many round trips one takes.
 - [replication-notes](replication-notes.md): one-way messages between replicas, and what a write costs in datagrams.
 - [failover](failover.md): noticing a dead leader in 8 ms, with no storm of elections.
+- [failures-at-the-peak](failures-at-the-peak.md): racks that die and return beside read copies, and callers that did not know of a dead leader.
 - [far-servers](far-servers.md): why a round trip of 50 ms stopped a cluster, and the waits that now follow the distance.
 - [write-latency](write-latency.md): the stages of one write, and the ways of waking its log sooner that lost.
 - [log-flush](log-flush.md): a trace of one flush, direct and asynchronous writes, and a log thread that polls.

@@ -14,7 +14,7 @@
 //! | `digest` | a hash of every datagram, to compare two builds by |
 //! | `run` | one measurement: its faults, its audit and its report |
 //! | [`bursts`] | lone bursts on idle hosts, held against an ideal scheduler |
-//! | [`recovery`] | a server or a rack that fails at the peak and returns, and how soon pages are whole |
+//! | [`recovery`] | how soon pages are whole after a failure at the peak, and after the return |
 //! | [`streams`] | pages to a few replicas, held against other ways to choose among them |
 //! | [`swarm`] | small clusters under random faults |
 //!

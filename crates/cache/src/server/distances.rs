@@ -25,7 +25,7 @@ impl Distances {
         timeout + 2 * longest.min(ROUND_TRIP_MAX)
     }
 
-    /// Of the servers that `matter`, one that is further than is provided for, with its calls' time.
+    /// Of the servers that `matter`, one that is too far away, with its calls' time.
     pub(super) fn too_far(&self, matter: impl Fn(u32) -> bool) -> Option<(u32, Duration)> {
         let links = self.0.load();
         let mut trips = links.iter().map(|(server, link)| (*server, link.trip()));

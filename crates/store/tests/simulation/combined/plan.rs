@@ -114,7 +114,7 @@ impl Plan {
         plan
     }
 
-    /// Without read copies, steady disks and distances, which change a run's timing and its strikes.
+    /// Without read copies, steady disks and distances, which change a run's course.
     pub(super) fn plain(mut self) -> Self {
         (self.flush_time, self.read_copies, self.distances) = Default::default();
         self.strikes.retain(|it| it.0 != Strike::UndoFlushes);
