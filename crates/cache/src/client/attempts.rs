@@ -5,7 +5,6 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use oncue::{Buffer, Outcome, RawMethod, Sink, Time};
 use oncue_store::Reading;
@@ -38,13 +37,13 @@ impl Routes {
         }
     }
 
-    /// Returns a token for an attempt. If that is still held after this `time`, a follower is asked
+    /// Returns a token for an attempt. If that is still held after a pause, a follower is asked
     /// at once. A caller that reads in a cell does not know which leaders have died, and the
     /// transport would wait as long as a slow write may take.
-    pub(super) fn expect_answer(self: &Arc<Self>, replica: Replica, time: Duration) -> Arc<()> {
+    pub(super) fn expect_prompt_answer(self: &Arc<Self>, replica: Replica) -> Arc<()> {
         let (token, routes) = (Arc::new(()), Arc::clone(self));
         let held = Arc::downgrade(&token);
-        pause::until(oncue::now() + time, &self.client, move || {
+        pause::then(&self.client, move || {
             if held.strong_count() > 0 {
                 routes.ask_who_leads(replica, move || held.strong_count() > 0);
             }

@@ -129,7 +129,7 @@ struct Sending {
     size_time: Duration,
     places: u16,
     writes: usize,
-    overdue_after: Option<Duration>,
+    is_out_of_touch: bool,
 }
 
 impl Drop for ShardWriter {
@@ -265,7 +265,7 @@ impl ShardWriter {
         let next = match step {
             Step::Send(attempt) => {
                 let Attempt { replica: rank, request, delays, deadline, spare, .. } = attempt;
-                let Attempt { size_time, places, overdue_after, .. } = attempt;
+                let Attempt { size_time, places, is_out_of_touch, .. } = attempt;
                 let gate = passed.take().expect("it sends only with a place");
                 let deadline = Time::from_nanos(deadline.as_nanos() as u64);
                 let writes = request.writes.len();
@@ -280,7 +280,7 @@ impl ShardWriter {
                     size_time,
                     places,
                     writes,
-                    overdue_after,
+                    is_out_of_touch,
                 };
                 Next::Send(sending, request.encode_attempt(&delays))
             }
@@ -324,6 +324,7 @@ impl ShardWriter {
             Input::Overdue => {
                 self.last_refusal.store(oncue::Refusal::Deadline);
                 writer.handle_answer_choosing(Answer::Unknown, |rank| rank);
+                self.routes.place(self.shard).share(writer.hints());
             }
             Input::Undelivered(why) => {
                 // To a writer, `Full` is the cache's own word.
@@ -472,7 +473,7 @@ impl ShardWriter {
         let (header, _) = Addressed::read_from_prefix(&payload).expect("it starts with one");
         let Sending { rank, deadline, .. } = sending;
         let replica = (self.shard, rank);
-        let unanswered = sending.overdue_after.map(|it| self.routes.expect_answer(replica, it));
+        let unanswered = sending.is_out_of_touch.then(|| self.routes.expect_prompt_answer(replica));
         self.routes.attempt(replica, (write, payload), deadline, move |outcome| {
             drop(unanswered);
             let input = match outcome {

@@ -46,7 +46,7 @@ impl<Tag> Writer<Tag> {
                 self.end(replies);
             }
             Answer::Done(..) | Answer::Unknown => {
-                self.is_settled = false;
+                (self.is_settled, self.unanswered_at) = (false, Some(flight.sent_at));
                 if flight.probe.is_none() {
                     flight.unknown += 1;
                     self.doubt_ms = flight.request.expires_ms;

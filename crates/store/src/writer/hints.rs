@@ -12,6 +12,8 @@ pub struct Hints {
     pub time_ms: u64,
     /// When that was.
     pub heard_at: Option<Time>,
+    /// When the latest attempt that got no answer was sent.
+    pub unanswered_at: Option<Time>,
     /// The last that a leader gave.
     pub stamp: Option<Stamp>,
 }
@@ -25,6 +27,7 @@ impl Hints {
         let has_gone_back = last.time_ms.saturating_add(REQUEST_LIFE_MS) < first.time_ms;
         self.time_ms = if has_gone_back { last.time_ms } else { last.time_ms.max(first.time_ms) };
         self.heard_at = last.heard_at;
+        self.unanswered_at = self.unanswered_at.max(other.unanswered_at);
         self.stamp = self.stamp.into_iter().chain(other.stamp).max_by_key(|it| it.asked_at);
     }
 }

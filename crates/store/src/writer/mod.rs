@@ -72,6 +72,7 @@ pub struct Writer<Tag> {
     leader: usize,
     known: Progress,
     time_heard_at: Option<Time>,
+    unanswered_at: Option<Time>,
     stamp: Option<Stamp>,
     /// A stamp, and when it was asked for, until the next poll tells when it came.
     new_stamp: Option<(u64, Time)>,
@@ -111,6 +112,7 @@ impl<Tag> Writer<Tag> {
             leader: 0,
             known,
             time_heard_at: None,
+            unanswered_at: None,
             stamp: None,
             new_stamp: None,
             is_shared: false,
@@ -214,8 +216,8 @@ impl<Tag> Writer<Tag> {
 
     /// What it knows that would save other writers to the shard some attempts.
     pub fn hints(&self) -> Hints {
-        let Self { leader, stamp, .. } = *self;
-        Hints { leader, time_ms: self.known.time_ms, heard_at: self.time_heard_at, stamp }
+        let Self { leader, stamp, time_heard_at: heard_at, unanswered_at, .. } = *self;
+        Hints { leader, time_ms: self.known.time_ms, heard_at, unanswered_at, stamp }
     }
 
     /// Takes the hints of another writer.
@@ -230,7 +232,7 @@ impl<Tag> Writer<Tag> {
         let mut hints = self.hints();
         hints.take_time(other);
         (self.known.time_ms, self.time_heard_at) = (hints.time_ms, hints.heard_at);
-        self.stamp = hints.stamp;
+        (self.unanswered_at, self.stamp) = (hints.unanswered_at, hints.stamp);
     }
 
     /// Starts its next request elsewhere, if the replica that it takes for the leader is away. If

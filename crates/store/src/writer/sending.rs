@@ -6,7 +6,7 @@ use super::flight::Flight;
 use super::pending::Due;
 use super::{ATTEMPT_TIME, ATTEMPT_TIME_MIN, Attempt, Phase, Step, Writer, size_time};
 use crate::gate::Verdict;
-use crate::{Delays, PAUSE, Stamp, Time, WriteRequest};
+use crate::{Delays, Stamp, Time, WriteRequest};
 
 /// A patient request that has had so many is waiting out an outage, and leaves longer pauses.
 const ATTEMPTS_WITH_SHORT_PAUSE: u32 = 32;
@@ -14,8 +14,6 @@ const ATTEMPTS_WITH_SHORT_PAUSE: u32 = 32;
 const PATIENT_EXTENSIONS_MAX: u32 = 15;
 /// A probe is answered without a flush, and giving up on it costs nothing.
 const PROBE_TIME: Duration = Duration::from_millis(5);
-/// Nearly every write is saved within this.
-const USUAL_WRITE_TIME: Duration = Duration::from_millis(3);
 /// An expiry counted from a log time older than this may be too near for the leader to accept.
 const LOG_TIME_AGE_MAX: Duration = Duration::from_millis(1_200);
 /// A writer makes up for this much more age without a probe. A client of a large fleet writes to
@@ -170,12 +168,8 @@ impl<Tag> Writer<Tag> {
         flight.is_last_attempt = flight.deadline <= ends_at;
         self.phase_ends_at = deadline;
         let is_out_of_touch = self.time_heard_at.is_none_or(|at| at + LOG_TIME_AGE_MAX < now);
-        let overdue_after = match flight.probe {
-            Some(_) => Some(PAUSE),
-            None => is_out_of_touch.then_some(USUAL_WRITE_TIME),
-        };
         let replica = self.leader;
-        Attempt { replica, request, delays, deadline, spare, size_time, places, overdue_after }
+        Attempt { replica, request, delays, deadline, spare, size_time, places, is_out_of_touch }
     }
 
     /// Ends a [`Step::Pause`].
@@ -190,9 +184,12 @@ impl<Tag> Writer<Tag> {
         let excess_age = age.saturating_sub(LOG_TIME_AGE_MAX);
         // Request time runs no faster than our clock. If it has stood still, the shard only keeps
         // the result for longer, and `doubt_ms` holds the later requests' expiries up to this one.
-        let can_guess = !self.is_shared && excess_age <= AGE_MADE_UP_MAX;
+        // In an outage a probe is better, since it leaves no write in doubt.
+        let counts_on = !self.is_shared
+            && self.unanswered_at < self.time_heard_at
+            && excess_age <= AGE_MADE_UP_MAX;
         let time_ms =
-            self.known.time_ms + if can_guess { excess_age.as_millis() as u64 } else { 0 };
+            self.known.time_ms + if counts_on { excess_age.as_millis() as u64 } else { 0 };
         let expires_ms = self.doubt_ms.max(time_ms + self.request_life_ms());
         let request = WriteRequest {
             client: self.client,
@@ -202,9 +199,9 @@ impl<Tag> Writer<Tag> {
         };
         let mut flight = Flight::new(request, now);
         flight.take_from(&mut self.waiting);
-        // A shared request with no patient write has that much life to spare already.
-        let needs_all_its_life = self.is_shared && !flight.is_brief();
-        if excess_age > if needs_all_its_life { Duration::ZERO } else { AGE_MADE_UP_MAX } {
+        // A request with no patient write needs little of the life that it is given for those.
+        let has_life_to_spare = counts_on || self.is_shared && flight.is_brief();
+        if excess_age > if has_life_to_spare { AGE_MADE_UP_MAX } else { Duration::ZERO } {
             flight.probe =
                 Some(WriteRequest { expires_ms: 0, writes: Vec::new(), ..flight.request });
         }

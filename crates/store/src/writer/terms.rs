@@ -86,9 +86,9 @@ pub struct Attempt<'a> {
     pub size_time: Duration,
     /// As in its gate's [`Verdict`].
     pub places: u16,
-    /// If it has had no answer for this long, a follower should be asked who leads. It is set only
-    /// when the writer has not heard from the shard lately, so its leader may be long dead.
-    pub overdue_after: Option<Duration>,
+    /// The writer has not heard from the shard lately, so this replica may be long dead. If there
+    /// is no answer after a [pause](crate::PAUSE), a follower should be asked who leads.
+    pub is_out_of_touch: bool,
 }
 
 /// What the caller of [`Writer::poll`] does next.

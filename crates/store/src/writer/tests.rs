@@ -224,9 +224,18 @@ fn an_idle_writer_counts_the_time_on_and_lets_no_later_request_expire_before_one
     for (idle_ms, expires_ms) in [(1_200, 3_500), (11_200, 13_500), (31_200, 33_500), (31_201, 0)] {
         assert_eq!(expiry(&mut writer(), idle_ms, &done), expires_ms);
     }
+    let (mut unanswered, mut next) = (writer(), writer());
+    expiry(&mut unanswered, 100, &Answer::Unknown);
+    next.learn(unanswered.hints());
+    assert_eq!(expiry(&mut next, 11_200, &done), 0, "in an outage it probes");
     for (first, later_ms) in [(&done, 3_600), (&Answer::Unknown, 13_500)] {
         let mut writer = writer();
         expiry(&mut writer, 11_200, first);
+        writer.learn(Hints {
+            time_ms: 600,
+            heard_at: Some(Time::from_millis(11_250)),
+            ..writer.hints()
+        });
         expiry(&mut writer, 11_300, &done);
         assert_eq!(expiry(&mut writer, 11_400, &done), later_ms);
     }
@@ -235,7 +244,7 @@ fn an_idle_writer_counts_the_time_on_and_lets_no_later_request_expire_before_one
 #[test]
 fn expiries_follow_a_time_that_has_gone_back_unless_an_attempt_may_still_arrive() {
     let (week_ms, ms) = (604_800_000, Time::from_millis);
-    let before = Hints { leader: 0, time_ms: week_ms, heard_at: Some(ms(1)), stamp: None };
+    let before = Hints { time_ms: week_ms, heard_at: Some(ms(1)), ..Hints::default() };
     let done = Answer::Done(vec![Reply::Deleted], Progress { time_ms: 50, ..Progress::default() });
     let expiry = |writer: &mut Writer<()>, now, answer: &Answer| {
         writer.push(Write::delete("k"), now + ms(22), ());

@@ -1,7 +1,7 @@
 //! Attempts at writes, which end early if their server is silent and a follower names another
 //! leader. The library's client does the same in `crates/cache/src/client/attempts.rs`.
 
-use oncue_bench::plan::REPLICAS;
+use oncue_bench::plan::{Key, REPLICAS};
 use oncue_proto::{Call, Ending};
 use oncue_store::PAUSE;
 use oncue_store::link::{QUESTION_TIME, TICK};
@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, FromZeros, IntoBytes};
 use super::writes::Sent;
 use super::{Builder, Errand};
 use crate::host::{Context, Token};
-use crate::routes::{join, plain_call};
+use crate::routes::{Routes, join, plain_call};
 
 /// A client, a shard's number, and the call's.
 #[derive(Clone, Copy)]
@@ -24,8 +24,9 @@ pub(crate) struct AttemptKey {
 impl Builder {
     pub(super) fn send_attempt(&mut self, key: AttemptKey, call: Call, context: &mut Context) {
         context.calls.push((Call { is_write: true, ..call }, Token::Builder(Errand::Attempt(key))));
-        // Without a fault no leader changes, and the timers would only slow the simulation.
-        if context.world.plan.workload.has_faults() {
+        // Without a fault no leader changes, and further timers would only slow the simulation.
+        let is_out_of_touch = self.awaited(key).is_some_and(|(_, sent)| sent.is_out_of_touch);
+        if is_out_of_touch || context.world.plan.workload.has_faults() {
             self.pause(Errand::Silence(key), context);
         }
     }
@@ -38,15 +39,15 @@ impl Builder {
 
     /// Comes after each pause. It asks at each tick of a silence, and once if it is overdue.
     pub(super) fn look_for_silence(&mut self, key: AttemptKey, context: &mut Context) {
-        let Some((shard, &Sent { server, sent_at, overdue_after, .. })) = self.awaited(key) else {
+        let Some((shard, &Sent { server, sent_at, is_out_of_touch, .. })) = self.awaited(key)
+        else {
             return;
         };
         self.pause(Errand::Silence(key), context);
         let (waited, now) = (context.store_now() - sent_at, context.now());
         let routes = &mut self.client(key.client, context).routes;
         let is_tick = waited.as_nanos() % TICK.as_nanos() < PAUSE.as_nanos();
-        let is_overdue =
-            overdue_after.is_some_and(|it| (it..it + PAUSE).contains(&(waited + PAUSE / 2)));
+        let is_overdue = is_out_of_touch && waited < 2 * PAUSE;
         if !(is_overdue || is_tick && routes.is_silent(server)) {
             return;
         }
@@ -54,15 +55,17 @@ impl Builder {
         let rank = voters.iter().position(|&it| it == server).expect("it writes to a voter");
         let mut others = (1..REPLICAS).map(|step| voters[(rank + step) % REPLICAS]);
         let Some(other) = others.find(|&it| !routes.is_away(it, now)) else { return };
-        let shard_id = u64::from(key.shard_id).into();
-        let header = GetRequest { shard_id, only_checks: 1, ..GetRequest::new_zeroed() };
-        let question = plain_call(
-            routes.to([other], context.random),
-            context.world.method(shard.service(), false),
-            join(&[header.as_bytes(), Place::default().as_bytes()]),
-            (now, now + QUESTION_TIME),
-        );
+        let question = question(routes, (other, shard), context);
         context.calls.push((question, Token::Builder(Errand::Silence(key))));
+    }
+
+    /// Opens a session with a server. In a running fleet a builder's writes keep one open with
+    /// each, but with read copies no warm-up is long enough for that.
+    pub(crate) fn greet(&mut self, server: usize, context: &mut Context) {
+        let Some((cache, _)) = context.world.plan.workload.caches().next() else { return };
+        let routes = &mut self.client(0, context).routes;
+        let question = question(routes, (server, Key::new(cache, server, 0)), context);
+        context.calls.push((question, Token::Builder(Errand::Greeting)));
     }
 
     pub(super) fn hear_who_leads(
@@ -83,8 +86,20 @@ impl Builder {
     }
 
     /// The attempt and a key of its shard, unless it has ended.
-    fn awaited(&self, key: AttemptKey) -> Option<(oncue_bench::plan::Key, &Sent)> {
+    fn awaited(&self, key: AttemptKey) -> Option<(Key, &Sent)> {
         let lane = self.clients[key.client].as_ref()?.writers.get(&key.shard_id)?;
         Some((lane.shard, lane.call.as_ref().filter(|it| it.id == key.id)?))
     }
+}
+
+/// Asks `server` who leads the shard of `key`.
+fn question(routes: &mut Routes, (server, key): (usize, Key), context: &mut Context) -> Call {
+    let (shard_id, now) = (u64::from(context.world.shard_id(key)).into(), context.now());
+    let header = GetRequest { shard_id, only_checks: 1, ..GetRequest::new_zeroed() };
+    plain_call(
+        routes.to([server], context.random),
+        context.world.method(key.service(), false),
+        join(&[header.as_bytes(), Place::default().as_bytes()]),
+        (now, now + QUESTION_TIME),
+    )
 }

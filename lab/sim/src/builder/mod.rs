@@ -45,6 +45,8 @@ pub(crate) enum Errand {
     HeldWrites { client: usize, shard_id: u32 },
     /// The timer of a client's gate.
     Gate { client: usize, to: GateKey },
+    /// A call that only opens a session.
+    Greeting,
     /// The open call of a lone burst with this key.
     Burst(usize),
     /// The open call of a stream with this key.
@@ -157,7 +159,7 @@ impl Builder {
                 }
                 Errand::Gate { client, to } => self.review_gate(client, to, context),
                 Errand::Silence(attempt) => self.look_for_silence(attempt, context),
-                Errand::Attempt(_) | Errand::Burst(_) | Errand::Stream(_) => {
+                Errand::Attempt(_) | Errand::Greeting | Errand::Burst(_) | Errand::Stream(_) => {
                     unreachable!("such calls never pause")
                 }
             }
@@ -280,6 +282,7 @@ impl Builder {
             Errand::Burst(key) => self.hear_burst_call(key, ending, context),
             Errand::Attempt(attempt) => self.hear_attempt(attempt, ending, context),
             Errand::Silence(attempt) => self.hear_who_leads(attempt, ending, context),
+            Errand::Greeting => {}
         }
     }
 

@@ -42,7 +42,7 @@ pub(super) struct Sent {
     pub(super) server: usize,
     pub(super) sent_at: oncue_store::Time,
     size_time: Duration,
-    pub(super) overdue_after: Option<Duration>,
+    pub(super) is_out_of_touch: bool,
     writes: usize,
     due_at: oncue_store::Time,
 }
@@ -265,30 +265,26 @@ impl Builder {
                 self.watch_gate(client, (service, it), context);
             }),
             Step::Pause => self.pause(errand, context),
-            Step::Send(Attempt {
-                request,
-                deadline,
-                spare,
-                size_time,
-                places,
-                overdue_after,
-                ..
-            }) => {
+            Step::Send(attempt) => {
+                let Attempt { request, deadline, spare, size_time, is_out_of_touch, .. } = attempt;
+                let places = attempt.places;
                 let server = place.take().expect("it sends only with a place");
                 let (writes, due_at) = (request.writes.len(), deadline - spare);
                 by_server.entry(server).or_default().0.weigh(shard, writes, now);
                 let (request, route) = (encode(request), routes.to([server], context.random));
                 let (id, start_ns) = (self.new_id(context), context.now_ns);
-                self.lane(client, shard_id).call = Some(Sent {
+                let sent_at = now;
+                let sent = Sent {
                     id,
                     start_ns,
                     server,
-                    sent_at: now,
+                    sent_at,
                     size_time,
-                    overdue_after,
+                    is_out_of_touch,
                     writes,
                     due_at,
-                });
+                };
+                self.lane(client, shard_id).call = Some(sent);
                 // Nothing is staged here, so that field carries the call's number, which is unique
                 // in the run. A call that runs twice then shows.
                 let header = Addressed {

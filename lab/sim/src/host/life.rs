@@ -110,6 +110,16 @@ impl Host {
         }
     }
 
+    /// Has its builder, if it has one, open sessions with these servers.
+    pub(crate) fn greet(&mut self, servers: Range<usize>, surroundings: &mut Surroundings) {
+        if surroundings.world.builders.contains(&self.index) {
+            self.with_builder(surroundings, |builder, context| {
+                servers.for_each(|server| builder.greet(server, context));
+            });
+            self.post_calls();
+        }
+    }
+
     /// Lets another process hold the first `cores` at these times.
     pub(crate) fn hold_cores(&mut self, cores: usize, times_ns: &[Range<u64>]) {
         self.cpus.iter_mut().take(cores).for_each(|cpu| cpu.hold(times_ns.iter().cloned()));

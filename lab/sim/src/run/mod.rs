@@ -20,6 +20,8 @@ use crate::{Digest, Options};
 
 /// How often faults are made and undone, and readiness is looked at.
 const TICK_NS: u64 = 1_000_000;
+/// The sessions that each builder opens in a tick, before the warm-up.
+const GREETINGS_A_TICK: usize = 50;
 const ELECTIONS_NS_MAX: u64 = 10_000_000_000;
 
 /// How many times a run shows its progress.
@@ -50,7 +52,8 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Starts the hosts, and runs them without load until every shard has its leader.
+    /// Starts the hosts, and runs them without load until every shard has its leader, and the
+    /// builders know the servers.
     pub fn start(workload: &Workload, options: &Options) -> Result<Self> {
         let mut fleet = Fleet::new(World::new(workload, options.clone())?)?;
         let is_settled = |fleet: &Fleet| {
@@ -62,9 +65,22 @@ impl Simulation {
             ensure!(fleet.now_ns < ELECTIONS_NS_MAX, "the shards elected no leaders in 10 s");
             fleet.run_until(fleet.now_ns + 10 * TICK_NS);
         }
-        fleet.world.epoch_ns = fleet.now_ns;
+        let World { placement, plan, .. } = &fleet.world;
+        let needs_greetings = placement.copies() > REPLICAS && plan.size.whole_pages;
+        let strangers = if needs_greetings { placement.servers } else { 0 };
+        let greeting_ticks = strangers.div_ceil(GREETINGS_A_TICK);
+        fleet.world.epoch_ns = fleet.now_ns + greeting_ticks as u64 * TICK_NS;
         for host in 0..fleet.world.hosts() {
             fleet.act_on(host, |host, surroundings| host.start_load(surroundings.world));
+        }
+        for tick in 0..greeting_ticks {
+            for host in 0..fleet.world.hosts() {
+                // Builders begin at different servers, so that none is swamped.
+                let first = (host + tick) % greeting_ticks * GREETINGS_A_TICK;
+                let servers = first..strangers.min(first + GREETINGS_A_TICK);
+                fleet.act_on(host, |host, surroundings| host.greet(servers, surroundings));
+            }
+            fleet.run_until(fleet.now_ns + TICK_NS);
         }
         hold_cores(&mut fleet);
         Ok(Self { faults: Faults::new(&fleet.world), fleet, readings: Vec::new() })
