@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::message::Body;
+use super::settings::BEAT;
 use crate::Time;
 
 /// A client that is merely redirected reaches the leader long before there are so many reports,
@@ -23,7 +24,9 @@ const ABSTENTION_MAX: Duration = Duration::from_secs(960);
 pub(super) struct Unreached {
     /// As follower, it has turned one away since its last beat.
     has_turned_away: bool,
-    /// As leader, the reports of that since it last got a write.
+    /// When it last got a write.
+    reached_at: Time,
+    /// As leader, the reports of that since then.
     reports: Option<Reports>,
     /// When it last gave up the lead for this, and for how long.
     abstention: Option<(Time, Duration)>,
@@ -42,7 +45,8 @@ impl Replica {
     /// Notes that an attempt at a write has reached it.
     pub(super) fn note_writer(&mut self) {
         let has_turned_away = self.is_following();
-        self.unreached = Unreached { has_turned_away, ..Unreached::default() };
+        self.unreached =
+            Unreached { has_turned_away, reached_at: self.now, ..Unreached::default() };
     }
 
     /// A follower's work at each beat.
@@ -56,6 +60,10 @@ impl Replica {
     }
 
     pub(super) fn handle_turned_away(&mut self, from: usize) {
+        // A report waits for a beat, so it may be of a writer that has come here since.
+        if self.now < self.unreached.reached_at + 2 * BEAT {
+            return;
+        }
         let (term, last) = (self.term(), (self.now, from));
         let known = self.unreached.reports.filter(|it| it.term == term);
         let (count, first_at) = known.map_or((0, self.now), |it| (it.count, it.first_at));

@@ -66,7 +66,8 @@ impl Simulation {
             fleet.run_until(fleet.now_ns + 10 * TICK_NS);
         }
         let World { placement, plan, .. } = &fleet.world;
-        let needs_greetings = placement.copies() > REPLICAS && plan.size.whole_pages;
+        let needs_greetings =
+            placement.copies() > oncue_bench::plan::REPLICAS && plan.size.whole_pages;
         let strangers = if needs_greetings { placement.servers } else { 0 };
         let greeting_ticks = strangers.div_ceil(GREETINGS_A_TICK);
         fleet.world.epoch_ns = fleet.now_ns + greeting_ticks as u64 * TICK_NS;
