@@ -35,10 +35,12 @@ Each row is one run of the `recovery` example, with seed 1, at 2,000 pages a sec
 | 128, 16 | the same | 10 | 99.0 | 50 | 98.3 | 24 |
 | 128, 4 | the same | 20 | 99.1 | 0 | 99.8 | 23 |
 | 128, 4, with the question | the same | 10 | 99.9 | | | 23 |
+| 256, 8, at 800 pages a second | the same | 10 | 99.2 | | | 24 |
+| the same, with the question | the same | 10 | 100 | | | 22 |
 | 50, 16 | a rack is paused | 10 | 99.7 | 0 | 99.8 | 24 |
 | 50, 8, with 3 MiB a shard | a rack is killed | 10 | 99.8 | 0 | 99.1 | 23 |
 
-A caller reads small cells four at a time, so only the rows of 4 copies have one first choice, as 16 copies have among 1,000 servers. The dip 40 ms after a return comes when the lead is due to go back. We did not trace it.
+A caller reads small cells four at a time, so only the rows of 4 copies and of 256 servers have one first choice, as 16 copies have among 1,000 servers. The dip 40 ms after a return comes when the lead is due to go back. We did not trace it.
 
 ## What is left: a refill on a shared disk
 
