@@ -29,6 +29,7 @@ In simulation a fifth of the envelopes cross three times and hold up the rest, a
 | The lead never returned to a far replica, and no move ended, while clients wrote. | A peer was in step only within 16 entries of the commit, and a near pair commits more in one trip. | A far peer is in step if it finishes short rounds. |
 | Moves still did not end. | That verdict lasted for one beat, and a far round takes several. | It lasts while the next round is prompt. |
 | Eleven terms passed in 15 s, each with a snapshot. | The leader called a handover off and wrote on, just as its successor stood. We had taken the beat off the measured trip, which left 55 ms of 100. | The whole trip counts, and a handover has five. |
+| A handover to a far replica was undone by the third. | Followers say nothing to each other, so that one had never measured its new leader, and stood after 114 ms. | A replica that has voted for a far one grants no pre-vote for three of its trips. |
 | Elections took 5.4 and 6.3 s. | Two followers that had measured different distances drew the same wait, and each lost election doubled the distance's part too. | Elections add a fixed 300 ms, and 200 for each rank. Only the usual part doubles. |
 
 No lease changed. A warrant of 3 s is renewed at 1.2, and a read's freshness allows an echo 400 ms. Both count from the asker's own sending, so they hold beside a server of any release.

@@ -220,6 +220,11 @@ impl Replica {
             }
             // Or two candidates that keep asking each other would wait for ever.
             Kind::Vote if ballot_before == (term, self.node.raft.vote) => {}
+            Kind::Vote if self.node.raft.vote == raft_id(from) => {
+                let peer = &mut self.peers[from];
+                peer.may_have_won_until = self.now + 3 * peer.distance();
+                self.postpone_election();
+            }
             Kind::Vote | Kind::TimeoutNow => self.postpone_election(),
             _ => {}
         }
@@ -230,6 +235,8 @@ impl Replica {
             Kind::Heartbeat => true,
             Kind::Append => self.can_queue_flushes(),
             Kind::AppendResponse | Kind::HeartbeatResponse => self.feeds(from),
+            // The asker may not know how far away the last candidate is.
+            Kind::PreVote if self.peers.iter().any(|it| self.now < it.may_have_won_until) => false,
             Kind::PreVote => self.may_vote() && !self.is_loyal(),
             Kind::Vote if self.may_have_led(term) => false,
             // The library would take a newcomer for its leaver, and repeat a vote for that one.

@@ -50,6 +50,8 @@ pub(super) struct Peer {
     pub(super) stamps: StampNews,
     /// Our last request for its vote, with the term.
     pub(super) vote_request: Option<(u64, Letter)>,
+    /// Until when the news may be on its way that it has won with our vote.
+    pub(super) may_have_won_until: Time,
     /// The term in which we last proposed to admit it.
     pub(super) admission_term: Option<u64>,
     /// The term in which it voted for us in a recovery election.
