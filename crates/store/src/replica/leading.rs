@@ -5,13 +5,13 @@ use std::time::Duration;
 use raft::StateRole;
 
 use super::failover::LostLeader;
+use super::laggard::Laggard;
 use super::learner::LEARNER;
 use super::peer::Peer;
 use super::settings::{
     ABDICATION, BEAT, ELECTION, ELECTION_STAGGER, FLUSH_STALL, FRESHNESS, IDLE_ANSWER_INTERVAL,
     LOYALTY, PRESENCE, next_multiple,
 };
-use super::stamps::Laggard;
 use super::{Replica, raft_id};
 use crate::state::Action;
 use crate::{ROUND_TRIP_MAX, Time};
