@@ -125,9 +125,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         };
         let waker = Waker::from(Arc::clone(&bell));
         poll_fn(|task| {
-            connection.pipeline.resume(bell.answer(task.waker()));
+            let task = (!oncue::is_on_a_core()).then(|| task.waker());
+            connection.pipeline.resume(bell.answer(task));
             let result = connection.poll(&mut Context::from_waker(&waker));
             connection.pipeline.suspend();
+            bell.allow_shortcut(connection.awaits_one_small_reply());
             result
         })
         .await
@@ -171,6 +173,14 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         let error = ready!(self.socket.poll_hoarding(context, waits_for_client));
         self.shared.note_cut_short();
         Poll::Ready(Err(error))
+    }
+
+    fn awaits_one_small_reply(&self) -> bool {
+        matches!(self.stage, Stage::Open)
+            && Client::HELD_BYTES_MAX == 0
+            && self.arrivals.was_drained()
+            && self.socket.output.is_empty()
+            && self.pipeline.has_one_small_request()
     }
 
     /// Its writes that have arrived are still read.
@@ -305,7 +315,11 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
         {
-            if self.has_room_for_input(now) {
+            if oncue::is_on_a_core() && self.socket.may_have_input(context) {
+                // Nothing bounds how much there is, so it is left to a thread of the connections.
+                context.waker().wake_by_ref();
+                break;
+            } else if self.has_room_for_input(now) {
                 match self.poll_receive(context, now) {
                     Poll::Ready(Ok(0)) => self.stage = Stage::Leaving(EndedBy::Client),
                     Poll::Ready(Err(error)) => {

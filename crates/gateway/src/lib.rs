@@ -25,6 +25,7 @@ mod queue;
 mod refresh;
 mod reply;
 mod seats;
+mod shortcut;
 mod silence;
 mod socket;
 mod stats;

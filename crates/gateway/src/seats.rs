@@ -11,6 +11,7 @@ use oncue::Time;
 use tokio::task::{AbortHandle, Id, JoinSet};
 
 use crate::bell::Bell;
+use crate::shortcut::Shortcut;
 
 /// When a connection last took on a whole request. One whose client does not read takes on none.
 #[derive(Clone, Default)]
@@ -93,7 +94,9 @@ impl Seats {
     {
         let progress = Progress::default();
         progress.note(now);
-        let task = self.tasks.spawn(serve(progress.clone()));
+        let (shortcut, served) = Shortcut::to(serve(progress.clone()));
+        progress.bell.set_shortcut(&shortcut);
+        let task = self.tasks.spawn(served);
         self.taken.insert(task.id(), (progress, task));
     }
 }

@@ -174,6 +174,11 @@ impl<Client: Stream> Socket<Client> {
         !self.input.is_empty() || self.stream.holds_input() || self.unread_bytes() > 0
     }
 
+    /// Whether a read would find anything, as far as tokio has heard. It takes no system call.
+    pub(crate) fn may_have_input(&self, context: &mut Context) -> bool {
+        self.intake.len() > 0 || self.tcp().is_none_or(|it| it.poll_read_ready(context).is_ready())
+    }
+
     /// When the last input came, at the latest.
     pub(crate) fn last_arrival(&self) -> Time {
         let age = self.tcp().map_or(Duration::ZERO, tcp::input_age);

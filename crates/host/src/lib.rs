@@ -11,6 +11,7 @@
 
 mod access;
 mod advice;
+mod after_turn;
 mod awake;
 mod begun;
 mod call_stats;
@@ -48,6 +49,7 @@ mod stripes;
 
 pub use crate::core::TASKS_A_SERVICE_MAX;
 pub use access::{Access, Need, Principal, STORE_SERVICE};
+pub use after_turn::{is_on_a_core, wake_after_turn};
 pub use begun::Begun;
 pub use call_stats::CallStats;
 pub use cancellation::Cancellation;

@@ -36,6 +36,9 @@ use crate::{Shared, clock};
 const SHORT_PIPELINE_REQUESTS_MAX: usize = 32;
 pub(crate) const SHORT_PIPELINE_BYTES_MAX: usize = 32 << 10;
 
+/// Of a small request, and of its values.
+const SMALL_BYTES_MAX: usize = 2 << 10;
+
 /// How often in one timeout a connection looks at the requests that `noreply` writes hold up.
 const REVIEWS_PER_TIMEOUT: u32 = 16;
 
@@ -124,6 +127,14 @@ impl<'a, Session: Store> Pipeline<'a, Session> {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.queue.requests() == 0 && self.waiting.is_empty()
+    }
+
+    /// Whether all that it has is one request, whose reply should take little work.
+    pub(crate) fn has_one_small_request(&self) -> bool {
+        (self.requests_read, self.queue.requests()) == (1, 1)
+            && self.bytes_read <= SMALL_BYTES_MAX
+            && self.value_bytes_mean.is_none_or(|it| it <= SMALL_BYTES_MAX)
+            && self.calls.background.is_empty()
     }
 
     /// Whether a `noreply` write has been dropped, which only closing the connection can tell.

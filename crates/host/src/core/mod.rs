@@ -115,6 +115,9 @@ impl<'a> Core<'a> {
         self.end_overdue_calls();
         let is_busy = moved_datagrams || ran_handler;
         let is_idle = !self.run_spawned(is_busy) && !is_busy;
+        if crate::after_turn::wake_all() {
+            self.meter.lap(Spent::Handlers);
+        }
         self.shared.presences[self.index].time.note_idle(began_at, is_idle);
         self.review();
         if is_idle {

@@ -256,6 +256,14 @@ impl Page {
             return;
         }
         let Self { client: Client { identity, .. }, batched, tickets, .. } = self;
+        // A lone call has nothing to be planned with, and a plan takes a dozen allocations.
+        if calls.len() == 1 && unmade.is_empty() {
+            let (mut call, token) = calls.remove(0);
+            call.started_at = now;
+            call.first_replica = call.replicas.choose(now, call.method.service, rand::random());
+            let id = Some(oncue_host::new_cancel_id());
+            return tickets.push(identity.link.start(call, (Arc::clone(round), token), id));
+        }
         oncue_proto::plan_page(now, calls, &mut rand::rng());
         if !batched.is_empty()
             && let Some((mut batches, sink)) =
