@@ -44,6 +44,9 @@ pub enum Started {
 
 /// Work that never waits, and can be done in short turns in any order. It must not panic.
 pub trait Divided: Send + Sync {
+    /// How many calls it stands for.
+    fn calls(&self) -> usize;
+
     /// About how many turns it still needs. Zero only once all that is left is being done.
     fn turns_left(&self) -> u32;
 

@@ -8,6 +8,7 @@
 mod capacity;
 mod cost;
 mod directory;
+mod divided;
 #[cfg(all(test, shuttle))]
 mod interleavings;
 mod ledger;
@@ -29,6 +30,7 @@ mod visit;
 pub use capacity::Reviewer;
 pub use cost::Course;
 pub use directory::{Describe, list_methods};
+pub use divided::BATCH_SUFFIX;
 pub use overhead::Overhead;
 pub use picker::Picker;
 pub use planner::{Planner, Scan, lanes_in};

@@ -38,8 +38,11 @@ impl Scheduler {
     /// that are not lent need no such care.
     #[inline]
     pub(crate) fn is_long(&self, claim: &Claim) -> bool {
-        let is_long = Duration::from_nanos(2 * claim.cost_ns) > self.wait_max
-            || self.costs[claim.target.method].has_turned_slow();
+        let turn = match self.is_divided(claim.target) {
+            true => self.cost(claim.target),
+            false => Duration::from_nanos(claim.cost_ns),
+        };
+        let is_long = 2 * turn > self.wait_max || self.costs[claim.target.method].has_turned_slow();
         is_long && self.lending == Lending::Lent
     }
 

@@ -11,6 +11,7 @@ use oncue_proto::{Buffer, Claim, Commitment, MethodId, Target, Workers};
 use crate::Lending;
 use crate::cost::{Cost, Course};
 use crate::directory::{Describe, Directory};
+use crate::divided::Turns;
 use crate::ledger::{COMMITMENTS, Ledger};
 use crate::long_claims::LongClaims;
 use crate::long_turns::LongTurns;
@@ -98,6 +99,8 @@ pub struct Scheduler {
     names: Vec<&'static str>,
     directory: Directory,
     pub(crate) costs: Vec<CachePadded<Cost>>,
+    /// For each linked method, if it takes batches.
+    pub(crate) turns: Vec<Option<Box<Turns>>>,
     /// For each method, how many requests are deferred.
     deferred: Vec<CachePadded<AtomicU32>>,
     /// For each service, how many processes have taken it over.
@@ -144,6 +147,7 @@ impl Scheduler {
             is_short,
             names,
             deferred: (0..directory.methods()).map(|_| <_>::default()).collect(),
+            turns: directory.named.iter().map(|(name, _)| Turns::of(name)).collect(),
             directory,
             costs,
             versions: vec![None; services.len()],
@@ -256,6 +260,12 @@ impl Scheduler {
         }
     }
 
+    fn count_long(&self, claim: &Claim, sign: i64) {
+        if !self.is_divided(claim.target) {
+            self.long_claims[claim.target.service].count(claim, sign);
+        }
+    }
+
     /// When a request would start, if those before it take `cost_ns` each.
     fn predict(&self, service: usize, cost_ns: f32, behind: Commitment) -> Duration {
         let ahead = COMMITMENTS.into_iter().filter(|&commitment| commitment >= behind);
@@ -313,11 +323,11 @@ impl Workers for Scheduler {
     }
 
     fn cost(&self, target: Target) -> Duration {
-        self.or_slots(target, Scheduler::cost(self, target), |slots| slots.hold(target))
+        self.or_slots(target, self.span(target), |slots| slots.hold(target))
     }
 
     fn is_brief(&self, target: Target) -> bool {
-        self.cost(target) <= MERGE_WINDOW && self.slots[target.service].is_none()
+        self.span(target) <= MERGE_WINDOW && self.slots[target.service].is_none()
     }
 
     fn is_plain(&self, target: Target) -> bool {
@@ -330,7 +340,8 @@ impl Workers for Scheduler {
     }
 
     fn interval(&self, target: Target) -> Duration {
-        let interval = self.cost(target).div_f32(self.cores[target.service].get());
+        let interval =
+            Duration::from_nanos(self.request_ns(target)).div_f32(self.cores[target.service].get());
         self.or_slots(target, interval, SlotLedger::interval)
     }
 
@@ -353,27 +364,26 @@ impl Workers for Scheduler {
     }
 
     fn claim(&self, lane: usize, target: Target, commitment: Commitment) -> Claim {
-        let cost_ns = self.costs[target.method].mean_ns();
+        let cost_ns = self.request_ns(target);
         self.ledger.add(lane, target.service, commitment, cost_ns as i64);
         self.count_deferred((target, commitment), 0, 1);
         let claim = Claim { lane, target, commitment, requests: 1, cost_ns };
-        self.long_claims[target.service].count(&claim, 1);
+        self.count_long(&claim, 1);
         claim
     }
 
     fn resize(&self, claim: &mut Claim, requests: u32) {
-        let long_claims = &self.long_claims[claim.target.service];
-        long_claims.count(claim, -1);
+        self.count_long(claim, -1);
         let before = std::mem::replace(&mut claim.requests, requests);
         self.count_deferred((claim.target, claim.commitment), before, requests);
-        let cost_ns = self.costs[claim.target.method].mean_ns() * u64::from(requests);
+        let cost_ns = self.request_ns(claim.target) * u64::from(requests);
         let change_ns = cost_ns as i64 - std::mem::replace(&mut claim.cost_ns, cost_ns) as i64;
         self.ledger.add(claim.lane, claim.target.service, claim.commitment, change_ns);
-        long_claims.count(claim, 1);
+        self.count_long(claim, 1);
     }
 
     fn release(&self, claim: Claim) {
-        self.long_claims[claim.target.service].count(&claim, -1);
+        self.count_long(&claim, -1);
         self.count_deferred((claim.target, claim.commitment), claim.requests, 0);
         self.ledger.add(
             claim.lane,

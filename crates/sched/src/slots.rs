@@ -141,7 +141,8 @@ impl Scheduler {
 
     /// Sets time aside for one more turn of a handler that has waited. It needs no further slot.
     pub fn claim_turn(&self, lane: usize, target: Target) -> Claim {
-        let claim = self.claim(lane, target, Commitment::Committed);
+        let mut claim = self.claim(lane, target, Commitment::Committed);
+        self.claim_turns(&mut claim, 1);
         let Some(slots) = &self.slots[target.service] else { return claim };
         slots.claim(claim.commitment, claim.requests.wrapping_neg());
         Claim { requests: 0, ..claim }

@@ -10,10 +10,11 @@ use std::task::{Context, Poll};
 
 use async_task::Runnable;
 use oncue_proto::{Claim, RequestHandle, Target, Time, Workers};
+use oncue_sched::Course;
 
 use super::Shared;
-use super::task::{FINISHED, Finished, with_course};
-use crate::lane::Work;
+use super::task::{self, FINISHED, Finished, with_course};
+use crate::lane::{JobEnd, Work};
 use crate::{Divided, this_core};
 
 /// What a request's workers share. Until the last has gone, it counts among its service's tasks.
@@ -44,7 +45,7 @@ struct Worker {
 impl Worker {
     fn claim_later_turns(&mut self, shared: &Shared, turns_left: u32) {
         let own = (turns_left / self.crew.workers).saturating_sub(1);
-        shared.scheduler.resize(&mut self.later_turns, own);
+        shared.scheduler.claim_turns(&mut self.later_turns, own);
     }
 
     fn take_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -69,13 +70,29 @@ impl Drop for Worker {
     }
 }
 
-/// Queues workers on the cores after `home`, and returns the one whose turn began at `started_at`.
-pub(super) fn spawn(
+/// Gives a request its first turn, which began at `started_at` on the core of `home`.
+pub(super) fn start(
+    shared: &Arc<Shared>,
+    request @ (_, handle, target): (usize, RequestHandle, Target),
+    (home, started_at): (usize, Time),
+    work: Arc<dyn Divided>,
+) -> (Option<Finished>, Course) {
+    let turns = work.turns_left();
+    shared.scheduler.note_turns(target, turns);
+    match (turns == 1).then(|| work.take_turn()).flatten() {
+        Some(answer) => (Some(Finished { handle, answer }), Course::default()),
+        None => task::run(spawn(shared, request, (home, started_at), work)),
+    }
+}
+
+/// Queues workers on the cores after `home`, and returns that core's own.
+fn spawn(
     shared: &Arc<Shared>,
     (lane, handle, target): (usize, RequestHandle, Target),
     (home, started_at): (usize, Time),
     work: Arc<dyn Divided>,
 ) -> Runnable {
+    shared.post_end(lane, JobEnd::Waits(handle));
     shared.tasks[target.service].fetch_add(1, Relaxed);
     let turns = work.turns_left();
     let workers = turns.clamp(1, shared.lanes.len() as u32);

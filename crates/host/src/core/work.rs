@@ -193,8 +193,9 @@ impl Core<'_> {
                 future,
             )),
             Started::Divided(work) => {
-                shared.post_end(lane, JobEnd::Waits(handle));
-                task::run(divided::spawn(shared, (lane, handle, target), (self.home, now), work))
+                // Cores poll, or wake on CPUs apart, only while there are many calls a second.
+                shared.presences[self.index].calls.add(work.calls() as u64 - 1);
+                divided::start(shared, (lane, handle, target), (self.home, now), work)
             }
         };
         self.note_run(target, run);

@@ -18,8 +18,7 @@ mod pace;
 pub(crate) mod serving;
 pub(crate) mod tally;
 
-/// What follows a method's name in that of its batches.
-pub(crate) const SUFFIX: &str = "[]";
+pub(crate) use oncue_sched::BATCH_SUFFIX as SUFFIX;
 
 /// The most calls in a batch.
 pub const BATCH_CALLS_MAX: usize = 256;

@@ -9,8 +9,9 @@ use oncue_sched::tuning::{HALF_WAIT, OUTLIER_FACTOR};
 
 use super::BATCH_CALLS_MAX;
 
-/// A turn starts no more calls after this long. A neighbour may have to wait for it.
-pub(super) const TURN: Duration = Duration::from_micros(150);
+/// A turn starts no more calls after this long. A neighbour may have to wait for it, and for the
+/// last slice, so together they should stay under half of the limit on that wait.
+pub(super) const TURN: Duration = Duration::from_micros(250);
 
 /// The most work that a batch should bring each core that shares it. Its service's other requests
 /// wait this long, and it is lost whole if its server fails.
@@ -105,7 +106,7 @@ mod tests {
     #[test]
     fn calls_that_are_left_need_a_turn_however_cheap_and_no_more_than_one_each() {
         assert_eq!([0, 1, 75].map(|calls| pace(2, 0, 0).turns_for(calls, 1)), [0, 1, 1]);
-        assert_eq!([0, 1, 75].map(|calls| pace(2, 50, 0).turns_for(calls, 1)), [0, 1, 25]);
+        assert_eq!([0, 1, 75].map(|calls| pace(2, 50, 0).turns_for(calls, 1)), [0, 1, 15]);
         assert_eq!([0, 1, 75].map(|calls| pace(2, 400, 0).turns_for(calls, 25)), [0, 1, 3]);
         assert_eq!(Pace::new(2).turns_for(75, 1), 75);
     }

@@ -67,8 +67,7 @@ impl Batches {
         if let SliceHandler::Waiting(_) = self.handler {
             return Started::Later(Box::pin(async move { batch.run_in_order().await }));
         }
-        let answer = (batch.turns_left() == 1).then(|| batch.take_turn()).flatten();
-        answer.map_or_else(|| Started::Divided(batch), Started::Done)
+        Started::Divided(batch)
     }
 }
 
@@ -218,6 +217,10 @@ impl Batch {
 }
 
 impl Divided for Batch {
+    fn calls(&self) -> usize {
+        self.entries.len()
+    }
+
     fn turns_left(&self) -> u32 {
         let calls = self.entries.len().saturating_sub(self.next.load(Relaxed));
         self.method.pace.turns_for(calls, self.slice_calls)
