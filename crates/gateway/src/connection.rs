@@ -315,11 +315,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
             && self.pipeline.has_room(now)
             && self.pipeline.poll_window(context, self.parser.begun(&self.socket.input), now)
         {
-            if oncue::is_on_a_core() && self.socket.may_have_input(context) {
-                // Nothing bounds how much there is, so it is left to a thread of the connections.
-                context.waker().wake_by_ref();
-                break;
-            } else if self.has_room_for_input(now) {
+            if self.has_room_for_input(now) {
                 match self.poll_receive(context, now) {
                     Poll::Ready(Ok(0)) => self.stage = Stage::Leaving(EndedBy::Client),
                     Poll::Ready(Err(error)) => {
@@ -340,8 +336,7 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
                         self.note_read(bytes, now);
                         bytes_read += bytes;
                     }
-                    // Without a budget, tokio is only making way for other connections.
-                    Poll::Pending if !tokio::task::coop::has_budget_remaining() => break,
+                    Poll::Pending if self.is_only_making_way(context) => break,
                     Poll::Pending => {
                         has_read |= self.pipeline.end_batch();
                         self.pipeline.note_drained(now);
@@ -460,9 +455,24 @@ impl<Client: Stream, Session: Store> Connection<'_, Client, Session> {
         self.pipeline.is_empty() && self.socket.output.is_empty()
     }
 
+    /// A core that has taken the [shortcut](crate::shortcut) does not read, since nothing bounds
+    /// how much there is.
+    fn leaves_input_to_its_task(&self, context: &mut Context) -> bool {
+        oncue::is_on_a_core() && self.socket.may_have_input(context)
+    }
+
+    /// Whether a read that is pending may have left input in the socket, for others' sake.
+    fn is_only_making_way(&self, context: &mut Context) -> bool {
+        !tokio::task::coop::has_budget_remaining() || self.leaves_input_to_its_task(context)
+    }
+
     /// Giving up the thread within a line would add a wait that is not counted in its time. So that
     /// is done only in one that is longer than a short pipeline.
     fn poll_receive(&mut self, context: &mut Context, now: Time) -> Poll<io::Result<usize>> {
+        if self.leaves_input_to_its_task(context) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let (bytes, input) = (self.bytes_to_read(now), &self.socket.input);
         let is_in_line = self.parser.missing_bytes(input) == 0
             && (READ_AHEAD_BYTES..SHORT_PIPELINE_BYTES_MAX).contains(&input.len());

@@ -73,9 +73,10 @@ impl Shortcut {
         self.is_wanted.store(false, SeqCst);
         match &mut *state {
             State::Serving(served) => served.as_mut().poll(context),
-            State::Ended(result) => Poll::Ready(
-                std::mem::replace(result, Ok(())).unwrap_or_else(|it| resume_unwind(it)),
-            ),
+            State::Ended(result) => match std::mem::replace(result, Ok(())) {
+                Ok(()) => Poll::Ready(()),
+                Err(panic) => resume_unwind(panic),
+            },
         }
     }
 
