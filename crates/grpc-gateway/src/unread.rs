@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::backlog::Watched;
+use crate::backlog::{Bell, Watched};
 
 /// On all connections together. Each takes a few kilobytes, and an honest one is soon over.
 const WAITS_MAX: usize = 4096;
@@ -43,6 +43,10 @@ pub(crate) struct RequestBody {
 impl RequestBody {
     pub(crate) fn new(body: Watched<Incoming>, waits: &Arc<Waits>) -> Self {
         Self { body: Some(body), waits: Some(Arc::clone(waits)) }
+    }
+
+    pub(crate) fn bell(&self) -> Arc<Bell> {
+        Arc::clone(&self.body.as_ref().expect("it has not been dropped").bell)
     }
 
     pub(crate) fn poll_frame(

@@ -29,7 +29,7 @@ mod visit;
 
 pub use capacity::Reviewer;
 pub use cost::Course;
-pub use directory::{Describe, list_methods};
+pub use directory::{Describe, STREAM_METHODS, list_methods};
 pub use divided::BATCH_SUFFIX;
 pub use overhead::Overhead;
 pub use picker::Picker;
