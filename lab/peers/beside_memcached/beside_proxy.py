@@ -82,7 +82,8 @@ def press(client: Path, system: System, load: str, seconds: int) -> str:
         return done.stderr.partition("\n")[0]
     served, median, p99, *failures = done.stdout.split()
     count, costs = int(served), []
-    for (spent, sleeps), (spent_after, sleeps_after) in zip(before, map(usage, ends)):
+    for (spent, sleeps), pids in zip(before, ends, strict=True):
+        spent_after, sleeps_after = usage(pids)
         cpu_us = (spent_after - spent) / count / 1e3
         costs.append(f"{cpu_us:.1f}/{(sleeps_after - sleeps) / count:.2f}")
     return " ".join([str(count // seconds), median, p99, *costs, *failures])
