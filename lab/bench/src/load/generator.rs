@@ -3,12 +3,14 @@
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use crossbeam_utils::CachePadded;
 use oncue::{Binding, Client, Poller, Stats, Time};
 use oncue_cache::Cache;
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -59,6 +61,7 @@ pub(crate) struct Generator {
     /// Those of the builders, if they are oncue's.
     caches: Vec<Cache>,
     answered_at_caller_in_warm_up: OnceLock<u64>,
+    neighbours: Mutex<Option<JoinHandle<()>>>,
 }
 
 struct Stream {
@@ -109,16 +112,17 @@ impl Generator {
         }
         let reach = Reach::new(&plan, node, (!plan.size.whole_pages).then_some(0))?;
         let builders = callers(&clients, &reach, spawner.as_ref())?;
-        if plan.size.shards > plan.size.servers && plan.workload.caches().next().is_some() {
-            let holders = spec.holders.iter().map(|&ip| binding.client_from(ip));
-            neighbours::play(&ledger, node, clients[0].clone(), holders)?;
-        }
+        let holders = spec.holders.iter().map(|&ip| binding.client_from(ip));
+        let has_neighbours =
+            plan.size.shards > plan.size.servers && plan.workload.caches().next().is_some();
+        let play = || neighbours::play(&ledger, node, clients[0].clone(), holders);
+        let neighbours = has_neighbours.then(play).transpose()?.into();
         let extra: Vec<_> = spec.incast_senders.iter().map(|&ip| binding.client_from(ip)).collect();
         let generator =
             Self::with_callers(ledger.clone(), node, spec, (builders, tasks), |senders, shard| {
                 callers(&extra[..senders], &Reach::new(&plan, node, Some(shard))?, None)
             })?;
-        Ok(Self { caches: reach.caches().collect(), spawner, ..generator })
+        Ok(Self { caches: reach.caches().collect(), spawner, neighbours, ..generator })
     }
 
     /// `incast_callers` makes that many of the incasts' hosts, which all call that server.
@@ -158,7 +162,7 @@ impl Generator {
             let senders = incast_callers(incast.senders, shard)?;
             incasts.push(Incast { event, senders, next: <_>::default() });
         }
-        let (caches, answered_at_caller_in_warm_up) = Default::default();
+        let (caches, answered_at_caller_in_warm_up, neighbours) = Default::default();
         Ok(Self {
             plan,
             clock,
@@ -172,6 +176,7 @@ impl Generator {
             is_on_a_server: node.server.is_some(),
             caches,
             answered_at_caller_in_warm_up,
+            neighbours,
         })
     }
 
@@ -201,6 +206,9 @@ impl Generator {
         let mut tally = self.ledger.tally();
         let in_warm_up = self.answered_at_caller_in_warm_up.get().unwrap_or(&0);
         tally.add_answered_at_caller(self.answered_at_caller() - in_warm_up);
+        if let Some(neighbours) = self.neighbours.lock().take() {
+            neighbours.join().expect("playing them does not panic");
+        }
         self.ledger
             .recorder
             .save()

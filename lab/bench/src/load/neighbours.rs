@@ -4,8 +4,8 @@
 //! they are recorded for the checker and not counted. And other servers pull the entries of the
 //! shard that it leads, each from an address of its own.
 
-use std::sync::Arc;
-use std::thread;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -17,7 +17,7 @@ use rand::Rng;
 use super::caller::{Caller, Reach, Route};
 use super::ledger::Ledger;
 use crate::node::{NodeSpec, shard_map};
-use crate::plan::{Key, REPLICAS};
+use crate::plan::{Key, OUTCOME_LIMIT_NS, REPLICAS};
 
 /// How often a holder with few sources pulls, as the server does from its two. In a fleet it has
 /// more, and with many pulls less often. The played holders keep this pace, which more than makes
@@ -40,13 +40,14 @@ struct PlayedHolder {
     tap: Mutex<Tap>,
 }
 
-/// Plays them on a thread of its own. `holders` has a client for each read copy of a shard.
+/// Plays them on a thread of its own, which ends once their writes have.
+/// `holders` has a client for each read copy of a shard.
 pub(super) fn play(
     ledger: &Arc<Ledger>,
     node: &NodeSpec,
     writer: Client,
     holders: impl Iterator<Item = Client>,
-) -> Result<()> {
+) -> Result<JoinHandle<()>> {
     let map = shard_map(node);
     let holder = |client: Client| {
         let client = client.with_timeout(CALL_TIMEOUT).with_hedging(false).with_retries(false);
@@ -64,15 +65,18 @@ pub(super) fn play(
         holders: holders.map(holder).collect::<Result<_>>()?,
     };
     let cores = node.spare_cores.clone();
-    let run = move || oncue_rig::keep_thread_to(&cores).map(|()| neighbours.run());
-    thread::Builder::new().name("neighbours".into()).spawn(run).context("cannot start a thread")?;
-    Ok(())
+    let run = move || {
+        oncue_rig::keep_thread_to(&cores).expect("the node's main thread keeps to them too");
+        neighbours.run();
+    };
+    thread::Builder::new().name("neighbours".into()).spawn(run).context("cannot start a thread")
 }
 
 impl Neighbours {
     fn run(&self) {
         let (plan, clock) = (&self.ledger.plan, &self.ledger.clock);
         let (mut writes, mut far) = (plan.writes_elsewhere().peekable(), Vec::new());
+        let (open, all_ended) = mpsc::channel();
         clock.wait_for_start();
         for tick_ns in (0..plan.end_ns()).step_by(TICK_NS as usize) {
             while let Some((due_ns, key)) = writes.next_if(|&(due_ns, _)| due_ns < tick_ns) {
@@ -82,21 +86,26 @@ impl Neighbours {
                     far.push(key);
                 } else {
                     clock.sleep_until(due_ns);
-                    self.write(key);
+                    self.write(key, open.clone());
                 }
             }
             clock.sleep_until(tick_ns);
-            far.drain(..).for_each(|key| self.write(key));
+            far.drain(..).for_each(|key| self.write(key, open.clone()));
             self.holders.iter().for_each(PlayedHolder::pull);
         }
+        // These writes have longer than the run's last calls, and one with no outcome in the
+        // history counts as wrong.
+        drop(open);
+        let _ = all_ended.recv_timeout(TIMEOUT + Duration::from_nanos(OUTCOME_LIMIT_NS));
     }
 
-    fn write(&self, key: Key) {
+    /// Holds `open` until the write has ended.
+    fn write(&self, key: Key, open: mpsc::Sender<()>) {
         let writer = &self.writers[rand::rng().random_range(0..WRITERS)];
         let Route::Cache(session) = &writer.services[key.service()] else {
             unreachable!("only caches have keys")
         };
-        session.start_write(key, self.ledger.clock.now_ns(), drop);
+        session.start_write(key, self.ledger.clock.now_ns(), |_| drop(open));
     }
 }
 
